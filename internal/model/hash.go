@@ -1,0 +1,68 @@
+package model
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Hash is a SHA-256 sum.
+type Hash = [sha256.Size]byte
+
+// CellDigest is the SHA-256 of the records that one machine produced in one
+// epoch. A machine that produced none has no digest for that epoch.
+type CellDigest struct {
+	Epoch  Epoch
+	Cell   CellID
+	Digest Hash
+}
+
+// CompareDigests orders digests by epoch and then by cell, as hashes take them.
+func CompareDigests(a, b CellDigest) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Cell, b.Cell))
+}
+
+// AppendDigests packs digests onto buf.
+func AppendDigests(buf []byte, digests ...CellDigest) []byte {
+	for i := range digests {
+		d := &digests[i]
+		buf = binary.AppendUvarint(buf, uint64(d.Epoch))
+		buf = binary.AppendUvarint(buf, uint64(d.Cell))
+		buf = append(buf, d.Digest[:]...)
+	}
+	return buf
+}
+
+// ReadDigests unpacks what AppendDigests packed.
+func ReadDigests(buf []byte) ([]CellDigest, error) {
+	digests := make([]CellDigest, 0, len(buf)/(sha256.Size+2))
+	for r := (reader{buf: buf}); r.at < len(buf); {
+		d := CellDigest{Epoch: Epoch(r.uvarint()), Cell: CellID(r.uvarint())}
+		copy(d.Digest[:], r.take(sha256.Size))
+		if r.failed {
+			return nil, ErrMalformed
+		}
+		digests = append(digests, d)
+	}
+	return digests, nil
+}
+
+// LaneDigest hashes the digests of one lane in one epoch, given in order.
+func LaneDigest(digests []CellDigest) Hash {
+	return sha256.Sum256(AppendDigests(nil, digests...))
+}
+
+// EpochHash chains an epoch onto the hash of the one before; that of epoch 0 is
+// all zeros. lanes holds the LaneDigest of the control lane and of each data lane.
+func EpochHash(previous Hash, epoch Epoch, lanes []Hash) Hash {
+	buf := binary.LittleEndian.AppendUint64(previous[:], uint64(epoch))
+	for i := range lanes {
+		buf = append(buf, lanes[i][:]...)
+	}
+	return sha256.Sum256(buf)
+}
+
+// JobHash extends a job's own chain, which starts at all zeros, by the next digest of its cells.
+func JobHash(previous Hash, d CellDigest) Hash {
+	return sha256.Sum256(AppendDigests(previous[:], d))
+}

@@ -1,0 +1,46 @@
+package model
+
+import "encoding/binary"
+
+// Seal ends an epoch. Its time is the only clock that the machines see.
+type Seal struct {
+	Epoch Epoch
+	// Time is later than that of the seal before.
+	Time Time
+	// Lanes is how many data lanes take part in this epoch.
+	Lanes int
+	// Semantics is the version of the rules in force.
+	Semantics uint32
+	// Checkpoint asks for the state of every machine at the end of this epoch.
+	Checkpoint bool
+	// Settled says that every crossing sent through that epoch has been stamped.
+	Settled Epoch
+	// Chained says that epoch hashes are saved through that epoch.
+	Chained Epoch
+}
+
+// Input returns the seal as an input of KindSeal or KindMarker.
+func (s Seal) Input(kind Kind) Input {
+	body := binary.LittleEndian.AppendUint64(make([]byte, 0, 24), uint64(s.Time))
+	var checkpoint uint64
+	if s.Checkpoint {
+		checkpoint = 1
+	}
+	for _, v := range []uint64{uint64(s.Lanes), uint64(s.Semantics), checkpoint, uint64(s.Settled), uint64(s.Chained)} {
+		body = binary.AppendUvarint(body, v)
+	}
+	return Input{Kind: kind, Epoch: s.Epoch, Body: body}
+}
+
+// Seal reads the body of a seal or marker.
+func (in *Input) Seal() (Seal, error) {
+	r := reader{buf: in.Body}
+	s := Seal{
+		Epoch: in.Epoch, Time: Time(r.fixed64()), Lanes: int(r.uvarint()), Semantics: uint32(r.uvarint()),
+		Checkpoint: r.uvarint() == 1, Settled: Epoch(r.uvarint()), Chained: Epoch(r.uvarint()),
+	}
+	if r.failed || s.Lanes < 1 || s.Lanes > MaxLanes {
+		return Seal{}, ErrMalformed
+	}
+	return s, nil
+}

@@ -1,0 +1,213 @@
+// Package analog simulates a network of coupled phase oscillators:
+//
+//	dφi = [ωi − K(t) Σj Jij sin(φi−φj) − Ks(t) sin 2φi] dt + σ dW
+//
+// With J = −1 on a graph's edges and Ks rising, the phases settle at 0 or π,
+// on the two sides of a large cut.
+package analog
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+)
+
+// Limits on one run.
+const (
+	MaxOscillators = 4096
+	MaxCouplings   = 100_000
+	// MaxWork bounds steps × (oscillators + couplings), over all shots.
+	MaxWork = 2_000_000_000
+	// MaxMagnitude bounds every number in a problem, so that none overflows.
+	MaxMagnitude = 1e6
+)
+
+// longestStep is the time step of a problem whose forces are gentle.
+const longestStep = 0.01
+
+// Coupling joins two oscillators, symmetrically: Jij = Jji = Strength.
+type Coupling struct {
+	I, J     int
+	Strength float64
+}
+
+// Point is a corner of a [Schedule].
+type Point struct{ Time, Value float64 }
+
+// Schedule is a piecewise-linear function of time. It holds its first and last
+// values outside its points, and is zero if it has none.
+type Schedule []Point
+
+// At returns the value at time t.
+func (s Schedule) At(t float64) float64 {
+	next := sort.Search(len(s), func(i int) bool { return s[i].Time > t })
+	switch {
+	case len(s) == 0:
+		return 0
+	case next == 0:
+		return s[0].Value
+	case next == len(s):
+		return s[next-1].Value
+	}
+	from, to := s[next-1], s[next]
+	return from.Value + (to.Value-from.Value)*(t-from.Time)/(to.Time-from.Time)
+}
+
+func (s Schedule) peak() (peak float64) {
+	for _, p := range s {
+		peak = max(peak, math.Abs(p.Value))
+	}
+	return peak
+}
+
+// Problem is one experiment.
+type Problem struct {
+	// Omega has each oscillator's natural frequency, and so sets their number.
+	Omega     []float64
+	Couplings []Coupling
+	K, Ks     Schedule
+	Sigma     float64
+	Duration  float64
+	// Initial has the starting phases. If it is empty, each shot draws its own.
+	Initial []float64
+}
+
+// Validate checks that the problem is well formed, and that the given number of
+// shots is within the limits.
+func (p *Problem) Validate(shots int) error {
+	n := len(p.Omega)
+	switch {
+	case n < 1 || n > MaxOscillators:
+		return fmt.Errorf("there are %d oscillators: there must be from 1 to %d", n, MaxOscillators)
+	case len(p.Couplings) > MaxCouplings:
+		return fmt.Errorf("there are %d couplings, over the limit of %d", len(p.Couplings), MaxCouplings)
+	case len(p.Initial) != 0 && len(p.Initial) != n:
+		return fmt.Errorf("there are %d initial phases for %d oscillators", len(p.Initial), n)
+	case p.Duration <= 0:
+		return fmt.Errorf("duration is %v: it must be positive", p.Duration)
+	case p.Sigma < 0:
+		return fmt.Errorf("sigma is %v: it must not be negative", p.Sigma)
+	case shots < 1:
+		return fmt.Errorf("shots is %d: it must be at least 1", shots)
+	}
+	numbers := slices.Concat(p.Omega, p.Initial, []float64{p.Sigma, p.Duration})
+	for _, c := range p.Couplings {
+		if min(c.I, c.J) < 0 || max(c.I, c.J) >= n || c.I == c.J {
+			return fmt.Errorf("coupling (%d, %d) must join two different oscillators from 0 to %d", c.I, c.J, n-1)
+		}
+		numbers = append(numbers, c.Strength)
+	}
+	for _, schedule := range []Schedule{p.K, p.Ks} {
+		for i, point := range schedule {
+			if i > 0 && point.Time < schedule[i-1].Time {
+				return fmt.Errorf("a schedule goes back from time %v to %v", schedule[i-1].Time, point.Time)
+			}
+			numbers = append(numbers, point.Time, point.Value)
+		}
+	}
+	for _, x := range numbers {
+		if !(math.Abs(x) <= MaxMagnitude) {
+			return fmt.Errorf("%v is out of range: every number must be within ±%v", x, MaxMagnitude)
+		}
+	}
+	if work := p.steps() * float64(shots) * float64(n+len(p.Couplings)); work > MaxWork {
+		return fmt.Errorf("steps × (oscillators + couplings) × shots is %.3g, over the limit of %.3g: shorten the run or take fewer shots", work, float64(MaxWork))
+	}
+	return nil
+}
+
+// steps divides the run finely enough that the fastest oscillator turns by at
+// most a fifth of a radian in each, however strong the forces are.
+func (p *Problem) steps() float64 {
+	pull := make([]float64, len(p.Omega))
+	for _, c := range p.Couplings {
+		pull[c.I] += math.Abs(c.Strength)
+		pull[c.J] += math.Abs(c.Strength)
+	}
+	k, ks, fastest := p.K.peak(), p.Ks.peak(), 0.0
+	for i, omega := range p.Omega {
+		fastest = max(fastest, math.Abs(omega)+k*pull[i]+ks+p.Sigma*p.Sigma)
+	}
+	return math.Ceil(p.Duration / min(longestStep, 0.2/fastest))
+}
+
+// Run integrates the problem once for each shot, and calls each with the final
+// phases, in [−π, π]. It stops at the first error, which may be one from each.
+func Run(ctx context.Context, p *Problem, shots int, random *rand.Rand, each func(phases []float64) error) error {
+	if err := p.Validate(shots); err != nil {
+		return err
+	}
+	n := len(p.Omega)
+	network := network{Problem: p, sin: make([]float64, n), cos: make([]float64, n)}
+	for range shots {
+		phases := slices.Clone(p.Initial)
+		for len(phases) < n {
+			phases = append(phases, (2*random.Float64()-1)*math.Pi)
+		}
+		if err := network.integrate(ctx, phases, random); err != nil {
+			return err
+		}
+		if err := each(phases); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// network is a problem with scratch space.
+type network struct {
+	*Problem
+	sin, cos []float64
+}
+
+// integrate uses the stochastic Heun method: second order without noise, and
+// strong order 1 with it, since the noise is additive.
+func (n *network) integrate(ctx context.Context, phases []float64, random *rand.Rand) error {
+	steps := n.steps()
+	dt := n.Duration / steps
+	kick := n.Sigma * math.Sqrt(dt)
+	before, after := make([]float64, len(phases)), make([]float64, len(phases))
+	for step := range int(steps) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		n.drift(float64(step)*dt, phases, before)
+		for i := range phases {
+			phases[i] += before[i]*dt + kick*random.NormFloat64()
+		}
+		n.drift(float64(step+1)*dt, phases, after)
+		for i := range phases {
+			phases[i] += (after[i] - before[i]) * dt / 2
+		}
+	}
+	for i, phase := range phases {
+		phases[i] = math.Remainder(phase, 2*math.Pi)
+	}
+	return nil
+}
+
+// drift sets rates to dφ/dt without the noise. It takes one sine and cosine
+// for each oscillator, rather than one for each coupling.
+func (n *network) drift(t float64, phases, rates []float64) {
+	k, ks := n.K.At(t), n.Ks.At(t)
+	for i, phase := range phases {
+		n.sin[i], n.cos[i] = math.Sincos(phase)
+		rates[i] = n.Omega[i] - ks*2*n.sin[i]*n.cos[i]
+	}
+	for _, c := range n.Couplings {
+		force := k * c.Strength * (n.sin[c.I]*n.cos[c.J] - n.cos[c.I]*n.sin[c.J])
+		rates[c.I] -= force
+		rates[c.J] += force
+	}
+}
+
+// Spin rounds a phase to +1 (near 0) or −1 (near π).
+func Spin(phase float64) int {
+	if math.Cos(phase) < 0 {
+		return -1
+	}
+	return 1
+}

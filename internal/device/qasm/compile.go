@@ -1,0 +1,260 @@
+package qasm
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Compile parses source and binds its inputs.
+func Compile(source string, inputs map[string]float64) (*Circuit, error) {
+	program, err := Parse(source)
+	if err != nil {
+		return nil, err
+	}
+	return program.Bind(inputs)
+}
+
+// Bind gives every input a value and expands the program into a circuit. An
+// input that Qiskit renamed, such as _θ_0_, also answers to its original θ[0].
+func (p *Program) Bind(inputs map[string]float64) (*Circuit, error) {
+	values, err := p.matchInputs(inputs)
+	if err != nil {
+		return nil, err
+	}
+	c := newCompiler(p, values)
+	c.library = library()
+	if err := c.statements(p.statements); err != nil {
+		return nil, err
+	}
+	return c.finish(), nil
+}
+
+func (p *Program) matchInputs(inputs map[string]float64) (map[string]float64, error) {
+	declared := map[string]bool{}
+	for _, name := range p.inputs {
+		declared[name] = true
+	}
+	values := map[string]float64{}
+	for _, given := range slices.Sorted(maps.Keys(inputs)) {
+		name := given
+		if !declared[name] {
+			name = exportedName(given)
+		}
+		_, repeated := values[name]
+		switch {
+		case !declared[name]:
+			return nil, fmt.Errorf("the circuit has no input %q; its inputs are %v", given, p.inputs)
+		case repeated:
+			return nil, fmt.Errorf("input %q is given twice", name)
+		case !finite(inputs[given]):
+			return nil, fmt.Errorf("input %q is %v: it must be a finite number", given, inputs[given])
+		}
+		values[name] = inputs[given]
+	}
+	return values, nil
+}
+
+// exportedName is how Qiskit spells a name that is not a valid identifier.
+func exportedName(name string) string {
+	return "_" + strings.Map(func(r rune) rune {
+		if continuesName(r) {
+			return r
+		}
+		return '_'
+	}, name)
+}
+
+// compiler walks a program once, and emits its operations.
+type compiler struct {
+	program *Program
+	inputs  map[string]float64
+	circuit Circuit
+	ops     []Op
+	steps   int // spent of maxExpansionSteps
+
+	globals, scope *scope
+	// Gates are looked up in the gate being expanded, the circuit, then the library.
+	callees, gates, library map[string]*gate
+	loop                    *loop // the innermost one
+
+	declaredQubits int
+	active         map[int]int // declared qubit to simulated qubit
+	nextCell       int
+}
+
+func newCompiler(program *Program, inputs map[string]float64) *compiler {
+	globals := &scope{symbols: map[string]symbol{}}
+	return &compiler{
+		program: program, inputs: inputs, globals: globals, scope: globals,
+		gates: map[string]*gate{}, active: map[int]int{},
+	}
+}
+
+func (c *compiler) spend(line, steps int) error {
+	if c.steps += steps; c.steps > maxExpansionSteps {
+		return errorAt(line, "expanding gates and loops takes over the limit of %d steps", maxExpansionSteps)
+	}
+	return nil
+}
+
+func (c *compiler) emit(ops ...Op) error {
+	for _, op := range ops {
+		if len(c.ops) == MaxOps {
+			return errorAt(op.Line, "the circuit expands to over the limit of %d operations", MaxOps)
+		}
+		c.ops = append(c.ops, op)
+	}
+	return nil
+}
+
+// relocate attributes an error to a line.
+func relocate(err error, line int) error {
+	if located, ok := errors.AsType[*Error](err); ok {
+		return &Error{Line: line, Message: located.Message}
+	}
+	return errorAt(line, "%v", err)
+}
+
+// finish renumbers measured qubits, now that it is known which ones gates
+// touch, and drops the operations that can have no effect.
+func (c *compiler) finish() *Circuit {
+	kept := c.ops[:0]
+	moved := make([]int, len(c.ops)+1)
+	for i, op := range c.ops {
+		moved[i] = len(kept)
+		if op.Kind == OpMeasure || op.Kind == OpReset {
+			index, active := c.active[op.Qubit]
+			if op.Qubit = index; !active {
+				op.Qubit = None
+			}
+		}
+		if op.Kind == OpGate && op.Gate.Target == None || op.Kind == OpReset && op.Qubit == None {
+			continue
+		}
+		kept = append(kept, op)
+	}
+	moved[len(moved)-1] = len(kept)
+	for i := range kept {
+		if op := &kept[i]; op.Kind == OpClassical && op.Jump != None {
+			op.Jump = moved[op.Jump]
+		}
+	}
+	circuit := c.circuit
+	circuit.Qubits, circuit.Ops = len(c.active), kept
+	return &circuit
+}
+
+func (c *compiler) statements(statements []statement) error {
+	for _, s := range statements {
+		if err := c.spend(s.line, 1); err != nil {
+			return err
+		}
+		if err := c.statement(s.line, s.node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *compiler) statement(line int, node any) error {
+	switch s := node.(type) {
+	case declaration:
+		return c.declare(line, s)
+	case alias:
+		target, err := c.reference(s.target)
+		if err != nil {
+			return err
+		}
+		return c.define(line, s.name, target)
+	case gateDefinition:
+		return c.defineGate(line, s)
+	case gateCall:
+		return c.callGate(line, s)
+	case assignment:
+		return c.assignment(line, s)
+	case reset:
+		return c.broadcast(line, []*expr{s.operand}, func(qubits []int) error {
+			return c.emit(Op{Kind: OpReset, Line: line, Qubit: qubits[0], Cell: None})
+		})
+	case idle:
+		for _, operand := range s.operands {
+			if _, err := c.qubits(operand); err != nil {
+				return err
+			}
+		}
+		return nil
+	case block:
+		return c.block(s.body, nil)
+	case conditional:
+		return c.conditional(s)
+	case whileLoop:
+		return c.whileLoop(line, s)
+	case forLoop:
+		return c.forLoop(line, s)
+	case loopExit:
+		return c.exitLoop(line, s.keyword)
+	case selector:
+		return c.selector(line, s)
+	}
+	panic(fmt.Sprintf("qasm: the parser made an unknown statement, %T", node))
+}
+
+func (c *compiler) assignment(line int, a assignment) error {
+	if a.target == nil {
+		return c.measure(line, a.source.args[0], nil)
+	}
+	target, err := c.reference(a.target)
+	if err != nil {
+		return err
+	}
+	return c.assign(line, target, a.source)
+}
+
+func (c *compiler) assign(line int, target symbol, source *expr) error {
+	if target.kind == typeQubit || target.constant != nil {
+		return errorAt(line, "only bits and variables can be assigned to")
+	}
+	if source.kind == exprMeasure {
+		return c.measure(line, source.args[0], &target)
+	}
+	f, err := c.formula(source, false)
+	if err != nil {
+		return err
+	}
+	return c.emitStore(line, target, f)
+}
+
+func (c *compiler) emitStore(line int, target symbol, f formula) error {
+	effect := func(memory Memory) (bool, error) {
+		v, err := f.evaluate(memory)
+		if err != nil {
+			return false, err
+		}
+		return false, store(memory, target.cells, target.kind, v)
+	}
+	return c.emit(Op{Kind: OpClassical, Line: line, Jump: None, Cost: f.cost + len(target.cells), effect: effect})
+}
+
+// measure drops the results if target is nil.
+func (c *compiler) measure(line int, operand *expr, target *symbol) error {
+	qubits, err := c.qubits(operand)
+	if err != nil {
+		return err
+	}
+	if target != nil && len(target.cells) != len(qubits) {
+		return errorAt(line, "cannot measure %d qubits into %d bits", len(qubits), len(target.cells))
+	}
+	for i, qubit := range qubits {
+		op := Op{Kind: OpMeasure, Line: line, Qubit: qubit, Cell: None}
+		if target != nil {
+			op.Cell = target.cells[i]
+		}
+		if err := c.emit(op); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package qasm
+
+import "math"
+
+// formula is a compiled classical expression.
+type formula struct {
+	constant *value                      // if it is known before the run
+	compute  func(Memory) (value, error) // otherwise
+	cost     int
+}
+
+func constantFormula(v value) formula { return formula{constant: &v} }
+
+func (f formula) evaluate(memory Memory) (value, error) {
+	if f.constant != nil {
+		return *f.constant, nil
+	}
+	return f.compute(memory)
+}
+
+// constant evaluates an expression that must not depend on the run.
+func (c *compiler) constant(e *expr, realMaths bool) (value, error) {
+	f, err := c.formula(e, realMaths)
+	if err != nil {
+		return value{}, err
+	}
+	if f.constant == nil {
+		return value{}, errorAt(e.line, "gate arguments, indices and sizes must be known before the circuit runs: use literals, inputs, const or loop variables")
+	}
+	return *f.constant, nil
+}
+
+// real evaluates a gate's argument. Qiskit writes 1/2 there and means 0.5.
+func (c *compiler) real(e *expr) (float64, error) {
+	v, err := c.constant(e, true)
+	return v.asFloat(), err
+}
+
+func (c *compiler) integer(e *expr) (int, error) {
+	v, err := c.constant(e, false)
+	if err != nil {
+		return 0, err
+	}
+	f := v.asFloat()
+	if f != math.Trunc(f) || math.Abs(f) > math.MaxInt32 {
+		return 0, errorAt(e.line, "expected a 32-bit integer, found %v", f)
+	}
+	return int(f), nil
+}
+
+// formula compiles an expression. With realMaths, / and ** treat integers as floats.
+func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
+	if err := c.spend(e.line, 1); err != nil {
+		return formula{}, err
+	}
+	switch e.kind {
+	case exprLiteral:
+		return formula{constant: e.literal}, nil
+	case exprName, exprIndex:
+		return c.read(e)
+	case exprBinary:
+		return c.combine(e, realMaths)
+	case exprUnary:
+		return c.transform(e, realMaths, func(v value) (value, error) { return unaryOperation(e.text, v) })
+	case exprCall:
+		function, known := functions[e.text]
+		if !known {
+			return formula{}, errorAt(e.line, "function %q is not supported", e.text)
+		}
+		return c.transform(e, true, func(v value) (value, error) { return floatValue(function(v.asFloat())), nil })
+	case exprCast:
+		kind, width, err := c.resolveType(e.line, *e.cast)
+		if err != nil {
+			return formula{}, err
+		}
+		return c.transform(e, realMaths, func(v value) (value, error) { return convert(v, kind, width) })
+	}
+	return formula{}, errorAt(e.line, "expected a number")
+}
+
+func (c *compiler) read(e *expr) (formula, error) {
+	if e.kind == exprIndex && e.args[1].kind != exprRange && e.args[1].kind != exprSet {
+		return c.operate(e, false, bitOf)
+	}
+	s, err := c.reference(e)
+	switch {
+	case err != nil:
+		return formula{}, err
+	case s.constant != nil:
+		return formula{constant: s.constant}, nil
+	case s.kind == typeQubit:
+		return formula{}, errorAt(e.line, "a qubit has no value: measure it first")
+	}
+	compute := func(memory Memory) (value, error) { return load(memory, s.cells, s.kind) }
+	return formula{compute: compute, cost: len(s.cells)}, nil
+}
+
+// transform compiles an operation on the expression's one argument.
+func (c *compiler) transform(e *expr, realMaths bool, operation func(value) (value, error)) (formula, error) {
+	arg, err := c.formula(e.args[0], realMaths)
+	if err != nil {
+		return formula{}, err
+	}
+	return c.fold(e.line, arg.constant != nil, formula{cost: arg.cost + 1, compute: func(memory Memory) (value, error) {
+		v, err := arg.evaluate(memory)
+		if err != nil {
+			return value{}, err
+		}
+		return operation(v)
+	}})
+}
+
+func (c *compiler) combine(e *expr, realMaths bool) (formula, error) {
+	return c.operate(e, realMaths, func(a, b value) (value, error) {
+		if realMaths && (e.text == "/" || e.text == "**") {
+			a = floatValue(a.asFloat())
+		}
+		return binaryOperation(e.text, a, b)
+	})
+}
+
+// operate compiles an operation on the expression's two arguments.
+func (c *compiler) operate(e *expr, realMaths bool, operation func(a, b value) (value, error)) (formula, error) {
+	left, err := c.formula(e.args[0], realMaths)
+	if err != nil {
+		return formula{}, err
+	}
+	right, err := c.formula(e.args[1], realMaths)
+	if err != nil {
+		return formula{}, err
+	}
+	known := left.constant != nil && right.constant != nil
+	return c.fold(e.line, known, formula{cost: left.cost + right.cost + 1, compute: func(memory Memory) (value, error) {
+		a, err := left.evaluate(memory)
+		if err != nil {
+			return value{}, err
+		}
+		if e.text == "&&" && !a.isTrue() || e.text == "||" && a.isTrue() {
+			return boolValue(a.isTrue()), nil
+		}
+		b, err := right.evaluate(memory)
+		if err != nil {
+			return value{}, err
+		}
+		return operation(a, b)
+	}})
+}
+
+// fold evaluates a formula now if its arguments are known.
+func (c *compiler) fold(line int, known bool, f formula) (formula, error) {
+	if !known {
+		return f, nil
+	}
+	v, err := f.compute(nil)
+	if err != nil {
+		return formula{}, relocate(err, line)
+	}
+	if !v.isFloat() {
+		c.steps += len(v.integer.Bits())
+	}
+	return constantFormula(v), nil
+}

@@ -1,0 +1,98 @@
+package qasm
+
+type exprKind uint8
+
+const (
+	exprLiteral exprKind = iota // literal
+	exprName                    // text
+	exprUnary                   // text args[0]
+	exprBinary                  // args[0] text args[1]
+	exprCall                    // text(args[0])
+	exprCast                    // cast(args[0])
+	exprIndex                   // args[0][args[1]]
+	exprRange                   // args[0]:args[1]:args[2] as start, step, end; any may be nil
+	exprSet                     // {args...}
+	exprMeasure                 // measure args[0]
+)
+
+// expr is a node of an expression; exprKind says which fields it uses.
+type expr struct {
+	kind    exprKind
+	line    int
+	depth   int
+	text    string
+	literal *value
+	cast    *typeSpec
+	args    []*expr
+}
+
+// typeSpec is a type as written, such as uint[8]. size is nil if it has none.
+type typeSpec struct {
+	name string
+	size *expr
+}
+
+// statement is one of the types below, with the line it starts on.
+type statement struct {
+	line int
+	node any
+}
+
+type (
+	declaration struct {
+		qualifier string // "input", "const" or none
+		typ       typeSpec
+		name      string
+		initial   *expr
+	}
+	alias struct {
+		name   string
+		target *expr
+	}
+	gateDefinition struct {
+		name           string
+		params, qubits []string
+		body           []statement
+		opaque         bool
+	}
+	gateCall struct {
+		modifiers      []modifier
+		name           string
+		args, operands []*expr
+	}
+	// assignment also covers measurement; its target is nil if the result is dropped.
+	assignment struct{ target, source *expr }
+	reset      struct{ operand *expr }
+	// idle is a barrier or a delay: only its operands matter, and only for errors.
+	idle        struct{ operands []*expr }
+	block       struct{ body []statement }
+	conditional struct {
+		condition       *expr
+		then, otherwise []statement
+	}
+	whileLoop struct {
+		condition *expr
+		body      []statement
+	}
+	forLoop struct {
+		variable string
+		over     *expr
+		body     []statement
+	}
+	loopExit struct{ keyword string }
+	selector struct {
+		subject   *expr
+		cases     []selectorCase
+		otherwise []statement
+	}
+)
+
+type modifier struct {
+	name string
+	arg  *expr
+}
+
+type selectorCase struct {
+	labels []*expr
+	body   []statement
+}

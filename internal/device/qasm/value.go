@@ -1,0 +1,255 @@
+package qasm
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+)
+
+// value is a classical value. Integers have arbitrary precision because a
+// register of any width can be compared with a number.
+type value struct {
+	integer *big.Int // never modified; nil for a float
+	float   float64
+	// An integer wraps at width bits. Width 0 is a literal's, which adapts to
+	// the other operand.
+	width  int
+	signed bool
+}
+
+var (
+	one        = big.NewInt(1)
+	falseValue = value{integer: new(big.Int), width: 1}
+	trueValue  = value{integer: one, width: 1}
+
+	errDivisionByZero = errors.New("division by zero")
+	errTooLarge       = fmt.Errorf("integer is over the limit of %d bits", MaxBits)
+)
+
+func floatValue(f float64) value { return value{float: f} }
+
+func intValue(n int) value { return value{integer: big.NewInt(int64(n))} }
+
+func boolValue(b bool) value {
+	if b {
+		return trueValue
+	}
+	return falseValue
+}
+
+func (v value) isFloat() bool { return v.integer == nil }
+
+func (v value) asFloat() float64 {
+	if v.isFloat() {
+		return v.float
+	}
+	f, _ := v.integer.Float64()
+	return f
+}
+
+func (v value) isTrue() bool { return v.asFloat() != 0 }
+
+// with returns n wrapped into the integer type of v.
+func (v value) with(n *big.Int) (value, error) {
+	v.integer = n
+	if v.width == 0 {
+		if n.BitLen() > MaxBits {
+			return value{}, errTooLarge
+		}
+		return v, nil
+	}
+	modulus := new(big.Int).Lsh(one, uint(v.width))
+	v.integer = new(big.Int).Mod(n, modulus)
+	if v.signed && v.integer.Bit(v.width-1) == 1 {
+		v.integer.Sub(v.integer, modulus)
+	}
+	return v, nil
+}
+
+type typeKind uint8
+
+const (
+	typeQubit typeKind = iota
+	typeBool
+	typeUnsigned // bit and uint
+	typeSigned
+	typeFloat // float and angle, always 64 bits
+)
+
+// convert casts v to a type of the given kind and width.
+func convert(v value, kind typeKind, width int) (value, error) {
+	switch kind {
+	case typeBool:
+		return boolValue(v.isTrue()), nil
+	case typeFloat:
+		return floatValue(v.asFloat()), nil
+	}
+	n := v.integer
+	if v.isFloat() {
+		if !finite(v.float) {
+			return value{}, fmt.Errorf("cannot make an integer of %v", v.float)
+		}
+		n, _ = big.NewFloat(v.float).Int(nil)
+	}
+	return value{width: width, signed: kind == typeSigned}.with(n)
+}
+
+func finite(f float64) bool { return !math.IsNaN(f) && !math.IsInf(f, 0) }
+
+// load reads a value of the given kind from cells, lowest bit first.
+func load(memory Memory, cells []int, kind typeKind) (value, error) {
+	n := new(big.Int)
+	for i := len(cells) - 1; i >= 0; i-- {
+		n.SetBit(n, i, uint(memory[cells[i]]))
+	}
+	if kind == typeFloat {
+		return floatValue(math.Float64frombits(n.Uint64())), nil
+	}
+	return convert(value{integer: n}, kind, len(cells))
+}
+
+// store is the inverse of load.
+func store(memory Memory, cells []int, kind typeKind, v value) error {
+	v, err := convert(v, kind, len(cells))
+	if err != nil {
+		return err
+	}
+	if v.isFloat() {
+		v.integer = new(big.Int).SetUint64(math.Float64bits(v.float))
+	}
+	for i, cell := range cells {
+		memory[cell] = byte(v.integer.Bit(i))
+	}
+	return nil
+}
+
+func unaryOperation(operator string, v value) (value, error) {
+	switch {
+	case operator == "+":
+		return v, nil
+	case operator == "!":
+		return boolValue(!v.isTrue()), nil
+	case operator == "-" && v.isFloat():
+		return floatValue(-v.float), nil
+	case operator == "-":
+		return v.with(new(big.Int).Neg(v.integer))
+	case v.isFloat():
+		return value{}, errors.New("~ needs an integer")
+	}
+	return v.with(new(big.Int).Not(v.integer))
+}
+
+// bitOf is v[index]; a negative index counts from the top.
+func bitOf(v, index value) (value, error) {
+	if v.isFloat() || index.isFloat() {
+		return value{}, errors.New("only integers and bits can be indexed, and only by integers")
+	}
+	width := cmp.Or(v.width, MaxBits)
+	if i := index.asFloat(); i < -float64(width) || i >= float64(width) {
+		return value{}, fmt.Errorf("index %v is outside a register of size %d", i, width)
+	}
+	return boolValue(v.integer.Bit((int(index.integer.Int64())+width)%width) == 1), nil
+}
+
+var comparisons = map[string]func(order int) bool{
+	"==": func(order int) bool { return order == 0 },
+	"!=": func(order int) bool { return order != 0 },
+	"<":  func(order int) bool { return order < 0 },
+	"<=": func(order int) bool { return order <= 0 },
+	">":  func(order int) bool { return order > 0 },
+	">=": func(order int) bool { return order >= 0 },
+}
+
+func binaryOperation(operator string, a, b value) (value, error) {
+	floats := a.isFloat() || b.isFloat()
+	holds, compares := comparisons[operator]
+	switch {
+	case operator == "&&":
+		return boolValue(a.isTrue() && b.isTrue()), nil
+	case operator == "||":
+		return boolValue(a.isTrue() || b.isTrue()), nil
+	case compares && floats:
+		return boolValue(holds(cmp.Compare(a.asFloat(), b.asFloat()))), nil
+	case compares:
+		return boolValue(holds(a.integer.Cmp(b.integer))), nil
+	case floats:
+		return floatOperation(operator, a.asFloat(), b.asFloat())
+	case operator == "<<" || operator == ">>" || operator == "**":
+		return scale(operator, a, b.integer)
+	}
+	return integerOperation(operator, a, b)
+}
+
+func floatOperation(operator string, a, b float64) (value, error) {
+	switch operator {
+	case "+":
+		return floatValue(a + b), nil
+	case "-":
+		return floatValue(a - b), nil
+	case "*":
+		return floatValue(a * b), nil
+	case "/":
+		return floatValue(a / b), nil
+	case "%":
+		return floatValue(math.Mod(a, b)), nil
+	case "**":
+		return floatValue(math.Pow(a, b)), nil
+	}
+	return value{}, fmt.Errorf("%s needs integers", operator)
+}
+
+var integerOperations = map[string]func(z, x, y *big.Int) *big.Int{
+	"+": (*big.Int).Add, "-": (*big.Int).Sub, "*": (*big.Int).Mul,
+	"/": (*big.Int).Quo, "%": (*big.Int).Rem,
+	"&": (*big.Int).And, "|": (*big.Int).Or, "^": (*big.Int).Xor,
+}
+
+func integerOperation(operator string, a, b value) (value, error) {
+	operation, known := integerOperations[operator]
+	if !known {
+		return value{}, fmt.Errorf("%s does not apply to numbers", operator)
+	}
+	if (operator == "/" || operator == "%") && b.integer.Sign() == 0 {
+		return value{}, errDivisionByZero
+	}
+	result := value{width: max(a.width, b.width), signed: a.signed || b.signed}
+	return result.with(operation(new(big.Int), a.integer, b.integer))
+}
+
+// scale applies the operators whose result can dwarf their operands.
+func scale(operator string, a value, amount *big.Int) (value, error) {
+	switch {
+	case amount.Sign() < 0:
+		return value{}, fmt.Errorf("the right side of an integer %s is negative", operator)
+	case amount.Cmp(big.NewInt(MaxBits)) > 0:
+		return value{}, errTooLarge
+	case operator == "<<":
+		return a.with(new(big.Int).Lsh(a.integer, uint(amount.Int64())))
+	case operator == ">>":
+		return a.with(new(big.Int).Rsh(a.integer, uint(amount.Int64())))
+	case int64(a.integer.BitLen()-1)*amount.Int64() > MaxBits:
+		return value{}, errTooLarge
+	}
+	return a.with(new(big.Int).Exp(a.integer, amount, nil))
+}
+
+var constants = map[string]value{
+	"pi": floatValue(math.Pi), "π": floatValue(math.Pi),
+	"tau": floatValue(2 * math.Pi), "τ": floatValue(2 * math.Pi),
+	"euler": floatValue(math.E), "ℇ": floatValue(math.E),
+	"true": trueValue, "false": falseValue,
+}
+
+// functions has the names of both OpenQASM versions, and those that Qiskit
+// prints for parameter expressions.
+var functions = map[string]func(float64) float64{
+	"sin": math.Sin, "cos": math.Cos, "tan": math.Tan,
+	"arcsin": math.Asin, "arccos": math.Acos, "arctan": math.Atan,
+	"asin": math.Asin, "acos": math.Acos, "atan": math.Atan,
+	"exp": math.Exp, "log": math.Log, "ln": math.Log, "sqrt": math.Sqrt,
+	"floor": math.Floor, "ceiling": math.Ceil, "abs": math.Abs,
+	"sign": func(x float64) float64 { return float64(cmp.Compare(x, 0)) },
+	"conj": func(x float64) float64 { return x },
+}

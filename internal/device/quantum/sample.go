@@ -1,0 +1,196 @@
+package quantum
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sort"
+
+	"github.com/reprise-grid/reprise/internal/device/qasm"
+)
+
+// Noise is a device's error model. The zero value is a perfect device.
+type Noise struct {
+	// OneQubit and TwoQubit are the probabilities that a gate, without and with
+	// controls, is followed by a random Pauli error on its qubits.
+	OneQubit float64 `json:"one_qubit"`
+	TwoQubit float64 `json:"two_qubit"`
+	// Readout is the probability that a measurement records the wrong bit.
+	Readout float64 `json:"readout"`
+}
+
+// Validate checks that each rate is a probability.
+func (n Noise) Validate() error {
+	for _, p := range []float64{n.OneQubit, n.TwoQubit, n.Readout} {
+		if !(p >= 0 && p <= 1) {
+			return fmt.Errorf("noise rate %v is not between 0 and 1", p)
+		}
+	}
+	return nil
+}
+
+func (n Noise) after(g *qasm.Gate) float64 {
+	if g.Controls == 0 {
+		return n.OneQubit
+	}
+	return n.TwoQubit
+}
+
+// Sample runs independent shots, and calls each with every outcome as it is
+// drawn. It stops at the first error, which may be one from each.
+func Sample(ctx context.Context, circuit *qasm.Circuit, shots int, noise Noise, random *rand.Rand, each func(outcome string) error) error {
+	if shots < 1 || shots > MaxShots {
+		return fmt.Errorf("shots is %d: it must be from 1 to %d", shots, MaxShots)
+	}
+	if err := noise.Validate(); err != nil {
+		return err
+	}
+	s := sampler{
+		plan: newPlan(circuit), noise: noise, random: random,
+		state: newState(circuit.Qubits), memory: make(qasm.Memory, circuit.Bits),
+	}
+	if err := s.prepare(ctx); err != nil {
+		return err
+	}
+	for range shots {
+		if err := s.shot(ctx); err != nil {
+			return err
+		}
+		if err := each(circuit.Outcome(s.memory)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sampler draws one noisy trajectory for each shot.
+type sampler struct {
+	plan
+	noise  Noise
+	random *rand.Rand
+	state  state
+	memory qasm.Memory
+
+	// If the body is all gates, every shot in which none fails ends in the
+	// same state: ideal is its cumulative distribution, and failedBy[i] is the
+	// probability that some gate up to i fails.
+	ideal, failedBy []float64
+}
+
+func (s *sampler) prepare(ctx context.Context) error {
+	if slices.ContainsFunc(s.body, func(op qasm.Op) bool { return op.Kind != qasm.OpGate }) {
+		return nil
+	}
+	if err := s.run(ctx, math.MaxInt); err != nil {
+		return err
+	}
+	s.ideal = make([]float64, len(s.state))
+	total := 0.0
+	for i, amplitude := range s.state {
+		total += probability(amplitude)
+		s.ideal[i] = total
+	}
+	clean := 1.0
+	for i := range s.body {
+		clean *= 1 - s.noise.after(&s.body[i].Gate)
+		s.failedBy = append(s.failedBy, 1-clean)
+	}
+	return nil
+}
+
+// firstAbove returns the index of the first cumulative probability above x.
+func firstAbove(cumulative []float64, x float64) int {
+	return sort.Search(len(cumulative), func(i int) bool { return cumulative[i] > x })
+}
+
+func (s *sampler) shot(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	clear(s.memory)
+	firstFailure := qasm.None
+	if s.ideal != nil {
+		if firstFailure = firstAbove(s.failedBy, s.random.Float64()); firstFailure == len(s.body) {
+			s.readFinal(firstAbove(s.ideal, s.random.Float64()*s.ideal[len(s.ideal)-1]))
+			return nil
+		}
+	}
+	if err := s.run(ctx, firstFailure); err != nil {
+		return err
+	}
+	left, index := s.random.Float64(), 0
+	for i, amplitude := range s.state {
+		// Rounding must never pick an impossible state.
+		if p := probability(amplitude); p > 0 && left >= 0 {
+			left, index = left-p, i
+		}
+	}
+	s.readFinal(index)
+	return nil
+}
+
+// run executes the body from the start. The gate at firstFailure fails, those
+// before it do not, and those after it fail at random.
+func (s *sampler) run(ctx context.Context, firstFailure int) error {
+	s.state.restart()
+	meter := meter{ctx: ctx, stateSize: len(s.state)}
+	for pc := 0; pc < len(s.body); {
+		op, next := &s.body[pc], pc+1
+		err := meter.charge(op)
+		if err != nil {
+			return err
+		}
+		switch op.Kind {
+		case qasm.OpGate:
+			s.state.apply(&op.Gate)
+			if pc == firstFailure || pc > firstFailure && s.random.Float64() < s.noise.after(&op.Gate) {
+				s.depolarise(qubitsOf(op))
+			}
+		case qasm.OpClassical:
+			if next, err = op.Execute(pc, s.memory); err != nil {
+				return err
+			}
+		default:
+			s.measure(op)
+		}
+		pc = next
+	}
+	return nil
+}
+
+var paulis = [4]qasm.Matrix{qasm.Identity, qasm.PauliX, qasm.PauliY, qasm.PauliZ}
+
+// depolarise applies a uniformly random Pauli string, other than the identity.
+func (s *sampler) depolarise(qubits uint32) {
+	choice := 1 + s.random.Uint64N(1<<(2*bits.OnesCount32(qubits))-1)
+	for ; choice != 0; choice, qubits = choice>>2, qubits&(qubits-1) {
+		s.state.apply(&qasm.Gate{Matrix: paulis[choice&3], Target: bits.TrailingZeros32(qubits)})
+	}
+}
+
+func (s *sampler) measure(op *qasm.Op) {
+	odds := s.state.odds(op.Qubit)
+	var found byte
+	if s.random.Float64()*(odds[0]+odds[1]) < odds[1] {
+		found = 1
+	}
+	s.state.collapse(op, found, odds[found])
+	s.read(op, found)
+}
+
+func (s *sampler) readFinal(index int) {
+	for i := range s.final {
+		s.read(&s.final[i], valueOf(s.final[i].Qubit, index))
+	}
+}
+
+// read records a measurement, with readout error.
+func (s *sampler) read(op *qasm.Op, found byte) {
+	if s.random.Float64() < s.noise.Readout {
+		found ^= 1
+	}
+	record(s.memory, op, found)
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	// minHedge keeps a healthy cluster from seeing most requests twice.
+	minHedge   = 30 * time.Millisecond
+	maxHedge   = time.Second
+	minBackoff = 5 * time.Millisecond
+	maxBackoff = 250 * time.Millisecond
+)
+
+// Method is a unary method of the API, such as API.ListJobs.
+type Method[Req, Res any] func(API, context.Context, *connect.Request[Req]) (*connect.Response[Res], error)
+
+// Call makes a unary call with failover:
+//
+//	jobs, err := client.Call(ctx, c, client.API.ListJobs, &reprisev1.ListJobsRequest{})
+//
+// The call may reach several nodes, so the request must not change afterwards.
+func Call[Req, Res any](ctx context.Context, c *Client, method Method[Req, Res], req *Req) (*Res, error) {
+	return CallSlow(ctx, c, 0, method, req)
+}
+
+// CallSlow is Call for a request that a healthy node may take that long to answer.
+func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
+	type answer struct {
+		endpoint int
+		took     time.Duration
+		response *connect.Response[Res]
+		err      error
+	}
+	attempts, cancel := context.WithTimeout(ctx, c.retryFor+expected)
+	defer cancel()
+	var (
+		n        = len(c.apis)
+		answers  = make(chan answer, n)
+		busy     = make([]bool, n)
+		next     = int(c.preferred.Load())
+		retries  = retries{client: c}
+		hedge    = expected + min(max(3*time.Duration(c.latency.Load()), minHedge), maxHedge)
+		launch   = time.NewTimer(0)
+		lastSeen = errors.New("no node answered")
+	)
+	defer launch.Stop()
+	for {
+		select {
+		case <-launch.C:
+			for range n {
+				endpoint := next % n
+				next++
+				if busy[endpoint] {
+					continue
+				}
+				busy[endpoint] = true
+				go func() {
+					began := time.Now()
+					response, err := method(c.apis[endpoint], attempts, request(c, req))
+					answers <- answer{endpoint, time.Since(began), response, err}
+				}()
+				launch.Reset(hedge)
+				hedge *= 2
+				break
+			}
+		case a := <-answers:
+			busy[a.endpoint] = false
+			if a.err == nil {
+				c.preferred.Store(int32(a.endpoint))
+				if expected == 0 {
+					c.latency.Add((int64(a.took) - c.latency.Load()) / 16)
+				}
+				return a.response.Msg, nil
+			}
+			if attempts.Err() != nil {
+				continue
+			}
+			pause, err := retries.after(a.err)
+			if err != nil {
+				return nil, err
+			}
+			lastSeen = a.err
+			launch.Reset(pause)
+		case <-attempts.Done():
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			return nil, c.gaveUp(lastSeen)
+		}
+	}
+}
+
+// retries paces the attempts of one call or stream.
+type retries struct {
+	client   *Client
+	failures int
+}
+
+// after returns how long to wait before the next attempt, or why there is none.
+func (r *retries) after(err error) (time.Duration, error) {
+	if !transient(err) {
+		return 0, err
+	}
+	r.failures++
+	n := len(r.client.apis)
+	if r.failures >= 2*n && !r.client.reached.Load() {
+		return 0, fmt.Errorf("cannot reach the cluster at %s: %w; start it with `reprise up`, or check %s",
+			strings.Join(r.client.config.Endpoints, ", "), err, ConfigEnv)
+	}
+	if hint, ok := retryHint(err); ok {
+		return hint + rand.N(hint/4+1), nil
+	}
+	if r.failures < n {
+		return 0, nil
+	}
+	backoff := min(minBackoff<<min(r.failures-n, 8), maxBackoff)
+	return backoff/2 + rand.N(backoff/2), nil
+}
+
+func (c *Client) gaveUp(last error) error {
+	if connect.CodeOf(last) == connect.CodeUnknown {
+		last = connect.NewError(connect.CodeUnavailable, last)
+	}
+	return fmt.Errorf("gave up after %v: %w; `reprise cluster` shows what is unhealthy", c.retryFor, last)
+}
+
+// transient reports whether the same request may yet succeed, here or at another node.
+func transient(err error) bool {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return false
+	}
+	switch connect.CodeOf(err) {
+	case connect.CodeUnavailable, connect.CodeAborted, connect.CodeDeadlineExceeded, connect.CodeCanceled:
+		return true
+	case connect.CodeResourceExhausted:
+		_, hinted := retryHint(err)
+		return hinted
+	case connect.CodeUnknown, connect.CodeInternal, connect.CodeInvalidArgument:
+		// Connect gives these codes to a connection that breaks in mid-message.
+		return !connect.IsWireError(err)
+	default:
+		return false
+	}
+}
+
+func retryHint(err error) (time.Duration, bool) {
+	failure, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return 0, false
+	}
+	ms, err := strconv.ParseUint(failure.Meta().Get(RetryHeader), 10, 31)
+	return time.Duration(ms) * time.Millisecond, err == nil
+}

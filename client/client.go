@@ -1,0 +1,151 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+)
+
+const (
+	// UserHeader names the researcher for whom an operator acts.
+	UserHeader = "Reprise-User"
+	// RetryHeader, on an error, says how many milliseconds to wait before a retry.
+	RetryHeader = "Retry-After-Ms"
+
+	defaultRetryFor  = 20 * time.Second
+	maxResponseBytes = 256 << 20
+)
+
+// API is the generated client of one endpoint. Its method expressions, such as
+// API.ListJobs, are the arguments of Call.
+type API = reprisev1connect.RepriseServiceClient
+
+// Client talks to one cluster as one user. It is safe for concurrent use.
+type Client struct {
+	*cluster
+	http     *http.Client
+	retryFor time.Duration
+	user     string
+}
+
+// cluster is what the clients that derive from one New share.
+type cluster struct {
+	config    Config
+	transport *http.Transport
+	apis      []API
+	// preferred is the endpoint that last answered first.
+	preferred atomic.Int32
+	// latency is a moving average of the time to an answer, in nanoseconds.
+	latency atomic.Int64
+	reached atomic.Bool
+	// admitted is the latest epoch at which a submission was admitted.
+	admitted atomic.Uint64
+}
+
+// New returns a client. It connects on first use.
+func New(config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(config.CA)) {
+		return nil, errors.New(`"ca" in the client configuration holds no PEM certificate; copy it from the cluster's client.json`)
+	}
+	shared := &cluster{config: config, transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: 5 * time.Second,
+		ForceAttemptHTTP2:   true,
+		DisableCompression:  true,
+		// Pings are how a stream learns that its node is paused or cut off.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+	}}
+	c := &Client{cluster: shared, retryFor: defaultRetryFor}
+	c.http = &http.Client{Transport: authorizer{shared, ""}}
+	for _, endpoint := range config.Endpoints {
+		shared.apis = append(shared.apis, reprisev1connect.NewRepriseServiceClient(c.http, strings.TrimRight(endpoint, "/"),
+			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil)))
+	}
+	shared.preferred.Store(rand.Int32N(int32(len(shared.apis))))
+	return c, nil
+}
+
+// As returns a client with which an operator acts for a researcher. It shares c's connections.
+func (c *Client) As(user string) *Client {
+	derived := *c
+	derived.user = user
+	derived.http = &http.Client{Transport: authorizer{c.cluster, user}}
+	return &derived
+}
+
+// RetryingFor returns a client that gives up on a call, or on resuming a
+// stream, after d instead of 20 s. It shares c's connections.
+func (c *Client) RetryingFor(d time.Duration) *Client {
+	derived := *c
+	derived.retryFor = d
+	return &derived
+}
+
+// Config returns the configuration that the client was made from.
+func (c *Client) Config() Config { return c.config }
+
+// HTTP returns an HTTP client that trusts the cluster and presents the token.
+// Use it only for the cluster's endpoints.
+func (c *Client) HTTP() *http.Client { return c.http }
+
+// Endpoints lists the endpoints, starting with the one that last answered first.
+func (c *Client) Endpoints() []string {
+	all, first := c.config.Endpoints, c.preferred.Load()
+	return append(all[first:len(all):len(all)], all[:first]...)
+}
+
+// API returns the generated client of the endpoint that last answered first. It does not retry.
+func (c *Client) API() API {
+	return reprisev1connect.NewRepriseServiceClient(c.http, strings.TrimRight(c.Endpoints()[0], "/"))
+}
+
+// Close drops the idle connections of this client and of those that share them.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+func request[T any](c *Client, message *T) *connect.Request[T] {
+	r := connect.NewRequest(message)
+	if c.user != "" {
+		r.Header().Set(UserHeader, c.user)
+	}
+	return r
+}
+
+// authorizer adds the credentials to every request.
+type authorizer struct {
+	*cluster
+	user string
+}
+
+func (a authorizer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", "Bearer "+a.config.Token)
+	if a.user != "" {
+		r.Header.Set(UserHeader, a.user)
+	}
+	response, err := a.transport.RoundTrip(r)
+	if err == nil {
+		a.reached.Store(true)
+	}
+	return response, err
+}
+
+func raise(to *atomic.Uint64, value uint64) {
+	for old := to.Load(); old < value && !to.CompareAndSwap(old, value); {
+		old = to.Load()
+	}
+}

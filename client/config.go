@@ -1,0 +1,72 @@
+package client
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+)
+
+// ConfigEnv names the environment variable that holds the path of client.json.
+const ConfigEnv = "REPRISE_CONFIG"
+
+// Config is the content of client.json.
+type Config struct {
+	// Endpoints are the journal nodes' API addresses, such as "https://host:7400".
+	Endpoints []string `json:"endpoints"`
+	// CA is the PEM certificate of the cluster's authority.
+	CA string `json:"ca"`
+	// Token identifies a researcher or an operator.
+	Token string `json:"token"`
+	// ClusterKey verifies the cluster's signed hashes. It is base64 in the file.
+	ClusterKey ed25519.PublicKey `json:"cluster_key"`
+}
+
+// LoadConfig reads a client.json. An empty path means the file that REPRISE_CONFIG names.
+func LoadConfig(path string) (Config, error) {
+	if path == "" {
+		path = os.Getenv(ConfigEnv)
+	}
+	if path == "" {
+		return Config{}, fmt.Errorf("no cluster is configured; set %s to the client.json that `reprise up` wrote", ConfigEnv)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("cannot read the client configuration: %w; set %s to the client.json that `reprise up` wrote", err, ConfigEnv)
+	}
+	var config Config
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &config); err != nil {
+		return Config{}, fmt.Errorf("%s is not a client configuration: %w", path, err)
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Save writes the configuration to a file that only its owner can read.
+func (c Config) Save(path string) error {
+	text, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o600)
+}
+
+func (c Config) validate() error {
+	if len(c.Endpoints) == 0 {
+		return errors.New(`"endpoints" is empty; list the journal nodes, such as "https://host:7400"`)
+	}
+	for _, endpoint := range c.Endpoints {
+		if u, err := url.Parse(endpoint); err != nil || u.Scheme != "https" || u.Host == "" {
+			return fmt.Errorf(`endpoint %q is not of the form "https://host:port"`, endpoint)
+		}
+	}
+	if n := len(c.ClusterKey); n != 0 && n != ed25519.PublicKeySize {
+		return fmt.Errorf(`"cluster_key" has %d bytes, not the %d of an Ed25519 public key`, n, ed25519.PublicKeySize)
+	}
+	return nil
+}

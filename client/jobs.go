@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+// waitPoll bounds how long a paused node can hide a job's end from Wait.
+const waitPoll = 2 * time.Second
+
+// Submit returns the job once it is saved and admitted, or refused. However
+// often the request is retried, there is one job. An empty RequestId is filled
+// in, so submitting the same request again after an error is safe too.
+func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*reprisev1.Job, error) {
+	if !utf8.ValidString(req.Source) {
+		return nil, fmt.Errorf("%s is not UTF-8 text; save it as UTF-8", req.Filename)
+	}
+	if req.RequestId == "" {
+		req.RequestId = rand.Text()
+	}
+	response, err := CallSlow(ctx, c, minHedge, API.Submit, req)
+	if err != nil {
+		return nil, err
+	}
+	raise(&c.admitted, response.Job.GetStartEpoch())
+	return response.Job, nil
+}
+
+// Job returns a job's present state.
+func (c *Client) Job(ctx context.Context, job uint64) (*reprisev1.Job, error) {
+	response, err := Call(ctx, c, API.GetJob, &reprisev1.GetJobRequest{Job: job})
+	return response.GetJob(), err
+}
+
+// Wait returns the job once its state is final.
+func (c *Client) Wait(ctx context.Context, job uint64) (*reprisev1.Job, error) {
+	req := &reprisev1.GetJobRequest{Job: job, WaitMs: uint32(waitPoll.Milliseconds())}
+	for {
+		response, err := CallSlow(ctx, c, waitPoll, API.GetJob, req)
+		if err != nil || Final(response.Job.GetState()) {
+			return response.GetJob(), err
+		}
+	}
+}
+
+// Cancel asks for the job to be stopped. Its state is final only once it has.
+func (c *Client) Cancel(ctx context.Context, job uint64) (*reprisev1.Job, error) {
+	response, err := CallSlow(ctx, c, minHedge, API.Cancel, &reprisev1.CancelRequest{Job: job})
+	return response.GetJob(), err
+}
+
+// Finish makes the job refuse new inputs, drain, and receive "finish".
+func (c *Client) Finish(ctx context.Context, job uint64) (*reprisev1.Job, error) {
+	response, err := CallSlow(ctx, c, minHedge, API.Finish, &reprisev1.FinishRequest{Job: job})
+	return response.GetJob(), err
+}
+
+// Final reports whether a job in this state will never change again.
+func Final(state reprisev1.JobState) bool { return state >= reprisev1.JobState_JOB_STATE_SUCCEEDED }

@@ -66,3 +66,21 @@ func EpochHash(previous Hash, epoch Epoch, lanes []Hash) Hash {
 func JobHash(previous Hash, d CellDigest) Hash {
 	return sha256.Sum256(AppendDigests(previous[:], d))
 }
+
+// JoinHashes packs hashes end to end.
+func JoinHashes(hashes []Hash) []byte {
+	buf := make([]byte, 0, len(hashes)*sha256.Size)
+	for i := range hashes {
+		buf = append(buf, hashes[i][:]...)
+	}
+	return buf
+}
+
+// SplitHashes unpacks the whole hashes that JoinHashes packed.
+func SplitHashes(buf []byte) []Hash {
+	hashes := make([]Hash, len(buf)/sha256.Size)
+	for i := range hashes {
+		hashes[i] = Hash(buf[i*sha256.Size:])
+	}
+	return hashes
+}

@@ -23,12 +23,14 @@ const (
 
 // The journal nodes, and the lanes that they replicate. Lane 0 is the control lane.
 type Topology struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Nodes         []*JournalNode         `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Lanes         []*LaneConfig          `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Nodes   []*JournalNode         `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Lanes   []*LaneConfig          `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	// Workers that should run nothing.
+	DrainedWorkers []uint32 `protobuf:"varint,4,rep,packed,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -78,6 +80,13 @@ func (x *Topology) GetNodes() []*JournalNode {
 func (x *Topology) GetLanes() []*LaneConfig {
 	if x != nil {
 		return x.Lanes
+	}
+	return nil
+}
+
+func (x *Topology) GetDrainedWorkers() []uint32 {
+	if x != nil {
+		return x.DrainedWorkers
 	}
 	return nil
 }
@@ -789,11 +798,12 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\x91\x01\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xba\x01\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
-	"\x05lanes\x18\x03 \x03(\v2\x1e.reprise.journal.v1.LaneConfigR\x05lanes\"a\n" +
+	"\x05lanes\x18\x03 \x03(\v2\x1e.reprise.journal.v1.LaneConfigR\x05lanes\x12'\n" +
+	"\x0fdrained_workers\x18\x04 \x03(\rR\x0edrainedWorkers\"a\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +

@@ -1,0 +1,211 @@
+// Package ledger folds a lane's entries into what its replicas must remember:
+// how far producers, verification and checkpoints have come. Equal entries give
+// an equal ledger, so a saved one can stand in for a prefix of the log.
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Ledger is the state of one lane after some entry. Only Apply may change it.
+type Ledger struct {
+	Lane  model.LaneID
+	Index uint64
+	// Seal is the latest seal or marker.
+	Seal    model.Seal
+	Streams Streams
+	// Verified is the epoch through which the lane's digests are saved.
+	Verified model.Epoch
+	// Unchained holds the lane digests of the last epochs through Verified.
+	Unchained []model.Hash
+	// Checkpoints holds each shard's latest complete checkpoint, or nil.
+	Checkpoints []*journalpb.CheckpointRef
+	uploads     []*journalpb.CheckpointRef
+	// Divergences are the lane's own; the control lane has those of every lane.
+	Divergences []*journalpb.Divergence
+
+	Inputs, Crossings, Bytes, CarriedBytes uint64
+
+	// The rest is for the control lane alone.
+	Topology       *journalpb.Topology
+	Chained        model.Epoch
+	Hash           model.Hash
+	CheckpointTime model.Time
+}
+
+// New returns the ledger of an empty lane.
+func New(lane model.LaneID) *Ledger {
+	return &Ledger{
+		Lane:        lane,
+		Streams:     loadStreams(nil, model.Seal{}),
+		Checkpoints: make([]*journalpb.CheckpointRef, lane.Shards()),
+	}
+}
+
+// Apply folds in the next entry. An error means that this release cannot read the lane.
+func (l *Ledger) Apply(index uint64, entry []byte) error {
+	l.Index = index
+	l.Bytes += uint64(len(entry))
+	var in model.Input
+	for len(entry) > 0 {
+		n, err := in.Read(entry)
+		if err == nil {
+			err = l.apply(&in)
+		}
+		if err != nil {
+			return fmt.Errorf("lane %d, entry %d: %w", l.Lane, index, err)
+		}
+		entry = entry[n:]
+	}
+	return nil
+}
+
+func (l *Ledger) apply(in *model.Input) error {
+	l.Streams.Note(in)
+	if in.Kind.Carried() {
+		l.CarriedBytes += uint64(len(in.Body))
+	}
+	switch in.Kind {
+	case model.KindSeal, model.KindMarker:
+		return l.applySeal(in)
+	case model.KindCrossing:
+		l.Crossings++
+	case model.KindResults, model.KindClient, model.KindControl:
+		l.Inputs++
+	case model.KindDigests:
+		return decoded(in, l.applyDigests)
+	case model.KindHashes:
+		return decoded(in, l.applyHashes)
+	case model.KindChunk:
+		return decoded(in, func(c *journalpb.Chunk) error { return l.applyChunk(in, c) })
+	case model.KindEviction:
+		return decoded(in, func(d *journalpb.Divergence) error {
+			l.Divergences = append(l.Divergences, d)
+			return nil
+		})
+	case model.KindTopology:
+		return decoded(in, func(t *journalpb.Topology) error {
+			l.Topology = t
+			return nil
+		})
+	case model.KindDecision:
+	}
+	return nil
+}
+
+func decoded[M any, P interface {
+	*M
+	proto.Message
+}](in *model.Input, use func(P) error) error {
+	msg := P(new(M))
+	if err := proto.Unmarshal(in.Body, msg); err != nil {
+		return err
+	}
+	return use(msg)
+}
+
+func (l *Ledger) applySeal(in *model.Input) error {
+	seal, err := in.Seal()
+	if err != nil {
+		return err
+	}
+	if seal.Semantics > model.Semantics {
+		return fmt.Errorf("epoch %d follows semantics version %d, but this release knows only up to %d; upgrade this node",
+			seal.Epoch, seal.Semantics, model.Semantics)
+	}
+	if l.Seal.Epoch == 0 {
+		l.Verified = seal.Epoch - 1
+	} else if seal.Epoch != l.Seal.Epoch+1 {
+		return fmt.Errorf("epoch %d follows epoch %d", seal.Epoch, l.Seal.Epoch)
+	}
+	if seal.Checkpoint || l.Seal.Epoch == 0 {
+		l.CheckpointTime = seal.Time
+	}
+	l.Seal = seal
+	l.Streams.Advance(seal)
+	l.dropChained(seal.Chained)
+	return nil
+}
+
+// FirstUnchained returns the epoch of Unchained[0].
+func (l *Ledger) FirstUnchained() model.Epoch { return l.Verified + 1 - model.Epoch(len(l.Unchained)) }
+
+func (l *Ledger) dropChained(chained model.Epoch) {
+	if first := l.FirstUnchained(); chained >= first {
+		l.Unchained = l.Unchained[min(int(chained-first)+1, len(l.Unchained)):]
+	}
+}
+
+func (l *Ledger) applyDigests(d *journalpb.Digests) error {
+	cells, err := model.ReadDigests(d.Cells)
+	if err != nil {
+		return err
+	}
+	if model.Epoch(d.FromEpoch) != l.Verified+1 {
+		return fmt.Errorf("digests from epoch %d follow those through %d", d.FromEpoch, l.Verified)
+	}
+	for l.Verified < model.Epoch(d.ThroughEpoch) {
+		l.Verified++
+		n := 0
+		for n < len(cells) && cells[n].Epoch == l.Verified {
+			n++
+		}
+		l.Unchained, cells = append(l.Unchained, model.LaneDigest(cells[:n])), cells[n:]
+	}
+	return nil
+}
+
+func (l *Ledger) applyHashes(h *journalpb.Hashes) error {
+	if model.Epoch(h.FromEpoch) != l.Chained+1 || len(h.Hashes) == 0 || len(h.Hashes)%sha256.Size != 0 {
+		return fmt.Errorf("hashes from epoch %d do not follow those through %d", h.FromEpoch, l.Chained)
+	}
+	l.Chained += model.Epoch(len(h.Hashes) / sha256.Size)
+	l.Hash = model.Hash(h.Hashes[len(h.Hashes)-sha256.Size:])
+	l.dropChained(l.Chained)
+	return nil
+}
+
+// applyChunk tracks uploads. One that completes ends every other of its shard that is no newer.
+func (l *Ledger) applyChunk(in *model.Input, c *journalpb.Chunk) error {
+	if int(c.Shard) >= len(l.Checkpoints) {
+		return fmt.Errorf("chunk of shard %d, which does not exist", c.Shard)
+	}
+	if c.Epoch <= l.Checkpoints[c.Shard].GetEpoch() {
+		return nil
+	}
+	at := slices.IndexFunc(l.uploads, func(u *journalpb.CheckpointRef) bool { return u.Source == in.Source })
+	if at < 0 && in.Seq == 1 {
+		at = len(l.uploads)
+		l.uploads = append(l.uploads, &journalpb.CheckpointRef{
+			Shard: c.Shard, Epoch: c.Epoch, Source: in.Source, Total: c.Total, ResumeIndex: c.ResumeIndex,
+		})
+	}
+	if at < 0 || in.Seq != uint64(len(l.uploads[at].Indexes))+1 {
+		return nil
+	}
+	upload := l.uploads[at]
+	upload.Indexes = append(upload.Indexes, l.Index)
+	if len(upload.Indexes) == int(upload.Total) {
+		l.Checkpoints[upload.Shard] = upload
+		l.uploads = slices.DeleteFunc(l.uploads, func(u *journalpb.CheckpointRef) bool {
+			return u.Shard == upload.Shard && u.Epoch <= upload.Epoch
+		})
+	}
+	return nil
+}
+
+// CheckpointEpoch returns the oldest of the shards' latest checkpoints.
+func (l *Ledger) CheckpointEpoch() model.Epoch {
+	oldest := l.Checkpoints[0].GetEpoch()
+	for _, c := range l.Checkpoints {
+		oldest = min(oldest, c.GetEpoch())
+	}
+	return model.Epoch(oldest)
+}

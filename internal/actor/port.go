@@ -17,6 +17,8 @@ const (
 	PortTelemetry
 	// PortGateway carries the API's requests.
 	PortGateway
+	// PortTelemetryDisk writes and reads the record blocks that have left memory.
+	PortTelemetryDisk
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31

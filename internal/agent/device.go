@@ -1,0 +1,140 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// device is the agent's view of one device.
+type device struct {
+	index int
+	name  string
+	// failed is the driver's word, and listedDown the grid's.
+	failed, listedDown bool
+	// reported is the Seq of the latest control input about this device.
+	reported uint64
+
+	// Both lists are in order of start. begun holds the windows that have not
+	// been closed: a driver may still be holding their results.
+	upcoming, begun []*window
+	// acquired is the window that the driver has open, if any.
+	acquired *window
+}
+
+// window is a Window with its progress.
+type window struct {
+	Window
+	// until is when it really ends, which may be before End.
+	until model.Time
+	// cause is the causal epoch of its results.
+	cause model.Epoch
+	begun bool
+
+	nextCommand uint64
+	queued      map[uint64]*Command // by number
+	running     *Command
+
+	// batch holds packed items that are not yet offered, and results counts them.
+	batch   []byte
+	results int
+}
+
+func (w *window) cutShort(at model.Time) { w.until = min(w.until, at) }
+
+func (w *window) contains(t model.Time) bool { return w.Start <= t && t < w.until }
+
+func (d *device) begin(w *window) {
+	w.begun = true
+	d.begun = insertByStart(d.begun, w)
+}
+
+// settled reports whether the schedule reflects all that the agent has said about a device.
+func (a *Agent) settled(d *device) bool { return a.inCharge && a.applied >= d.reported }
+
+func (a *Agent) runnable(d *device) bool { return a.settled(d) && !d.failed && !d.listedDown }
+
+// runDevices brings every device up to the present, and sets the next alarm.
+func (a *Agent) runDevices() {
+	now := a.env.Now()
+	congested := a.outbox.producer.Buffered() > maxUnsavedBytes
+	for _, d := range a.devices {
+		a.switchWindows(now, d)
+		if d.acquired != nil && !congested {
+			a.startCommand(now, d.acquired)
+		}
+	}
+	var progress Progress
+	if !congested {
+		progress = a.driver.Poll(now, reporter{a})
+	}
+	wake := now + model.Time(heartbeatInterval)
+	if progress.Next != 0 {
+		wake = min(wake, progress.Next)
+	}
+	for _, d := range a.devices {
+		a.offerResults(d, min(progress.Through, now))
+		if w := d.acquired; w != nil {
+			wake = min(wake, w.until)
+			if !congested && w.ready() != nil && w.contains(now) {
+				wake = now
+			}
+		}
+		if len(d.upcoming) > 0 && a.runnable(d) {
+			wake = min(wake, d.upcoming[0].Start)
+		}
+	}
+	a.wakeAt(now, wake)
+}
+
+// switchWindows ends the open window if its time is up, and opens the next.
+func (a *Agent) switchWindows(now model.Time, d *device) {
+	if w := d.acquired; w != nil && (now >= w.until || !a.runnable(d)) {
+		a.release(now, d)
+	}
+	for a.runnable(d) && len(d.upcoming) > 0 && d.upcoming[0].Start <= now {
+		w := d.upcoming[0]
+		d.upcoming[0], d.upcoming = nil, d.upcoming[1:]
+		d.begin(w)
+		if w.contains(now) {
+			a.release(now, d)
+			d.acquired = w
+			a.driver.Acquire(now, &w.Window)
+		}
+	}
+}
+
+func (a *Agent) release(now model.Time, d *device) {
+	if w := d.acquired; w != nil {
+		d.acquired = nil
+		w.cutShort(now)
+		a.driver.Release(now, &w.Window)
+	}
+}
+
+// offerResults sends a device's new results to the journal, and closes each
+// window whose results are all in.
+func (a *Agent) offerResults(d *device, through model.Time) {
+	d.begun = slices.DeleteFunc(d.begun, func(w *window) bool {
+		// A cell must hear why a window was cut short before it hears that it
+		// closed, or it would take a failure for the end of its time. So the
+		// closing item waits for the grid, and is placed after its decision.
+		early := w.until < w.End
+		closes := w != d.acquired && w.until <= through && (!early || a.settled(d))
+		if !closes {
+			a.outbox.results(w)
+			return false
+		}
+		if early {
+			a.outbox.results(w)
+			w.cause = max(w.cause, a.epoch)
+		}
+		w.batch = (&model.Item{Flags: model.FlagClosed, Reservation: w.Reservation}).Append(w.batch)
+		a.outbox.results(w)
+		w.batch, w.running = nil, nil
+		w.cutShort(w.Start) // it takes nothing more, even if the clock steps back
+		a.dropCommands(w)
+		a.closed = append(a.closed, w)
+		return true
+	})
+}

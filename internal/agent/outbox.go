@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/producer"
+)
+
+// outbox numbers one incarnation's inputs, in one stream for each lane, and
+// tracks which are saved.
+type outbox struct {
+	producer *producer.Producer
+	source   uint64
+	streams  []stream // by lane
+	// The AgentStart lies in no later epoch than this, once it is saved.
+	startEpoch model.Epoch
+}
+
+type stream struct {
+	saved   uint64 // the highest Seq acknowledged
+	unsaved []offered
+}
+
+// offered is an input on its way to the journal.
+type offered struct {
+	ticket  uint64
+	window  *Window
+	results int
+}
+
+func newOutbox(p *producer.Producer, source uint64) *outbox {
+	return &outbox{producer: p, source: source}
+}
+
+// add numbers and offers an input, and returns its Seq.
+func (o *outbox) add(in model.Input, contents offered) uint64 {
+	lane := int(in.Cell.Lane())
+	for len(o.streams) <= lane {
+		o.streams = append(o.streams, stream{})
+	}
+	s := &o.streams[lane]
+	in.Source, in.Prev, in.Seq = o.source, s.saved, s.saved+uint64(len(s.unsaved))+1
+	contents.ticket = o.producer.Add(&in)
+	s.unsaved = append(s.unsaved, contents)
+	return in.Seq
+}
+
+func (o *outbox) control(control *journalpb.Control) (seq uint64) {
+	return o.add(model.Input{Kind: model.KindControl, Cell: model.Grid, Body: model.Marshal(control)}, offered{})
+}
+
+// results offers a window's batch of items, and empties it.
+func (o *outbox) results(w *window) {
+	if len(w.batch) == 0 {
+		return
+	}
+	o.add(model.Input{Kind: model.KindResults, Cell: w.Cell, Epoch: w.cause, Body: w.batch}, offered{window: &w.Window, results: w.results})
+	w.batch, w.results = w.batch[:0], 0
+}
+
+// collectSaved notes the inputs that have been acknowledged, and calls saved
+// for those that held results.
+func (o *outbox) collectSaved(saved func(w *Window, results int)) {
+	for lane := range o.streams {
+		s := &o.streams[lane]
+		if len(s.unsaved) == 0 {
+			continue
+		}
+		ticket, epoch := o.producer.Saved(model.LaneID(lane))
+		for len(s.unsaved) > 0 && s.unsaved[0].ticket <= ticket {
+			if first := s.unsaved[0]; first.results > 0 {
+				saved(first.window, first.results)
+			}
+			if model.LaneID(lane) == model.ControlLane && s.saved == 0 {
+				o.startEpoch = epoch
+			}
+			s.saved, s.unsaved = s.saved+1, s.unsaved[1:]
+		}
+	}
+}
+
+// startSaved returns the latest epoch in which the AgentStart can lie, if it is saved.
+func (o *outbox) startSaved() (model.Epoch, bool) {
+	return o.startEpoch, o.streams[model.ControlLane].saved > 0
+}

@@ -1,0 +1,166 @@
+package simulated
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/device/analog"
+	"github.com/reprise-grid/reprise/internal/device/qasm"
+	"github.com/reprise-grid/reprise/internal/device/quantum"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// request is the JSON that a program's run() sends.
+type request struct {
+	Program json.RawMessage    `json:"program"`
+	Shots   int                `json:"shots"`
+	Inputs  map[string]float64 `json:"inputs"`
+	Stream  bool               `json:"stream"`
+}
+
+type (
+	quantumShot struct {
+		Shot int    `json:"shot"`
+		Bits string `json:"bits"`
+	}
+	quantumOutcome struct {
+		Counts map[string]int `json:"counts"`
+	}
+	analogShot struct {
+		Shot   int       `json:"shot"`
+		Phases []float64 `json:"phases"`
+	}
+	analogOutcome struct {
+		// Phases is the last shot. Samples is every shot, unless they were streamed.
+		Phases  []float64   `json:"phases"`
+		Samples [][]float64 `json:"samples"`
+	}
+)
+
+var errResultTooLarge = fmt.Errorf("the result would be over the limit of %d bytes: take fewer shots in one command", model.MaxPayload)
+
+func decodeStrictly(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
+// execute runs the command's shots, and returns the value of its outcome.
+func (t *task) execute() (any, error) {
+	var r request
+	if err := decodeStrictly([]byte(t.command.Payload.GetJson()), &r); err != nil {
+		return nil, fmt.Errorf("a command is a JSON object with program, shots, inputs and stream: %w", err)
+	}
+	if t.device.GetDomain() == reprisev1.Domain_DOMAIN_QUANTUM {
+		return t.runCircuit(r)
+	}
+	return t.runOscillators(r)
+}
+
+func (t *task) runCircuit(r request) (any, error) {
+	var source string
+	if json.Unmarshal(r.Program, &source) != nil {
+		return nil, errors.New("a quantum device's program is OpenQASM text")
+	}
+	circuit, err := qasm.Compile(source, r.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	if circuit.Qubits > int(t.device.GetSize()) {
+		return nil, fmt.Errorf("the circuit's gates act on %d qubits, and %s has %d", circuit.Qubits, t.device.GetName(), t.device.GetSize())
+	}
+	counts := map[string]int{}
+	err = quantum.Sample(t.ctx, circuit, r.Shots, t.settings.noise, t.random, func(bits string) error {
+		if counts[bits]++; len(counts)*len(bits) > model.MaxPayload {
+			return errResultTooLarge
+		}
+		if r.Stream {
+			return t.finishShot(quantumShot{t.shots, bits})
+		}
+		return t.finishShot(nil)
+	})
+	return quantumOutcome{counts}, err
+}
+
+func (t *task) runOscillators(r request) (any, error) {
+	if len(r.Inputs) > 0 {
+		return nil, errors.New("an analog program takes no inputs: put the numbers in the program")
+	}
+	problem, err := decodeProblem(r.Program)
+	if err != nil {
+		return nil, err
+	}
+	// Independent noises add in quadrature. A negative sigma stays, to be refused.
+	problem.Sigma = math.Copysign(math.Hypot(problem.Sigma, t.settings.phaseNoise), problem.Sigma)
+	const bytesPerPhase = 18 // at least, nearly always
+	if !r.Stream && float64(r.Shots)*float64(len(problem.Omega))*bytesPerPhase > model.MaxPayload {
+		return nil, errResultTooLarge
+	}
+	outcome := analogOutcome{Samples: [][]float64{}}
+	err = analog.Run(t.ctx, problem, r.Shots, t.random, func(phases []float64) error {
+		outcome.Phases = phases
+		if r.Stream {
+			return t.finishShot(analogShot{t.shots, phases})
+		}
+		outcome.Samples = append(outcome.Samples, phases)
+		return t.finishShot(nil)
+	})
+	return outcome, err
+}
+
+func decodeProblem(data []byte) (*analog.Problem, error) {
+	var program struct {
+		Omega     []float64   `json:"omega"`
+		Couplings [][]float64 `json:"couplings"`
+		K         schedule    `json:"k"`
+		Ks        schedule    `json:"ks"`
+		Sigma     float64     `json:"sigma"`
+		Duration  float64     `json:"duration"`
+		Initial   []float64   `json:"initial"`
+	}
+	program.K = schedule{{Value: 1}}
+	if err := decodeStrictly(data, &program); err != nil {
+		return nil, fmt.Errorf("an analog device's program is a dict with omega, couplings, k, ks, sigma, duration and initial: %w", err)
+	}
+	problem := &analog.Problem{
+		Omega: program.Omega, K: analog.Schedule(program.K), Ks: analog.Schedule(program.Ks),
+		Sigma: program.Sigma, Duration: program.Duration, Initial: program.Initial,
+	}
+	isIndex := func(x float64) bool { return x == math.Trunc(x) && math.Abs(x) <= math.MaxInt32 }
+	for n, c := range program.Couplings {
+		if len(c) != 3 || !isIndex(c[0]) || !isIndex(c[1]) {
+			return nil, fmt.Errorf("coupling %d must be [i, j, strength], with whole numbers for i and j", n)
+		}
+		problem.Couplings = append(problem.Couplings, analog.Coupling{I: int(c[0]), J: int(c[1]), Strength: c[2]})
+	}
+	return problem, nil
+}
+
+// schedule is written as a constant, or as a list of [time, value] points.
+type schedule analog.Schedule
+
+var errBadSchedule = errors.New("k and ks are each a number, or a list of [time, value] points")
+
+func (s *schedule) UnmarshalJSON(data []byte) error {
+	var constant float64
+	if json.Unmarshal(data, &constant) == nil {
+		*s = schedule{{Value: constant}}
+		return nil
+	}
+	var points [][]float64
+	if json.Unmarshal(data, &points) != nil {
+		return errBadSchedule
+	}
+	*s = nil
+	for _, point := range points {
+		if len(point) != 2 {
+			return errBadSchedule
+		}
+		*s = append(*s, analog.Point{Time: point[0], Value: point[1]})
+	}
+	return nil
+}

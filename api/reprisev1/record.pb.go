@@ -442,8 +442,12 @@ type Delivery struct {
 	Sender uint64 `protobuf:"varint,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	Tag    int64  `protobuf:"zigzag64,4,opt,name=tag,proto3" json:"tag,omitempty"`
 	// A hash of the content.
-	Fingerprint   uint64 `protobuf:"fixed64,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Noisy         bool   `protobuf:"varint,6,opt,name=noisy,proto3" json:"noisy,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Noisy       bool   `protobuf:"varint,6,opt,name=noisy,proto3" json:"noisy,omitempty"`
+	// The error that the message reports, such as why a command has no result.
+	Error Reason `protobuf:"varint,7,opt,name=error,proto3,enum=reprise.v1.Reason" json:"error,omitempty"`
+	// The message is the outcome of the command whose Sent record has this tag.
+	Command       uint64 `protobuf:"varint,8,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +522,20 @@ func (x *Delivery) GetNoisy() bool {
 		return x.Noisy
 	}
 	return false
+}
+
+func (x *Delivery) GetError() Reason {
+	if x != nil {
+		return x.Error
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Delivery) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
 }
 
 // Each element of ints and floats is one telemetry record, and so is value.
@@ -599,12 +617,14 @@ func (x *Telemetry) GetValue() *Payload {
 
 // A message or a request was not carried out.
 type Rejection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Process       uint64                 `protobuf:"varint,1,opt,name=process,proto3" json:"process,omitempty"`
-	Kind          MessageKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=reprise.v1.MessageKind" json:"kind,omitempty"`
-	Sender        uint64                 `protobuf:"varint,3,opt,name=sender,proto3" json:"sender,omitempty"`
-	Tag           int64                  `protobuf:"zigzag64,4,opt,name=tag,proto3" json:"tag,omitempty"`
-	Reason        Reason                 `protobuf:"varint,5,opt,name=reason,proto3,enum=reprise.v1.Reason" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Process uint64                 `protobuf:"varint,1,opt,name=process,proto3" json:"process,omitempty"`
+	Kind    MessageKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=reprise.v1.MessageKind" json:"kind,omitempty"`
+	Sender  uint64                 `protobuf:"varint,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Tag     int64                  `protobuf:"zigzag64,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	Reason  Reason                 `protobuf:"varint,5,opt,name=reason,proto3,enum=reprise.v1.Reason" json:"reason,omitempty"`
+	// This is the outcome of the command whose Sent record has this tag.
+	Command       uint64 `protobuf:"varint,6,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +692,13 @@ func (x *Rejection) GetReason() Reason {
 		return x.Reason
 	}
 	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Rejection) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
 }
 
 // Something left the cell.
@@ -1317,26 +1344,29 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x05scope\x18\n" +
 	" \x01(\v2\x17.reprise.v1.ScopeChangeH\x00R\x05scope\x121\n" +
 	"\x06device\x18\v \x01(\v2\x17.reprise.v1.DeviceEventH\x00R\x06deviceB\x06\n" +
-	"\x04kind\"\xb3\x01\n" +
+	"\x04kind\"\xf7\x01\n" +
 	"\bDelivery\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.reprise.v1.MessageKindR\x04kind\x12\x16\n" +
 	"\x06sender\x18\x03 \x01(\x04R\x06sender\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\x12R\x03tag\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05noisy\x18\x06 \x01(\bR\x05noisy\"\x90\x01\n" +
+	"\x05noisy\x18\x06 \x01(\bR\x05noisy\x12(\n" +
+	"\x05error\x18\a \x01(\x0e2\x12.reprise.v1.ReasonR\x05error\x12\x18\n" +
+	"\acommand\x18\b \x01(\x04R\acommand\"\x90\x01\n" +
 	"\tTelemetry\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04ints\x18\x03 \x03(\x10R\x04ints\x12\x16\n" +
 	"\x06floats\x18\x04 \x03(\x01R\x06floats\x12)\n" +
-	"\x05value\x18\x05 \x01(\v2\x13.reprise.v1.PayloadR\x05value\"\xa8\x01\n" +
+	"\x05value\x18\x05 \x01(\v2\x13.reprise.v1.PayloadR\x05value\"\xc2\x01\n" +
 	"\tRejection\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.reprise.v1.MessageKindR\x04kind\x12\x16\n" +
 	"\x06sender\x18\x03 \x01(\x04R\x06sender\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\x12R\x03tag\x12*\n" +
-	"\x06reason\x18\x05 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"\xdd\x01\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x18\n" +
+	"\acommand\x18\x06 \x01(\x04R\acommand\"\xdd\x01\n" +
 	"\x04Sent\x12\x14\n" +
 	"\x04cell\x18\x01 \x01(\x04H\x00R\x04cell\x12\"\n" +
 	"\vreservation\x18\x02 \x01(\x04H\x00R\vreservation\x12\x1a\n" +
@@ -1445,8 +1475,8 @@ var file_reprise_v1_record_proto_goTypes = []any{
 	(*ScopeChange)(nil),        // 12: reprise.v1.ScopeChange
 	(*DeviceEvent)(nil),        // 13: reprise.v1.DeviceEvent
 	(*Fault)(nil),              // 14: reprise.v1.Fault
-	(*Payload)(nil),            // 15: reprise.v1.Payload
-	(Reason)(0),                // 16: reprise.v1.Reason
+	(Reason)(0),                // 15: reprise.v1.Reason
+	(*Payload)(nil),            // 16: reprise.v1.Payload
 	(Action)(0),                // 17: reprise.v1.Action
 	(Domain)(0),                // 18: reprise.v1.Domain
 	(JobState)(0),              // 19: reprise.v1.JobState
@@ -1464,24 +1494,25 @@ var file_reprise_v1_record_proto_depIdxs = []int32{
 	12, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
 	13, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
 	0,  // 11: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
-	15, // 12: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
-	0,  // 13: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
-	16, // 14: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
-	15, // 15: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
-	1,  // 16: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
-	16, // 17: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
-	17, // 18: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
-	16, // 19: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
-	2,  // 20: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
-	18, // 21: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
-	19, // 22: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
-	16, // 23: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
-	15, // 24: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 12: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
+	16, // 13: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
+	0,  // 14: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
+	15, // 15: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
+	16, // 16: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
+	1,  // 17: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
+	15, // 18: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
+	17, // 19: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
+	15, // 20: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
+	2,  // 21: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
+	18, // 22: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
+	19, // 23: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
+	15, // 24: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
+	16, // 25: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_record_proto_init() }

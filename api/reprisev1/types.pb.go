@@ -229,6 +229,7 @@ const (
 	Reason_REASON_DEVICE_TIMEOUT      Reason = 27
 	Reason_REASON_DEVICE_ERROR        Reason = 28
 	Reason_REASON_LATE                Reason = 29
+	Reason_REASON_TIMEOUT             Reason = 30
 )
 
 // Enum value maps for Reason.
@@ -264,6 +265,7 @@ var (
 		27: "REASON_DEVICE_TIMEOUT",
 		28: "REASON_DEVICE_ERROR",
 		29: "REASON_LATE",
+		30: "REASON_TIMEOUT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -296,6 +298,7 @@ var (
 		"REASON_DEVICE_TIMEOUT":      27,
 		"REASON_DEVICE_ERROR":        28,
 		"REASON_LATE":                29,
+		"REASON_TIMEOUT":             30,
 	}
 )
 
@@ -1308,7 +1311,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x10JOB_STATE_FAILED\x10\x06\x12\x17\n" +
 	"\x13JOB_STATE_CANCELLED\x10\a\x12\x18\n" +
 	"\x14JOB_STATE_TERMINATED\x10\b\x12\x15\n" +
-	"\x11JOB_STATE_REFUSED\x10\t*\xf4\x05\n" +
+	"\x11JOB_STATE_REFUSED\x10\t*\x88\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_JOB_ENDED\x10\x01\x12\x1e\n" +
@@ -1340,7 +1343,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x1a\x12\x19\n" +
 	"\x15REASON_DEVICE_TIMEOUT\x10\x1b\x12\x17\n" +
 	"\x13REASON_DEVICE_ERROR\x10\x1c\x12\x0f\n" +
-	"\vREASON_LATE\x10\x1d*]\n" +
+	"\vREASON_LATE\x10\x1d\x12\x12\n" +
+	"\x0eREASON_TIMEOUT\x10\x1e*]\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_NOTIFY\x10\x01\x12\x12\n" +

@@ -1,0 +1,194 @@
+package live
+
+import (
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor/wire"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// queueBytes bounds what waits for one peer. One message may pass it, however large.
+	queueBytes = 64 << 20
+	// connectTimeout is short, since the kernel's own retries slow down during a partition.
+	connectTimeout   = time.Second
+	handshakeTimeout = 10 * time.Second
+	// maxHandshakes bounds the memory that callers can hold before they prove who they are.
+	maxHandshakes          = 1024
+	minBackoff, maxBackoff = 10 * time.Millisecond, 200 * time.Millisecond
+	// crossingWindow is how close two connections must be to count as dialled at once.
+	crossingWindow = time.Second
+)
+
+// peer is the way to one other node, across connections.
+type peer struct {
+	node    *Node
+	id      model.NodeID
+	address atomic.Pointer[string]
+
+	trouble, forbidden warning
+
+	mu       sync.Mutex
+	queue    []wire.Frame
+	bytes    int
+	link     *link
+	dialling bool
+}
+
+func (n *Node) peer(id model.NodeID) *peer {
+	p, ok := n.peers.Load(id)
+	if !ok {
+		p, _ = n.peers.LoadOrStore(id, &peer{node: n, id: id})
+	}
+	return p.(*peer)
+}
+
+func (p *peer) enqueue(f wire.Frame) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.bytes >= queueBytes || p.link == nil && p.address.Load() == nil {
+		return false
+	}
+	p.queue, p.bytes = append(p.queue, f), p.bytes+f.Size+mailOverhead
+	if len(p.queue) == 1 {
+		p.kick()
+	}
+	return true
+}
+
+// kick gets the queue moving. The caller holds the lock.
+func (p *peer) kick() {
+	switch {
+	case len(p.queue) == 0:
+	case p.link != nil:
+		offer(p.link.wake, struct{}{})
+	case p.address.Load() == nil:
+		p.discard()
+	case !p.dialling:
+		p.dialling = p.node.launch(p.dial)
+	}
+}
+
+// discard empties the queue, since senders retry with fresher messages. The caller holds the lock.
+func (p *peer) discard() {
+	p.node.dropped.Add(uint64(len(p.queue)))
+	p.queue, p.bytes = nil, 0
+}
+
+// take swaps the queue for an empty slice, if the link is still the one in use.
+func (p *peer) take(l *link, spare []wire.Frame) []wire.Frame {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link != l {
+		return spare
+	}
+	batch := p.queue
+	p.queue, p.bytes = spare, 0
+	return batch
+}
+
+// dial connects for as long as messages wait and there is no link.
+func (p *peer) dial() {
+	for backoff := minBackoff; p.needsLink(); backoff = min(2*backoff, maxBackoff) {
+		if err := p.connect(); err != nil {
+			p.mu.Lock()
+			if p.link == nil {
+				p.discard()
+			}
+			p.mu.Unlock()
+			p.trouble.log(p.node, "cannot reach peer", "peer", p.id.String(), "error", err)
+		}
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-p.node.ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *peer) needsLink() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dialling = p.link == nil && len(p.queue) > 0
+	return p.dialling
+}
+
+func (p *peer) connect() error {
+	n := p.node
+	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(n.ctx, "tcp", *p.address.Load())
+	if err != nil {
+		return err
+	}
+	return n.establish(conn, tls.Client, n.config.TLS.MeshClient(p.id), true)
+}
+
+// adopt makes a link the one in use, and reports false if the present one is better.
+// A new link usually means that the old is dead; but when both nodes dial at once,
+// both must keep the same one, which is that of the lower id.
+func (p *peer) adopt(l *link) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if old := p.link; old != nil {
+		preferred := p.node.id < p.id
+		if old.dialled == preferred && l.dialled != preferred && time.Since(old.began) < crossingWindow {
+			return false
+		}
+		old.stop(errReplaced)
+	}
+	p.link = l
+	p.kick()
+	return true
+}
+
+var errReplaced = errors.New("replaced by a newer connection")
+
+func (p *peer) release(l *link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link == l {
+		p.link = nil
+		p.kick()
+	}
+}
+
+func (n *Node) accept() {
+	config, slots := n.config.TLS.MeshServer(), make(chan struct{}, maxHandshakes)
+	for {
+		conn, err := n.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			n.stop(err)
+			return
+		} else if err != nil {
+			n.refusals.log(n, "cannot accept mesh connections", "error", err)
+			time.Sleep(maxBackoff)
+			continue
+		}
+		slots <- struct{}{}
+		if !n.launch(func() {
+			defer func() { <-slots }()
+			if err := n.establish(conn, tls.Server, config, false); err != nil {
+				n.refusals.log(n, "mesh connection refused", "from", conn.RemoteAddr().String(), "error", err)
+			}
+		}) {
+			conn.Close()
+			return
+		}
+	}
+}
+
+// warning is a log line that a retrying peer could otherwise repeat without end.
+type warning struct{ last atomic.Int64 }
+
+func (w *warning) log(n *Node, text string, args ...any) {
+	const interval = 30 * time.Second
+	last, now := w.last.Load(), int64(time.Since(n.began)+interval)
+	if now-last >= int64(interval) && n.ctx.Err() == nil && w.last.CompareAndSwap(last, now) {
+		n.log.Warn(text, args...)
+	}
+}

@@ -1,0 +1,103 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+)
+
+// clients sends every class's client messages through one session.
+type clients struct {
+	*books
+	session *client.Session
+	senders []*sender
+	stopped bool
+}
+
+// sender is the clients of one class.
+type sender struct {
+	*arrivals
+	class   int
+	slots   []*slot
+	targets ranks
+	random  *rand.Rand
+	// latest holds the job that each slot's last message went to.
+	latest []uint64
+}
+
+func newClients(s *shared, slots [][]*slot) *clients {
+	c := &clients{books: newBooks(s)}
+	for class, settings := range s.plan.Classes {
+		c.senders = append(c.senders, &sender{
+			arrivals: newArrivals(s.plan.Workload, s.plan.ClientSource(class), settings.ClientPerS),
+			class:    class, slots: slots[class], latest: make([]uint64, settings.Jobs),
+			targets: newRanks(settings.Jobs, s.plan.Skew), random: draws(s.plan.Workload, drawTargets, class),
+		})
+	}
+	return c
+}
+
+func (c *clients) receive(reply *reprisev1.Reply) {
+	now := c.clock.now()
+	c.Lock()
+	defer c.Unlock()
+	c.reply(reply.Tag, now)
+}
+
+// run posts each message when it is due, until the end of the run.
+func (c *clients) run(ctx context.Context) error {
+	for {
+		now, next := c.clock.now(), never
+		for _, s := range c.senders {
+			for ; s.next <= now; s.advance() {
+				if err := c.post(s); err != nil {
+					return fmt.Errorf("sending a client message: %w", err)
+				}
+			}
+			next = min(next, s.next)
+		}
+		if next == never || !c.clock.until(ctx, max(next, now+tick)) {
+			c.Lock()
+			defer c.Unlock()
+			c.stopped = true
+			return nil
+		}
+	}
+}
+
+func (c *clients) post(s *sender) error {
+	target := s.targets.draw(s.random)
+	job := s.slots[target].current.Load().ID
+	if job != s.latest[target] {
+		c.session.Forget(s.latest[target])
+		s.latest[target] = job
+	}
+	in, payload := c.plan.Make(c.plan.ClientSource(s.class), s.ordinal, nil)
+	part, key := c.plan.ClientKey(in)
+	c.Lock()
+	c.offer(job, c.ledger(job), in, s.next)
+	c.Unlock()
+	return c.session.Post(client.Message{
+		Job: job, Part: part, Key: key, Tag: in.Tag, WantReply: c.plan.WantsReply(in),
+		Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: payload}},
+	}, c.acknowledge)
+}
+
+func (c *clients) acknowledge(err error) {
+	if err != nil {
+		c.fail(fmt.Errorf("a client message was not saved: %w", err))
+		return
+	}
+	c.Lock()
+	defer c.Unlock()
+	c.saved++
+}
+
+func (c *clients) progress() (saved uint64, done bool) {
+	c.Lock()
+	defer c.Unlock()
+	return c.saved, c.stopped && c.saved == c.offered
+}

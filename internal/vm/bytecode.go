@@ -1,0 +1,191 @@
+package vm
+
+// instruction is one step of the register machine. What a, b and c mean is in
+// opTable. No instruction writes its result before it has read its operands.
+type instruction struct {
+	op      opcode
+	a, b, c int32
+}
+
+type opcode uint8
+
+// The numbers appear in encoded programs.
+const (
+	opMove       opcode = iota // a = b
+	opCheck                    // fail if local a is unset
+	opGetGlobal                // a = globals[b]
+	opSetGlobal                // globals[a] = b
+	opMakeCell                 // a = a cell holding a
+	opGetCell                  // a = contents of cell b
+	opSetCell                  // contents of cell a = b
+	opGetFree                  // a = contents of the function's cell number b
+	opAdd                      // a = b + c, and so on to opOrInPlace
+	opSub                      //
+	opMul                      //
+	opDiv                      //
+	opFloorDiv                 //
+	opMod                      //
+	opAnd                      //
+	opOr                       //
+	opXor                      //
+	opShl                      //
+	opShr                      //
+	opAddInPlace               //
+	opOrInPlace                //
+	opIn                       // a = b in c
+	opCompare                  // a = whether b and c have one of the relations; see relation
+	opJumpWhen   = opCompare + relationCount
+)
+
+const (
+	opNeg        opcode = opJumpWhen + relationCount + iota // a = -b
+	opPos                                                   // a = +b
+	opInvert                                                // a = ~b
+	opNot                                                   // a = not b
+	opJump                                                  // go to a
+	opJumpIf                                                // go to a if b
+	opJumpIfNot                                             // go to a if not b
+	opIterate                                               // a, a+1 = b, a cursor at its start
+	opNext                                                  // if b, b+1 has an element: c = it; go to a
+	opList                                                  // a = [c registers from b]
+	opTuple                                                 // a = (c registers from b)
+	opDict                                                  // a = {}
+	opAppend                                                // a.append(b)
+	opToTuple                                               // a = tuple(b)
+	opPutNew                                                // a[b] = c, refusing a repeated key
+	opIndex                                                 // a = b[c]
+	opSetIndex                                              // a[b] = c
+	opSlice                                                 // a = b[b+1 : b+2 : b+3]
+	opAttr                                                  // a = b.names[c]
+	opUnpack                                                // c registers from a = elements of b
+	opClosure                                               // a = protos[c], with defaults from b
+	opCall                                                  // a = b(arguments from b+1, as in sites[c])
+	opCallConst                                             // the same, calling the site's constant
+	opCallMethod                                            // the same, calling the site's method of b
+	opReturn                                                // return b
+	opCount
+)
+
+// relation is a comparison operator. It is added to opCompare, or to opJumpWhen
+// for an instruction that goes to a if the relation holds between b and c.
+// Values are totally ordered, so relation^1 is the exact opposite.
+type relation = opcode
+
+const (
+	relEq relation = iota
+	relNe
+	relLt
+	relGe
+	relGt
+	relLe
+	relationCount
+)
+
+// holds interprets the sign of a three-way comparison.
+func holds(r relation, sign int) bool {
+	const masks = 0b011_100_110_001_101_010 // for each relation: greater, equal, less
+	return masks>>(3*uint(r)+uint(sign+1))&1 != 0
+}
+
+// operand says how the validator checks one field of an instruction.
+type operand uint8
+
+const (
+	unused       operand = iota
+	aRegister            //
+	aLocal               // a register that has a name
+	aValue               // a register, or if negative the constant ^n
+	aPair                // two registers
+	aQuad                // four registers
+	aRun                 // c registers
+	aCount               //
+	aTarget              // an instruction
+	aGlobal              //
+	aFree                //
+	aName                //
+	aProto               // whose defaults start at register b
+	aSite                // whose arguments follow register b
+	firstOfGroup         // checked with the aProto beside it
+)
+
+var opTable = func() (table [opCount][3]operand) {
+	table = [opCount][3]operand{
+		opMove: {aRegister, aValue}, opCheck: {aLocal},
+		opGetGlobal: {aRegister, aGlobal}, opSetGlobal: {aGlobal, aValue},
+		opMakeCell: {aLocal}, opGetCell: {aRegister, aLocal}, opSetCell: {aLocal, aValue},
+		opGetFree: {aRegister, aFree},
+		opNeg:     {aRegister, aValue}, opPos: {aRegister, aValue},
+		opInvert: {aRegister, aValue}, opNot: {aRegister, aValue},
+		opJump: {aTarget}, opJumpIf: {aTarget, aValue}, opJumpIfNot: {aTarget, aValue},
+		opIterate: {aPair, aValue}, opNext: {aTarget, aPair, aRegister},
+		opList: {aRegister, aRun, aCount}, opTuple: {aRegister, aRun, aCount}, opDict: {aRegister},
+		opAppend: {aRegister, aValue}, opToTuple: {aRegister, aValue},
+		opPutNew: {aRegister, aValue, aValue}, opSetIndex: {aValue, aValue, aValue},
+		opIndex: {aRegister, aValue, aValue}, opSlice: {aRegister, aQuad},
+		opAttr: {aRegister, aValue, aName}, opUnpack: {aRun, aValue, aCount},
+		opClosure: {aRegister, firstOfGroup, aProto},
+		opCall:    {aRegister, aRegister, aSite}, opCallConst: {aRegister, aRegister, aSite},
+		opCallMethod: {aRegister, aRegister, aSite},
+		opReturn:     {unused, aValue},
+	}
+	for op := opAdd; op < opJumpWhen; op++ {
+		table[op] = [3]operand{aRegister, aValue, aValue}
+	}
+	for op := opJumpWhen; op < opNeg; op++ {
+		table[op] = [3]operand{aTarget, aValue, aValue}
+	}
+	return table
+}()
+
+func (op opcode) isCall() bool { return op >= opCall && op <= opCallMethod }
+
+// callSite describes the arguments of a call. In the registers they come in
+// this order: positional, named, *args, **kwargs.
+type callSite struct {
+	target         int // a constant for opCallConst, a name for opCallMethod
+	positional     int
+	names          []string
+	star, starStar bool
+}
+
+func (s *callSite) registers() int {
+	return s.positional + len(s.names) + count(s.star) + count(s.starStar)
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// proto is a compiled function. Its first registers are its locals, and the
+// first of those are the named parameters, then *args, then **kwargs.
+type proto struct {
+	name            string
+	locals          []string
+	params          int // named ones, of which the last keywordOnly have no position
+	keywordOnly     int
+	varargs, kwargs bool
+	defaults        int // 0, or params
+	captures        []capture
+	registers       int
+	code            []instruction
+	places          []place // one for each instruction
+
+	// Set by link.
+	program *Program
+	index   int
+	arity   int // the number of arguments that need no binding, or -1
+}
+
+// capture is a free variable: a register of the enclosing function or, if
+// negative, that function's own free variable ^from.
+type capture struct {
+	name string
+	from int32
+}
+
+type place struct{ line, col int32 }
+
+func (p *proto) inPrelude() bool { return p.program == prelude }

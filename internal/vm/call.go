@@ -1,0 +1,237 @@
+package vm
+
+import (
+	"slices"
+	"strings"
+)
+
+// arguments are those of one call, before they are bound to parameters. The
+// slices may point into the caller's registers.
+type arguments struct {
+	positional []Value
+	names      []string
+	values     []Value
+}
+
+// callInstruction calls a builtin, or pushes the frame of a function. The new
+// frame starts at the first argument, so plain arguments are never copied.
+func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []Value) {
+	program := f.fn.proto.program
+	site := &program.sites[in.c]
+	m.fuel += fuelCall
+
+	var b *builtin
+	var receiver Value
+	callee := regs[in.b]
+	switch in.op {
+	case opCallConst:
+		callee = program.constants[site.target]
+	case opCallMethod:
+		if receiver, b = callee, program.methods[site.target].of(callee); b == nil {
+			callee = m.mustAttr(receiver, program.names[site.target])
+		}
+	}
+
+	rest := regs[in.b+1:]
+	a := arguments{positional: rest[:site.positional]}
+	if len(site.names) > 0 || site.star || site.starStar {
+		m.expand(&a, site, rest[site.positional:])
+	}
+	base := int(f.base + in.b + 1)
+
+	switch kind := callee.Kind(); {
+	case b != nil:
+	case kind == KindFunction:
+		if fn := callee.function(); fn.proto.arity == site.positional && site.registers() == site.positional {
+			m.push(t, fn, base, site.positional)
+		} else {
+			m.pushBound(t, fn, base, a)
+		}
+		return
+	case kind == KindBuiltin:
+		if b = callee.builtin(); b.fn == nil {
+			b = m.hostFuncs[b.hostIndex]
+		}
+	case kind == KindMethod:
+		b, receiver = callee.method().builtin, callee.method().elems[0]
+		if methodTables[b.name].of(receiver) != b {
+			raise(CodeType, "bad saved state: %s has no method %s", receiver.Kind(), b.name)
+		}
+	default:
+		raise(CodeType, "invalid call of non-function (%s)", kind)
+	}
+
+	c := &m.call
+	c.Thread, c.callee, c.receiver = t, b, receiver
+	c.args, c.kwNames, c.kwValues = a.positional, nil, nil
+	if n := len(a.positional); len(a.names) > 0 || n < b.required || n > len(b.params) && !b.varargs {
+		m.bindBuiltin(c, a)
+	}
+	if b.keyed != nil && hasKey(c) {
+		m.pushBound(t, b.keyed, base, a)
+		return
+	}
+	c.active = true
+	regs[in.a] = b.fn(m, c)
+	c.active = false
+}
+
+// expand adds the named, *args and **kwargs arguments that regs starts with.
+func (m *Machine) expand(a *arguments, site *callSite, regs []Value) {
+	a.names, a.values, regs = site.names, regs[:len(site.names)], regs[len(site.names):]
+	if site.star {
+		more := m.elements(regs[0])
+		m.alloc(product(len(a.positional)+len(more), valueBytes))
+		a.positional, regs = slices.Concat(a.positional, more), regs[1:]
+	}
+	if site.starStar {
+		m.addKeywords(a, regs[0])
+	}
+}
+
+func (m *Machine) addKeywords(a *arguments, keywords Value) {
+	if keywords.Kind() != KindDict {
+		raise(CodeType, "argument after ** must be a dict, not %s", keywords.Kind())
+	}
+	m.alloc(product(len(a.names)+len(keywords.dict().entries), 2*valueBytes))
+	explicit := a.names
+	a.names, a.values = slices.Clip(a.names), slices.Clip(a.values)
+	for key, value := range keywords.Items {
+		name, ok := key.AsString()
+		if !ok || len(name) > MaxNameBytes {
+			raise(CodeType, "keywords must be strings of at most %d bytes, not %s", MaxNameBytes, key)
+		}
+		if m.findName(explicit, name) >= 0 {
+			raise(CodeArgument, "got multiple values for keyword argument %q", name)
+		}
+		a.names, a.values = append(a.names, name), append(a.values, value)
+	}
+}
+
+func (m *Machine) findName(names []string, name string) int {
+	m.charge(fuelProbe + product(len(names), 1+int64(len(name))/16))
+	return slices.Index(names, name)
+}
+
+// bind fills slots, one for each of params, from a. The first byPosition
+// parameters take positional arguments. It returns the arguments left over.
+func (m *Machine) bind(callee string, params []string, byPosition int, slots []Value, a arguments) (extra arguments) {
+	clear(slots)
+	extra.positional = a.positional[copy(slots[:byPosition], a.positional):]
+	for i, name := range a.names {
+		switch slot := m.findName(params, name); {
+		case slot < 0:
+			m.charge(2 * fuelObject)
+			extra.names, extra.values = append(extra.names, name), append(extra.values, a.values[i])
+		case slots[slot].IsAbsent():
+			slots[slot] = a.values[i]
+		default:
+			raise(CodeArgument, "%s: got multiple values for parameter %q", callee, name)
+		}
+	}
+	return extra
+}
+
+// checkBinding refuses missing arguments, and extra ones that have no home.
+func checkBinding(callee string, params []string, required []Value, extra arguments, varargs, kwargs bool) {
+	takes := func() string {
+		if len(params) == 0 {
+			return "it has no named parameters"
+		}
+		return "its parameters are " + strings.Join(params, ", ")
+	}
+	if len(extra.positional) > 0 && !varargs {
+		raise(CodeArgument, "%s: got %d too many positional arguments; %s", callee, len(extra.positional), takes())
+	}
+	if len(extra.names) > 0 && !kwargs {
+		raise(CodeArgument, "%s: unexpected keyword argument %q; %s", callee, extra.names[0], takes())
+	}
+	if i := slices.Index(required, Value{}); i >= 0 {
+		raise(CodeArgument, "%s: missing argument for %s", callee, params[i])
+	}
+}
+
+func (m *Machine) bindBuiltin(c *Call, a arguments) {
+	b := c.callee
+	slots := m.bound[:len(b.params)]
+	extra := m.bind(b.name, b.params, len(slots), slots, a)
+	checkBinding(b.name, b.params, slots[:b.required], extra, b.varargs, b.kwargs)
+	if len(extra.positional) == 0 { // or else every parameter was given by position
+		c.args = slots
+	}
+	c.kwNames, c.kwValues = extra.names, extra.values
+}
+
+// pushBound is push for any call.
+func (m *Machine) pushBound(t *Thread, fn *function, base int, a arguments) {
+	p := fn.proto
+	m.charge(fuelCall + int64(p.params)*fuelProbe)
+	params := p.locals[:p.params]
+	m.slots = slices.Grow(m.slots[:0], p.params+2)
+	slots := m.slots[:p.params]
+	extra := m.bind(p.name, params, p.params-p.keywordOnly, slots, a)
+	for i, fallback := range fn.elems[:p.defaults] {
+		slots[i] = slots[i].or(fallback)
+	}
+	checkBinding(p.name, params, slots, extra, p.varargs, p.kwargs)
+	if p.varargs {
+		slots = append(slots, m.sequenceOf(KindTuple, extra.positional...))
+	}
+	if p.kwargs {
+		kwargs := m.newDict(KindDict)
+		m.putKeywords(kwargs.dict(), extra.names, extra.values)
+		slots = append(slots, kwargs)
+	}
+	m.push(t, fn, base, 0)
+	copy(t.stack[base:], slots)
+	clear(slots)
+}
+
+func (m *Machine) putKeywords(d *dict, names []string, values []Value) {
+	for i, name := range names {
+		m.put(d, copyText(m, KindString, name), values[i])
+	}
+}
+
+// push starts a frame at base, whose first args registers are already set.
+func (m *Machine) push(t *Thread, fn *function, base, args int) {
+	if len(t.frames) >= MaxCallDepth {
+		raise(CodeDepth, "more than %d nested calls; use a loop", MaxCallDepth)
+	}
+	top := base + fn.proto.registers
+	m.fuel += int64(fn.proto.registers+len(t.stack)-base) / 2 // clearing them, now and on return
+	if top > int(t.peak) {
+		m.alloc(int64(top-int(t.peak))*valueBytes + frameBytes)
+		t.peak = int32(top)
+	}
+	clear(t.stack[base+args:])
+	t.resize(top)
+	t.frames = append(t.frames, frame{fn: fn, base: int32(base)})
+}
+
+// resize sets the length of the stack. What it cuts off must already be zero.
+func (t *Thread) resize(n int) {
+	if n > cap(t.stack) {
+		t.stack = append(make([]Value, 0, n+len(t.stack)/4), t.stack...)
+	}
+	t.stack = t.stack[:n]
+}
+
+// leave returns from the last frame. If that ends the thread, it returns result.
+func (m *Machine) leave(t *Thread, result Value) Value {
+	last := len(t.frames) - 1
+	if last == 0 {
+		if t.top {
+			m.Freeze()
+		}
+		t.Stop()
+		return result.or(None)
+	}
+	clear(t.stack[t.frames[last].base:])
+	t.frames[last] = frame{}
+	t.frames = t.frames[:last]
+	caller := &t.frames[last-1]
+	t.resize(int(caller.base) + caller.fn.proto.registers)
+	t.deliver(result)
+	return Value{}
+}

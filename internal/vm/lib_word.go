@@ -1,0 +1,107 @@
+package vm
+
+// A word is an int read as unsigned, with arithmetic that wraps around.
+
+const (
+	golden  = 0x9e3779b97f4a7c15
+	fuelMix = 3
+)
+
+// mix is one step of SplitMix64: its increment, then its finalizer.
+func mix(x uint64) uint64 {
+	x += golden
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func builtinMix(m *Machine, c *Call) Value {
+	x, rounds := c.Arg(0), int(c.intOr(1, 1))
+	if rounds < 0 {
+		c.reject(CodeValue, "rounds must not be negative")
+	}
+	if x.isInt() {
+		m.chargeEach(rounds, fuelMix)
+		w := x.n
+		for range rounds {
+			w = mix(w)
+		}
+		return Int(int64(w))
+	}
+	if x.Kind() != KindWords {
+		panic(c.BadArg(0, "an int or an array of words"))
+	}
+	m.chargeEach(rounds, fuelMix+int64(x.Len())) // independent words overlap in the processor
+	v := m.newArray(KindWords, x.Len())
+	from, to := x.array(), v.array()
+	if rounds == 0 {
+		copy(to, from)
+	}
+	for range rounds {
+		for i, w := range from {
+			to[i] = mix(w)
+		}
+		from = to
+	}
+	return v
+}
+
+// wordOp applies any binary operator but opDiv.
+func wordOp(op opcode, x, y uint64) uint64 {
+	switch op {
+	case opAdd:
+		return x + y
+	case opSub:
+		return x - y
+	case opMul:
+		return x * y
+	case opShl:
+		return x << y
+	case opShr:
+		return x >> y
+	case opFloorDiv, opMod:
+		if y == 0 {
+			panic(errZeroDivision())
+		}
+		if op == opMod {
+			return x % y
+		}
+		return x / y
+	}
+	return bitwise(op, x, y)
+}
+
+func wordFunctions() []definition {
+	// fold applies op from left to right over all the arguments.
+	fold := func(op opcode) func(*Machine, *Call) Value {
+		return func(m *Machine, c *Call) Value {
+			m.charge(int64(len(c.args)))
+			w := c.word(0)
+			for i := 1; i < len(c.args); i++ {
+				w = wordOp(op, w, c.word(i))
+			}
+			return Int(int64(w))
+		}
+	}
+	return []definition{
+		{"add", "x, y, *", fold(opAdd)},
+		{"sub", "x, y", fold(opSub)},
+		{"mul", "x, y, *", fold(opMul)},
+		{"div", "x, y", fold(opFloorDiv)},
+		{"mod", "x, y", fold(opMod)},
+		{"shl", "x, bits", fold(opShl)},
+		{"shr", "x, bits", fold(opShr)},
+		{"less", "x, y", func(_ *Machine, c *Call) Value { return Bool(c.word(0) < c.word(1)) }},
+		{"hex", "x", func(m *Machine, c *Call) Value { return copyText(m, KindString, hexWord(c.word(0))) }},
+		{"to_float", "x", func(_ *Machine, c *Call) Value { return Float(unsignedToFloat(c.word(0))) }},
+		{"counter", "n, start?, step?", func(m *Machine, c *Call) Value {
+			v := m.toArray(KindWords, Int(c.int(0)))
+			next, step, elems := uint64(c.intOr(1, 0)), uint64(c.intOr(2, 1)), v.array()
+			for i := range elems {
+				elems[i] = next
+				next += step
+			}
+			return v
+		}},
+	}
+}

@@ -1,0 +1,130 @@
+package vm
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Config is the part of a machine that is not saved.
+type Config struct {
+	// Host provides the functions that the program names. It may be nil.
+	Host *Host
+	// MemoryLimit bounds live data, in bytes. Zero means DefaultMemoryLimit.
+	MemoryLimit int64
+	// Roots reports every thread and value that the host keeps, and the bytes
+	// of its own records. It is called, rarely, from within Run and from any
+	// method of Machine that returns an error.
+	Roots func(c *Census)
+	// Owner becomes Machine.Owner.
+	Owner any
+}
+
+// Machine is one running instance of a program: its globals, and the fuel and
+// memory accounts that its threads share.
+type Machine struct {
+	// Owner is for the host's use.
+	Owner any
+
+	program   *Program
+	hostFuncs []*builtin
+	roots     func(c *Census)
+	limit     int64
+
+	// Saved state.
+	globals   []Value
+	frozen    bool
+	fuel      int64 // all that was ever charged
+	used      int64 // live bytes at the last census, plus all allocated since
+	threshold int64 // the value of used beyond which a census is due
+
+	// Scratch space.
+	running  *Thread
+	opStart  int64  // fuel when the current operation began
+	nextMark header // above every mark in every object
+	call     Call
+	bound    [maxBuiltinParams]Value // the arguments of a builtin
+	slots    []Value                 // those of a function, which a builtin may start
+	copies   []Value
+	buffer   []byte
+}
+
+// NewMachine returns a machine whose top level has not yet run.
+func NewMachine(program *Program, config Config) (*Machine, error) {
+	limit := cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
+	if limit < 0 || limit > maxMemoryLimit {
+		return nil, fmt.Errorf("memory limit %d is not between 0 and %d bytes", limit, int64(maxMemoryLimit))
+	}
+	m := &Machine{
+		Owner: config.Owner, program: program, roots: config.Roots, limit: limit,
+		globals: make([]Value, len(program.globals)), threshold: limit, nextMark: 1,
+	}
+	m.call.Machine = m
+	for _, standIn := range program.hostFuncs {
+		if config.Host == nil || config.Host.funcs[standIn.name] == nil {
+			return nil, fmt.Errorf("%s calls %s, which this release does not provide", program.filename, standIn.name)
+		}
+		m.hostFuncs = append(m.hostFuncs, config.Host.funcs[standIn.name])
+	}
+	return m, nil
+}
+
+// Program returns the program that m runs.
+func (m *Machine) Program() *Program { return m.program }
+
+// Global returns a global variable, or the absent Value if it is not set.
+func (m *Machine) Global(name string) Value {
+	if i := slices.Index(m.program.globals, name); i >= 0 {
+		return m.globals[i]
+	}
+	return Value{}
+}
+
+// Fuel returns all the fuel charged so far, inside Run and outside it.
+func (m *Machine) Fuel() int64 { return m.fuel }
+
+// Charge adds the host's own work to the fuel account. Call it before the work.
+func (m *Machine) Charge(fuel int64) (err error) {
+	defer catch(&err)
+	m.enter()
+	m.charge(fuel)
+	return nil
+}
+
+// charge pays for work that is about to be done.
+func (m *Machine) charge(fuel int64) {
+	m.afford(fuel)
+	m.fuel += fuel
+}
+
+// afford checks that the current operation could pay that much more.
+func (m *Machine) afford(fuel int64) {
+	if fuel > MaxOpFuel-(m.fuel-m.opStart) {
+		panic(errTooCostly())
+	}
+}
+
+func errTooCostly() *Error {
+	return Errorf(CodeCost, "one operation needs more than %d fuel; split the work into smaller steps", MaxOpFuel)
+}
+
+func (m *Machine) chargeEach(n int, fuel int64) { m.charge(product(n, fuel)) }
+func (m *Machine) chargeBytes(n int)            { m.charge(int64(n) / bytesPerFuel) }
+
+// product multiplies sizes that are not negative. It saturates far above every
+// limit, and far enough below overflow that results can be added.
+func product(n int, each int64) int64 {
+	const huge = 1 << 56
+	if (int64(n)|each)>>28 != 0 && each != 0 && int64(n) > huge/each {
+		return huge
+	}
+	return int64(n) * each
+}
+
+// enter begins an operation that the host asked for.
+func (m *Machine) enter() {
+	if m.running == nil {
+		m.opStart = m.fuel
+	}
+	m.settle()
+}

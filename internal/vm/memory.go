@@ -1,0 +1,235 @@
+package vm
+
+// Memory is limited in two steps. Every allocation adds to Machine.used. When
+// that passes a threshold, a census replaces it with the size of what is still
+// reachable, and only that is held against the limit. A census runs between
+// operations, when nothing is reachable from Go variables alone; one operation
+// can allocate at most the limit on top of the threshold.
+
+// Memory returns the live bytes at the last census plus all allocated since.
+func (m *Machine) Memory() int64 { return m.used }
+
+// Alloc counts memory that the host is about to use on the program's behalf.
+// If the host keeps it, Config.Roots must report it with Census.Bytes.
+func (m *Machine) Alloc(bytes int64) (err error) {
+	defer catch(&err)
+	m.enter()
+	m.reserve(bytes)
+	return nil
+}
+
+// alloc pays for one new object.
+func (m *Machine) alloc(bytes int64) {
+	m.reserve(bytes)
+	m.charge(fuelObject + bytes/bytesPerFuel)
+}
+
+func (m *Machine) reserve(bytes int64) {
+	if bytes > m.limit || m.used+bytes > m.threshold+m.limit {
+		panic(m.errMemory())
+	}
+	m.used += bytes
+}
+
+func (m *Machine) errMemory() *Error {
+	return Errorf(CodeMemory, "out of memory: the limit is %d bytes of live data", m.limit)
+}
+
+// settle takes a census if one is due.
+func (m *Machine) settle() {
+	if m.used > m.threshold {
+		m.takeCensus()
+	}
+}
+
+func (m *Machine) takeCensus() {
+	c := &Census{walk: m.newWalk()}
+	for _, v := range m.globals {
+		c.Value(v)
+	}
+	if m.running != nil {
+		c.thread(m.running)
+	}
+	if m.roots != nil {
+		m.roots(c)
+	}
+	m.used = c.bytes
+	if !m.call.active {
+		clear(m.bound[:]) // or it could keep garbage alive
+	}
+	m.fuel += c.fuel
+	m.opStart += c.fuel // the operation that happened to trigger it is not to blame
+	if m.used > m.limit {
+		m.threshold = m.limit
+		panic(m.errMemory())
+	}
+	// Leaving room for half the limit keeps the cost per allocated byte bounded.
+	m.threshold = max(m.limit, m.used+m.limit/2)
+}
+
+// walk numbers the objects that one traversal has met, in their headers. That
+// is several times faster than a map. Only one walk can be in use at a time.
+type walk struct {
+	m     *Machine
+	first header
+}
+
+func (m *Machine) newWalk() walk { return walk{m, m.nextMark} }
+
+// meet returns the object's number, counting from 0, and whether it is new.
+func (w walk) meet(h *header) (number int, isNew bool) {
+	mark := *h &^ frozenBit
+	if isNew = mark < w.first; isNew {
+		mark = w.m.nextMark
+		w.m.nextMark++
+		*h = *h&frozenBit | mark
+	}
+	return int(mark - w.first), isNew
+}
+
+// eachChild calls f for every value that v holds directly.
+func eachChild(v Value, f func(Value)) {
+	switch kind := v.Kind(); {
+	case kind.hasElems():
+		for _, e := range v.seq().elems {
+			f(e)
+		}
+	case kind == KindDict || kind == KindSet:
+		for _, e := range v.dict().entries {
+			f(e.key)
+			f(e.value)
+		}
+	}
+}
+
+// ownBytes is the logical size of v without the values that it holds.
+func ownBytes(v Value) int64 {
+	switch kind := v.Kind(); {
+	case kind == KindStruct:
+		return objectBytes + v.record().shape.bytes + int64(len(v.seq().elems))*valueBytes
+	case kind.hasElems():
+		return objectBytes + int64(len(v.seq().elems))*valueBytes
+	case v.isArray():
+		return valueBytes + 8*int64(v.Len())
+	case kind == KindDict || kind == KindSet:
+		return dictBytes + int64(len(v.dict().entries))*entryBytes
+	case v.isText():
+		if _, constant := v.constantIndex(); !constant {
+			return textBytes(int64(v.Len()))
+		}
+	case v.header() != nil:
+		return objectBytes
+	}
+	return 0
+}
+
+func textBytes(length int64) int64 {
+	if length > shortString {
+		return objectBytes + length
+	}
+	return length
+}
+
+func (t *Thread) bytes() int64 {
+	return threadBytes + int64(t.peak)*valueBytes + int64(len(t.frames))*(frameBytes+objectBytes)
+}
+
+// Census adds up a machine's live data. The result does not depend on the
+// order in which roots are reported.
+type Census struct {
+	walk
+	bytes, fuel int64
+	pending     []Value
+}
+
+// Bytes counts memory that the host keeps on the program's behalf.
+func (c *Census) Bytes(n int64) {
+	c.bytes += n
+	c.fuel += fuelVisit
+}
+
+// Value counts v and all that it reaches.
+func (c *Census) Value(v Value) {
+	c.add(v)
+	for len(c.pending) > 0 {
+		next := c.pending[len(c.pending)-1]
+		c.pending = c.pending[:len(c.pending)-1]
+		eachChild(next, c.add)
+	}
+}
+
+// Thread counts t and all that it reaches. Report each thread once.
+func (c *Census) Thread(t *Thread) {
+	if t != nil && t != c.m.running {
+		c.thread(t)
+	}
+}
+
+func (c *Census) thread(t *Thread) {
+	c.bytes += t.bytes()
+	c.fuel += fuelCacheMiss
+	for _, f := range t.frames {
+		if !f.fn.proto.inPrelude() {
+			c.Value(object(KindFunction, f.fn))
+		}
+	}
+	for _, v := range t.stack {
+		c.Value(v)
+	}
+}
+
+func (c *Census) add(v Value) {
+	c.fuel += fuelVisit
+	if h := v.header(); h != nil {
+		if _, isNew := c.meet(h); !isNew {
+			return
+		}
+		c.fuel += fuelCacheMiss
+		c.pending = append(c.pending, v)
+		if v.Kind() == KindList {
+			// Spare capacity is not counted, so a list that shrank gives it up.
+			if list := v.seq(); cap(list.elems) > 2*len(list.elems) {
+				list.elems = append([]Value(nil), list.elems...)
+			}
+		}
+	}
+	c.bytes += ownBytes(v)
+}
+
+// Frozen reports whether the globals are frozen.
+func (m *Machine) Frozen() bool { return m.frozen }
+
+// Freeze makes the globals, and all that they reach, immutable, so that threads
+// can share them. Run calls it when the top level ends. A host that lets the
+// top level start other threads calls it first; assigning a global then fails.
+func (m *Machine) Freeze() {
+	if m.frozen {
+		return
+	}
+	m.frozen = true
+	var pending []Value
+	freeze := func(v Value) {
+		m.fuel += fuelVisit
+		if !v.immutable() {
+			m.fuel += fuelCacheMiss
+			*v.header() |= frozenBit
+			pending = append(pending, v)
+		}
+	}
+	for _, v := range m.globals {
+		freeze(v)
+	}
+	for len(pending) > 0 {
+		next := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		eachChild(next, freeze)
+	}
+}
+
+// mutable checks that the object v may be changed, and returns it.
+func mutable(v Value) Value {
+	if v.header().frozen() {
+		raise(CodeFrozen, "cannot change a frozen %s: globals are shared and read-only once the top level has run, so work on a copy", v.Kind())
+	}
+	return v
+}

@@ -1,0 +1,242 @@
+package vm
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+	"unicode/utf8"
+)
+
+// printer builds text, paying for each piece before it is added.
+type printer struct {
+	m    *Machine
+	buf  []byte
+	path []Value // the containers being printed, to spot cycles
+	// cut, if set, is the length after which the text is abandoned.
+	cut int
+}
+
+func (p *printer) put(s string) {
+	if p.cut > 0 && len(p.buf)+len(s) > p.cut {
+		p.buf = append(p.buf, s[:p.cut-len(p.buf)]...)
+		panic(errTooCostly())
+	}
+	p.m.reserve(int64(len(s)))
+	p.m.charge(fuelProbe + 2*int64(len(s))/bytesPerFuel)
+	p.buf = append(p.buf, s...)
+}
+
+// result returns the text as a string. Its bytes were counted by put.
+func (p *printer) result() Value {
+	p.m.alloc(objectBytes)
+	return String(string(p.buf))
+}
+
+// briefBytes is the length of the longest Value.String.
+const briefBytes = 256
+
+// String returns repr(v), cut short if it is long. It charges no machine.
+func (v Value) String() (text string) {
+	p := printer{m: scratchMachine(), cut: briefBytes}
+	defer func() {
+		if r := recover(); r != nil {
+			text = string(bytes.ToValidUTF8(p.buf, nil)) + "..."
+		}
+	}()
+	p.repr(v)
+	return string(p.buf)
+}
+
+// Str returns str(v).
+func (m *Machine) Str(v Value) (_ string, err error) {
+	defer catch(&err)
+	m.enter()
+	return m.str(v.or(None)).text(), nil
+}
+
+func (m *Machine) str(v Value) Value {
+	if v.Kind() == KindString {
+		return v
+	}
+	p := printer{m: m}
+	if v.Kind() == KindBytes {
+		p.validText(v.text())
+	} else {
+		p.repr(v)
+	}
+	return p.result()
+}
+
+func (p *printer) str(v Value) {
+	if v.Kind() == KindString {
+		p.put(v.text())
+	} else {
+		p.repr(v)
+	}
+}
+
+func (p *printer) int(i int64) {
+	var digits [20]byte
+	p.m.charge(fuelObject)
+	p.put(string(strconv.AppendInt(digits[:0], i, 10)))
+}
+
+func (p *printer) float(f float64) {
+	var digits [32]byte
+	p.put(string(p.m.formatFloat(digits[:0], f, 'g', -1)))
+}
+
+// formatFloat is strconv.AppendFloat with Starlark's spellings.
+func (m *Machine) formatFloat(dst []byte, f float64, verb byte, precision int) []byte {
+	switch {
+	case math.IsNaN(f):
+		return append(dst, "nan"...)
+	case math.IsInf(f, 1):
+		return append(dst, "+inf"...)
+	case math.IsInf(f, -1):
+		return append(dst, "-inf"...)
+	}
+	m.charge(fuelFloatText)
+	if precision >= 0 { // may need long arithmetic on every digit
+		_, exponent := math.Frexp(f)
+		size := max(exponent, -exponent)
+		m.charge(int64(2*fuelFloatText + size*size/64 + 4*size + precision))
+	}
+	dst = strconv.AppendFloat(dst, f, verb, precision, 64)
+	if precision < 0 && !bytes.ContainsAny(dst, ".eE") {
+		dst = append(dst, ".0"...)
+	}
+	return dst
+}
+
+func (p *printer) repr(v Value) {
+	p.m.charge(fuelVisit)
+	switch kind := v.Kind(); kind {
+	case KindNone:
+		p.put("None")
+	case KindBool:
+		p.put([...]string{"False", "True"}[count(v == True)])
+	case KindInt:
+		p.int(v.int())
+	case KindFloat:
+		p.float(v.float())
+	case KindString:
+		p.quote(v.text(), starlarkEscape)
+	case KindBytes:
+		p.put("b")
+		p.quote(v.text(), starlarkEscape)
+	case KindRange:
+		p.span(v.span())
+	case KindList:
+		p.container(v, "[", "]")
+	case KindTuple:
+		p.container(v, "(", [...]string{")", ",)"}[count(v.Len() == 1)])
+	case KindDict:
+		p.container(v, "{", "}")
+	case KindStruct:
+		p.container(v, "struct(", ")")
+	case KindSet, KindInts, KindFloats, KindWords:
+		p.container(v, kind.String()+"([", "])")
+	case KindFunction:
+		p.put("<function " + v.FunctionName() + ">")
+	case KindBuiltin:
+		p.put("<built-in function " + v.builtin().name + ">")
+	case KindMethod:
+		p.put("<built-in method " + v.method().builtin.name + " of " + v.method().elems[0].Kind().String() + " value>")
+	case KindModule:
+		p.put(`<module "` + v.module().name + `">`)
+	default:
+		p.put("<" + kind.String() + ">")
+	}
+}
+
+func (p *printer) span(s span) {
+	p.put("range(")
+	if s.start != 0 || s.step != 1 {
+		p.int(s.start)
+		p.put(", ")
+	}
+	p.int(s.at(s.count))
+	if s.step != 1 {
+		p.put(", ")
+		p.int(s.step)
+	}
+	p.put(")")
+}
+
+func (p *printer) container(v Value, opening, closing string) {
+	p.put(opening)
+	kind := v.Kind()
+	p.m.charge(fuelObject + int64(len(p.path)))
+	if (kind == KindList || kind == KindDict) && slices.Contains(p.path, v) {
+		p.put("..." + closing)
+		return
+	}
+	deeper(len(p.path))
+	p.path = append(p.path, v)
+	separator := ""
+	separate := func() {
+		p.put(separator)
+		separator = ", "
+	}
+	if kind == KindDict || kind == KindStruct {
+		for key, value := range v.Items {
+			if separate(); kind == KindDict {
+				p.repr(key)
+				p.put(": ")
+			} else {
+				p.put(key.text())
+				p.put(" = ")
+			}
+			p.repr(value)
+		}
+	} else {
+		for e := range p.m.each(v) {
+			if separate(); kind == KindWords {
+				p.put(hexWord(e.n))
+			} else {
+				p.repr(e)
+			}
+		}
+	}
+	p.path = p.path[:len(p.path)-1]
+	p.put(closing)
+}
+
+func hexWord(w uint64) string { return "0x" + strconv.FormatUint(w, 16) }
+
+// quote writes s between double quotes. It escapes control characters, quotes,
+// backslashes and bytes that are not valid UTF-8, and nothing else.
+func (p *printer) quote(s string, escape func(b byte) string) {
+	if p.cut > 0 {
+		s = s[:min(len(s), p.cut)]
+	}
+	p.m.chargeEach(len(s), 2)
+	p.put(`"`)
+	plain := 0
+	for i := 0; i < len(s); {
+		r, size := utf8.DecodeRuneInString(s[i:])
+		if size == 1 && (r < ' ' || r == '"' || r == '\\' || r >= 0x7f) {
+			p.m.charge(fuelObject)
+			p.put(s[plain:i])
+			p.put(escape(s[i]))
+			plain = i + 1
+		}
+		i += size
+	}
+	p.put(s[plain:])
+	p.put(`"`)
+}
+
+const hexDigits = "0123456789abcdef"
+
+func starlarkEscape(b byte) string {
+	switch {
+	case b == '"' || b == '\\':
+		return string([]byte{'\\', b})
+	case '\a' <= b && b <= '\r':
+		return string([]byte{'\\', "abtnvfr"[b-'\a']})
+	}
+	return string([]byte{'\\', 'x', hexDigits[b>>4], hexDigits[b&15]})
+}

@@ -1,0 +1,170 @@
+package vm
+
+const stateMagic = "RPSS"
+
+// A saved value starts with its Kind, with savedFrozen added if it is a frozen
+// object, or with one of the other tags.
+const (
+	savedFrozen    = 0x80
+	savedReference = 0x40 // an object that was written before, by number
+	savedConstant  = 0x41 // a long string of the program, by number
+	savedHostFunc  = 0x42
+)
+
+// Encoder saves a machine together with the threads and values that its host
+// keeps, preserving aliases and cycles. Equal states give equal bytes. Nothing
+// else may use the machine between NewEncoder and Finish.
+//
+// An object's kind and size are written where it is first met, and its
+// contents follow from a queue, so that no depth of nesting needs recursion.
+type Encoder struct {
+	writer
+	walk    walk
+	pending []Value
+	// Shapes are numbered by content, as their identity is not part of the state.
+	shapeNumbers map[string]int
+	shapeCache   map[*Shape]int
+}
+
+// NewEncoder starts saving m at the end of dst. It writes the globals and the
+// accounts; the host adds the rest, and reads it back in the same order.
+func (m *Machine) NewEncoder(dst []byte) *Encoder {
+	e := &Encoder{
+		writer: writer{append(dst, stateMagic...)}, walk: m.newWalk(),
+		shapeNumbers: map[string]int{}, shapeCache: map[*Shape]int{},
+	}
+	e.Uint(SemanticsVersion)
+	e.word(m.program.checksum)
+	e.Bool(m.frozen)
+	e.Int(m.fuel)
+	e.Int(m.used)
+	e.Int(m.threshold)
+	for _, v := range m.globals {
+		e.Value(v)
+	}
+	return e
+}
+
+// Finish returns the bytes.
+func (e *Encoder) Finish() []byte { return e.buf }
+
+// Thread writes t, which may be nil. Write each thread once.
+func (e *Encoder) Thread(t *Thread) {
+	if e.Bool(t != nil); t == nil {
+		return
+	}
+	e.size(int(t.status))
+	e.Bool(t.top)
+	e.word(t.random)
+	e.size(int(t.peak))
+	e.size(len(t.frames))
+	for _, f := range t.frames {
+		p := f.fn.proto
+		if e.Bool(p.inPrelude()); p.inPrelude() {
+			e.size(p.index)
+		} else {
+			e.Value(object(KindFunction, f.fn))
+		}
+		e.size(int(f.pc))
+	}
+	for _, v := range t.stack {
+		e.Value(v)
+	}
+}
+
+// Value writes v, which may be absent, and all that it reaches.
+func (e *Encoder) Value(v Value) {
+	e.head(v)
+	for i := 0; i < len(e.pending); i++ {
+		e.contents(e.pending[i])
+	}
+	e.pending = e.pending[:0]
+}
+
+func (e *Encoder) head(v Value) {
+	kind := v.Kind()
+	tag := byte(kind)
+	if h := v.header(); h != nil {
+		if number, isNew := e.walk.meet(h); !isNew {
+			e.byte(savedReference)
+			e.size(number)
+			return
+		}
+		if h.frozen() {
+			tag |= savedFrozen
+		}
+	}
+	if v.isText() {
+		if index, ok := v.constantIndex(); ok {
+			e.byte(savedConstant)
+			e.size(index)
+			return
+		}
+	}
+	if kind == KindBuiltin && v.builtin().fn == nil {
+		e.byte(savedHostFunc)
+		e.size(v.builtin().hostIndex)
+		return
+	}
+	e.byte(tag)
+	switch kind {
+	case KindString, KindBytes:
+		e.String(v.text())
+	case KindInts, KindFloats, KindWords:
+		e.size(v.Len())
+		e.words(v.array())
+	case KindBuiltin:
+		e.String(v.builtin().name)
+	case KindModule:
+		e.String(v.module().name)
+	case KindList, KindTuple:
+		e.size(v.Len())
+	case KindDict, KindSet:
+		e.size(len(v.dict().entries))
+		e.Uint(uint64(v.dict().version))
+	case KindStruct:
+		e.sharedShape(v.record().shape)
+	case KindFunction:
+		e.size(v.function().proto.index)
+	case KindMethod:
+		e.String(v.method().builtin.name)
+		e.byte(byte(v.method().elems[0].Kind()))
+	default:
+		e.scalar(v)
+	}
+	if kind.hasElems() || kind == KindDict || kind == KindSet {
+		e.pending = append(e.pending, v)
+	}
+}
+
+// sharedShape writes a shape's number, followed the first time by its names.
+func (e *Encoder) sharedShape(s *Shape) {
+	if number, ok := e.shapeCache[s]; ok {
+		e.size(number)
+		return
+	}
+	var names writer
+	names.shape(s)
+	number, known := e.shapeNumbers[string(names.buf)]
+	if !known {
+		number = len(e.shapeNumbers)
+		e.shapeNumbers[string(names.buf)] = number
+	}
+	e.shapeCache[s] = number
+	if e.size(number); !known {
+		e.buf = append(e.buf, names.buf...)
+	}
+}
+
+func (e *Encoder) contents(v Value) {
+	if v.Kind().hasElems() {
+		eachChild(v, e.head)
+		return
+	}
+	for _, entry := range v.dict().entries {
+		if e.head(entry.key); !entry.key.IsAbsent() {
+			e.head(entry.value)
+			e.Uint(uint64(entry.hash)) // the key may still be empty when it is read back
+		}
+	}
+}

@@ -1,0 +1,320 @@
+package vm
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Message is a value made ready for another thread of the same machine.
+type Message struct {
+	// Value shares nothing mutable with the original.
+	Value Value
+	// Fingerprint is the XXH64 of the canonical encoding, and Size its length.
+	Fingerprint uint64
+	Size        int
+}
+
+// Pack copies and fingerprints v. It refuses what AppendValue refuses.
+func (m *Machine) Pack(v Value) (message Message, err error) {
+	defer catch(&err)
+	m.enter()
+	encoded := m.encodeInScratch(v)
+	return Message{m.copyGraph(v.or(None)), xxhash.Sum64(encoded), len(encoded)}, nil
+}
+
+// Fingerprint returns the XXH64 of the canonical encoding of v.
+func (m *Machine) Fingerprint(v Value) (fingerprint uint64, err error) {
+	defer catch(&err)
+	m.enter()
+	return xxhash.Sum64(m.encodeInScratch(v)), nil
+}
+
+// SizeOf returns the length of the canonical encoding of v.
+func (m *Machine) SizeOf(v Value) (size int, err error) {
+	defer catch(&err)
+	m.enter()
+	return len(m.encodeInScratch(v)), nil
+}
+
+// maxScratchBytes is the largest buffer that a machine keeps between calls.
+const maxScratchBytes = 64 << 10
+
+func (m *Machine) encodeInScratch(v Value) []byte {
+	encoded := m.appendValue(m.buffer[:0], v)
+	if cap(encoded) <= maxScratchBytes {
+		m.buffer = encoded
+	}
+	return encoded
+}
+
+// Copy returns a value that shares nothing mutable with v, for another thread
+// of the same machine. It copies closures too, and keeps aliases and cycles.
+func (m *Machine) Copy(v Value) (_ Value, err error) {
+	defer catch(&err)
+	m.enter()
+	return m.copyGraph(v), nil
+}
+
+func (m *Machine) copyGraph(v Value) Value {
+	if v.immutable() {
+		return v
+	}
+	m.copies = m.copies[:0]
+	v = m.copyObject(m.newWalk(), v, 0)
+	if clear(m.copies); cap(m.copies) > maxScratchBytes/valueBytes {
+		m.copies = nil
+	}
+	return v
+}
+
+func (m *Machine) copyObject(w walk, v Value, depth int) Value {
+	if v.immutable() {
+		return v
+	}
+	m.charge(fuelVisit)
+	if number, isNew := w.meet(v.header()); !isNew {
+		return m.copies[number]
+	}
+	c := m.shallowCopy(v)
+	m.copies = append(m.copies, c)
+	switch kind := c.Kind(); {
+	case kind.hasElems():
+		elems := c.seq().elems
+		for i, e := range elems {
+			elems[i] = m.copyObject(w, e, deeper(depth))
+		}
+	case kind == KindDict || kind == KindSet:
+		for i := range c.dict().entries {
+			e := &c.dict().entries[i]
+			e.key, e.value = m.copyObject(w, e.key, deeper(depth)), m.copyObject(w, e.value, deeper(depth))
+		}
+	}
+	return c
+}
+
+// shallowCopy returns a new, unfrozen object with the contents of v.
+func (m *Machine) shallowCopy(v Value) Value {
+	kind := v.Kind()
+	if kind == KindDict || kind == KindSet {
+		return m.cloneDict(v)
+	}
+	m.alloc(ownBytes(v))
+	var c Value
+	switch kind {
+	case KindInts, KindFloats, KindWords:
+		c = arrayValue(kind, v.Len())
+		copy(c.array(), v.array())
+		return c
+	case KindStruct:
+		c = recordValue(v.record().shape)
+	case KindFunction:
+		c = functionValue(v.function().proto)
+	case KindMethod:
+		c = methodValue(v.method().builtin, Value{})
+	default:
+		c = sequenceValue(kind, len(v.seq().elems))
+	}
+	copy(c.seq().elems, v.seq().elems)
+	return c
+}
+
+// AppendValue appends the canonical encoding of v to dst. Only data can be
+// encoded: no functions, modules or cycles, and at most MaxEncodedBytes.
+//
+// A value is its Kind as one byte, and then: for a bool, one byte; an int, a
+// zigzag varint; a float, 8 bytes, little-endian; a range, its start, step and
+// length as ints; a string, bytes, list, tuple, set or array, a varint length
+// and the elements; a dict, a length and alternating keys and values; a struct,
+// a length, the sorted names and then the values.
+func (m *Machine) AppendValue(dst []byte, v Value) (_ []byte, err error) {
+	defer catch(&err)
+	m.enter()
+	return m.appendValue(dst, v), nil
+}
+
+// AppendEncodedBytes appends the canonical encoding of a bytes value to dst.
+func AppendEncodedBytes(dst, b []byte) []byte {
+	w := writer{append(dst, byte(KindBytes))}
+	w.Bytes(b)
+	return w.buf
+}
+
+type valueEncoder struct {
+	writer
+	m   *Machine
+	end int // the greatest length that buf may reach
+}
+
+func (m *Machine) appendValue(dst []byte, v Value) []byte {
+	e := valueEncoder{writer{dst}, m, len(dst) + MaxEncodedBytes}
+	e.value(v, 0)
+	e.room(0)
+	return e.buf
+}
+
+func (e *valueEncoder) room(n int) {
+	if n > e.end-len(e.buf) {
+		panic(Errorf(CodeCost, "the value takes more than %d bytes to encode; send it in parts", MaxEncodedBytes))
+	}
+	e.m.charge(fuelVisit + int64(n)/bytesPerFuel)
+}
+
+func (e *valueEncoder) value(v Value, depth int) {
+	v = v.or(None)
+	kind := v.Kind()
+	e.byte(byte(kind))
+	switch kind {
+	case KindNone, KindBool, KindInt, KindFloat, KindRange:
+		e.room(0)
+		e.scalar(v)
+	case KindString, KindBytes:
+		e.room(v.Len())
+		e.String(v.text())
+	case KindInts, KindFloats, KindWords:
+		e.room(8 * v.Len())
+		e.size(v.Len())
+		e.words(v.array())
+	case KindList, KindTuple, KindStruct:
+		if kind == KindStruct {
+			shape := v.record().shape
+			e.room(int(shape.bytes) - (valueBytes-1)*len(shape.names))
+			e.shape(shape)
+		} else {
+			e.room(0)
+			e.size(v.Len())
+		}
+		for _, elem := range v.seq().elems {
+			e.value(elem, deeper(depth))
+		}
+	case KindDict, KindSet:
+		e.room(0)
+		e.size(v.Len())
+		for _, entry := range v.dict().entries {
+			if entry.key.IsAbsent() {
+				continue
+			}
+			if e.value(entry.key, deeper(depth)); kind == KindDict {
+				e.value(entry.value, depth+1)
+			}
+		}
+	default:
+		raise(CodeType, "a %s cannot be sent or stored; only data can", kind)
+	}
+}
+
+func (w *writer) scalar(v Value) {
+	switch v.Kind() {
+	case KindBool:
+		w.Bool(v == True)
+	case KindInt:
+		w.Int(v.int())
+	case KindFloat:
+		w.word(v.n)
+	case KindRange:
+		w.Int(v.span().start)
+		w.Int(v.span().step)
+		w.Int(v.span().count)
+	}
+}
+
+func (w *writer) shape(s *Shape) {
+	w.size(len(s.names))
+	for _, name := range s.names {
+		w.String(name)
+	}
+}
+
+func (r *reader) scalar(kind Kind) Value {
+	switch kind {
+	case KindBool:
+		return Bool(r.Bool())
+	case KindInt:
+		return Int(r.Int())
+	case KindFloat:
+		return element(KindFloats, canonicalBits(r.word()))
+	case KindRange:
+		if s := (span{r.Int(), r.Int(), r.Int()}); s.step != 0 && s.count >= 0 {
+			return rangeValue(s)
+		}
+		r.fail(errTruncated)
+	}
+	return None
+}
+
+func (r *reader) shape() *Shape {
+	names := readList(r, r.name)
+	if !slices.IsSorted(names) || len(slices.Compact(slices.Clone(names))) != len(names) {
+		r.fail(errTruncated)
+		names = nil
+	}
+	return NewShape(names...)
+}
+
+// DecodeValue reads what AppendValue wrote. The result does not refer to data.
+func (m *Machine) DecodeValue(data []byte) (v Value, err error) {
+	defer catch(&err)
+	m.enter()
+	if len(data) > MaxEncodedBytes {
+		raise(CodeCost, "an encoded value has %d bytes; the limit is %d", len(data), MaxEncodedBytes)
+	}
+	r := reader{data: data}
+	v = m.decode(&r, 0)
+	if err := r.Finish(); err != nil {
+		raise(CodeValue, "bad encoded value: %v", err)
+	}
+	return v, nil
+}
+
+func (m *Machine) decode(r *reader, depth int) Value {
+	m.charge(fuelVisit)
+	kind := Kind(r.byte())
+	var v Value
+	switch kind {
+	case KindNone, KindBool, KindInt, KindFloat:
+		return r.scalar(kind)
+	case KindRange:
+		m.alloc(objectBytes)
+		return r.scalar(kind)
+	case KindString, KindBytes:
+		return copyText(m, kind, r.take(r.Count()))
+	case KindInts, KindFloats, KindWords:
+		return arrayFromBytes(m, kind, r.take(8*r.Count()))
+	case KindDict, KindSet:
+		v = m.newDict(kind)
+		for range r.Count() {
+			key, value := m.decode(r, deeper(depth)), None
+			if kind == KindDict {
+				value = m.decode(r, depth+1)
+			}
+			if !m.put(v.dict(), key, value) {
+				raise(CodeValue, "bad encoded value: key %s is repeated", key)
+			}
+		}
+		return v
+	case KindList, KindTuple:
+		v = m.newSequence(kind, r.Count())
+	case KindStruct:
+		preview := *r
+		m.alloc(product(preview.Count(), 4*objectBytes))
+		v = m.newRecord(r.shape())
+	default:
+		raise(CodeValue, "bad encoded value: %v", errTruncated)
+	}
+	for i := range v.seq().elems {
+		v.seq().elems[i] = m.decode(r, deeper(depth))
+	}
+	if kind == KindList {
+		return v
+	}
+	return sealed(v)
+}
+
+// scratchMachine has no program. It serves work that no job pays for.
+func scratchMachine() *Machine {
+	return &Machine{limit: DefaultMemoryLimit, threshold: DefaultMemoryLimit, nextMark: 1}
+}
+
+// Inspect decodes a canonical encoding for a tool that only reads the value.
+// The result must not be given to a machine.
+func Inspect(encoded []byte) (Value, error) { return scratchMachine().DecodeValue(encoded) }

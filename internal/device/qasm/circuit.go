@@ -14,6 +14,8 @@ const (
 	MaxBits = 1 << 14
 	// MaxOps bounds the operations left after expanding gates and for loops.
 	MaxOps = 500_000
+	// MaxNameBytes bounds an identifier.
+	MaxNameBytes = 1024
 	// MaxNesting bounds the depth of blocks, expressions and gate definitions.
 	MaxNesting = 2000
 

@@ -18,7 +18,8 @@ func Compile(source string, inputs map[string]float64) (*Circuit, error) {
 }
 
 // Bind gives every input a value and expands the program into a circuit. An
-// input that Qiskit renamed, such as _θ_0_, also answers to its original θ[0].
+// input that Qiskit renamed also answers to its original name: _θ_0_ to θ[0],
+// and t_0, numbered because t is a gate, to t.
 func (p *Program) Bind(inputs map[string]float64) (*Circuit, error) {
 	values, err := p.matchInputs(inputs)
 	if err != nil {
@@ -33,14 +34,22 @@ func (p *Program) Bind(inputs map[string]float64) (*Circuit, error) {
 }
 
 func (p *Program) matchInputs(inputs map[string]float64) (map[string]float64, error) {
-	declared := map[string]bool{}
+	declared, numbered := map[string]bool{}, map[string][]string{}
 	for _, name := range p.inputs {
 		declared[name] = true
+		stem, hasNumber := strings.CutSuffix(strings.TrimRight(name, "0123456789"), "_")
+		if _, given := inputs[name]; hasNumber && !given {
+			numbered[stem] = append(numbered[stem], name)
+		}
 	}
 	values := map[string]float64{}
 	for _, given := range slices.Sorted(maps.Keys(inputs)) {
 		name := given
-		if !declared[name] {
+		switch {
+		case declared[given]:
+		case len(numbered[given]) == 1:
+			name = numbered[given][0]
+		default:
 			name = exportedName(given)
 		}
 		_, repeated := values[name]

@@ -137,6 +137,11 @@ func (c *compiler) forLoop(line int, s forLoop) error {
 	if err != nil {
 		return err
 	}
+	// Even an empty pass makes a scope, which takes as long as several steps.
+	const stepsPerPass = 7
+	if err := c.spend(line, stepsPerPass*len(values)); err != nil {
+		return err
+	}
 	var exits []int
 	for _, v := range values {
 		breaks, err := c.iteration(s.body, map[string]symbol{s.variable: constantSymbol(v)})

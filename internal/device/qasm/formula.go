@@ -56,8 +56,13 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	switch e.kind {
 	case exprLiteral:
 		return formula{constant: e.literal}, nil
-	case exprName, exprIndex:
+	case exprName:
 		return c.read(e)
+	case exprIndex:
+		if selection := e.args[1].kind; selection == exprRange || selection == exprSet || c.isStoredBit(e) {
+			return c.read(e)
+		}
+		return c.operate(e, false, bitOf)
 	case exprBinary:
 		return c.combine(e, realMaths)
 	case exprUnary:
@@ -78,10 +83,8 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	return formula{}, errorAt(e.line, "expected a number")
 }
 
+// read compiles a name, or a selection from one.
 func (c *compiler) read(e *expr) (formula, error) {
-	if e.kind == exprIndex && e.args[1].kind != exprRange && e.args[1].kind != exprSet {
-		return c.operate(e, false, bitOf)
-	}
 	s, err := c.reference(e)
 	switch {
 	case err != nil:
@@ -93,6 +96,16 @@ func (c *compiler) read(e *expr) (formula, error) {
 	}
 	compute := func(memory Memory) (value, error) { return load(memory, s.cells, s.kind) }
 	return formula{compute: compute, cost: len(s.cells)}, nil
+}
+
+// isStoredBit reports whether x[i] is a fixed place in Memory, like c[3]. Its
+// index is then checked at once; otherwise, when the circuit runs.
+func (c *compiler) isStoredBit(e *expr) bool {
+	if e.args[0].kind != exprName || e.args[1].kind != exprLiteral {
+		return false
+	}
+	whole, err := c.lookUp(e.line, e.args[0].text)
+	return err == nil && whole.constant == nil
 }
 
 // transform compiles an operation on the expression's one argument.

@@ -126,10 +126,10 @@ type boundModifier struct {
 func (c *compiler) bindModifiers(modifiers []modifier) (bound []boundModifier, controls int, err error) {
 	for _, m := range modifiers {
 		var b boundModifier
-		switch {
-		case m.name == "inv":
+		switch m.name {
+		case "inv":
 			b.exponent = -1
-		case m.name == "pow":
+		case "pow":
 			b.exponent, err = c.real(m.arg)
 		default:
 			b.negated = m.name == "negctrl"
@@ -192,8 +192,12 @@ func (c *compiler) apply(line int, g *gate, args []float64, qubits []int) error 
 		return c.statements(g.definition.body)
 	}
 	// The library's own line numbers would mean nothing to the reader.
+	start := len(c.ops)
 	if err := c.statements(g.definition.body); err != nil {
 		return relocate(err, line)
+	}
+	for i := start; i < len(c.ops); i++ {
+		c.ops[i].Line = line
 	}
 	return nil
 }

@@ -60,6 +60,9 @@ func (l *lexer) next() (token, error) {
 	switch {
 	case startsName(first) || first == '$':
 		length := len(l.rest) - len(strings.TrimLeftFunc(l.rest[size:], continuesName))
+		if length > MaxNameBytes {
+			return token{}, errorAt(l.line, "name is over the limit of %d bytes", MaxNameBytes)
+		}
 		return l.take(tokenName, length), nil
 	case first == '"' || first == '\'':
 		end := strings.IndexAny(l.rest[1:], string(first)+"\n") + 1

@@ -143,7 +143,7 @@ func (p *parser) literal(parse func(string) (value, bool)) *expr {
 	p.advance()
 	// Qiskit passes the amplitudes of a prepared state, such as 0.5j, to a gate
 	// that ignores them. NaN makes any real use of one an error.
-	if p.version2 && p.accept("j") {
+	if p.accept("j") {
 		v = floatValue(math.NaN())
 	}
 	e.literal = &v

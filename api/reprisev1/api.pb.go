@@ -9,6 +9,7 @@ package reprisev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -389,6 +390,7 @@ func (x *WatchJobsRequest) GetAfterEpoch() uint64 {
 	return 0
 }
 
+// The first response has no jobs. A state may be reported twice, or skipped for a later one.
 type WatchJobsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -617,6 +619,102 @@ func (x *FinishResponse) GetJob() *Job {
 	return nil
 }
 
+type ShareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	With          []string               `protobuf:"bytes,2,rep,name=with,proto3" json:"with,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareRequest) Reset() {
+	*x = ShareRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareRequest) ProtoMessage() {}
+
+func (x *ShareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
+func (*ShareRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ShareRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ShareRequest) GetWith() []string {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+type ShareResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareResponse) Reset() {
+	*x = ShareResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareResponse) ProtoMessage() {}
+
+func (x *ShareResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
+func (*ShareResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ShareResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -636,7 +734,7 @@ type ClientMessage struct {
 
 func (x *ClientMessage) Reset() {
 	*x = ClientMessage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +746,7 @@ func (x *ClientMessage) String() string {
 func (*ClientMessage) ProtoMessage() {}
 
 func (x *ClientMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +759,7 @@ func (x *ClientMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientMessage.ProtoReflect.Descriptor instead.
 func (*ClientMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClientMessage) GetJob() uint64 {
@@ -733,7 +831,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +843,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +856,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SendRequest) GetSession() string {
@@ -792,7 +890,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +902,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +915,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SendResponse) GetEpoch() uint64 {
@@ -842,7 +940,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +952,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +965,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reply) GetJob() uint64 {
@@ -921,7 +1019,7 @@ type RepliesRequest struct {
 
 func (x *RepliesRequest) Reset() {
 	*x = RepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1031,7 @@ func (x *RepliesRequest) String() string {
 func (*RepliesRequest) ProtoMessage() {}
 
 func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1044,7 @@ func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesRequest.ProtoReflect.Descriptor instead.
 func (*RepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepliesRequest) GetSession() string {
@@ -966,7 +1064,7 @@ type RepliesResponse struct {
 
 func (x *RepliesResponse) Reset() {
 	*x = RepliesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1076,7 @@ func (x *RepliesResponse) String() string {
 func (*RepliesResponse) ProtoMessage() {}
 
 func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1089,7 @@ func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesResponse.ProtoReflect.Descriptor instead.
 func (*RepliesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepliesResponse) GetReplies() []*Reply {
@@ -1017,7 +1115,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1127,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1140,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogsRequest) GetJob() uint64 {
@@ -1094,7 +1192,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1204,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1217,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Block) GetEpoch() uint64 {
@@ -1169,7 +1267,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1279,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1292,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogsResponse) GetBlocks() []*Block {
@@ -1226,7 +1324,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1336,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1349,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 type ListDevicesResponse struct {
@@ -1263,7 +1361,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1373,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1386,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -1314,7 +1412,7 @@ type ControlDeviceRequest struct {
 
 func (x *ControlDeviceRequest) Reset() {
 	*x = ControlDeviceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1424,7 @@ func (x *ControlDeviceRequest) String() string {
 func (*ControlDeviceRequest) ProtoMessage() {}
 
 func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1437,7 @@ func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceRequest.ProtoReflect.Descriptor instead.
 func (*ControlDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ControlDeviceRequest) GetTarget() string {
@@ -1378,7 +1476,7 @@ type ControlDeviceResponse struct {
 
 func (x *ControlDeviceResponse) Reset() {
 	*x = ControlDeviceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1488,7 @@ func (x *ControlDeviceResponse) String() string {
 func (*ControlDeviceResponse) ProtoMessage() {}
 
 func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1501,7 @@ func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceResponse.ProtoReflect.Descriptor instead.
 func (*ControlDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 type ListReservationsRequest struct {
@@ -1417,7 +1515,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1527,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1540,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListReservationsRequest) GetDevice() string {
@@ -1475,7 +1573,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1585,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1598,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*Reservation {
@@ -1524,7 +1622,7 @@ type ListFaultsRequest struct {
 
 func (x *ListFaultsRequest) Reset() {
 	*x = ListFaultsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1634,7 @@ func (x *ListFaultsRequest) String() string {
 func (*ListFaultsRequest) ProtoMessage() {}
 
 func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1647,7 @@ func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ListFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListFaultsRequest) GetFault() uint64 {
@@ -1589,7 +1687,7 @@ type ListFaultsResponse struct {
 
 func (x *ListFaultsResponse) Reset() {
 	*x = ListFaultsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1699,7 @@ func (x *ListFaultsResponse) String() string {
 func (*ListFaultsResponse) ProtoMessage() {}
 
 func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1712,7 @@ func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ListFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListFaultsResponse) GetFaults() []*Fault {
@@ -1633,7 +1731,7 @@ type ReplayJobRequest struct {
 
 func (x *ReplayJobRequest) Reset() {
 	*x = ReplayJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1743,7 @@ func (x *ReplayJobRequest) String() string {
 func (*ReplayJobRequest) ProtoMessage() {}
 
 func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1756,7 @@ func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobRequest.ProtoReflect.Descriptor instead.
 func (*ReplayJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplayJobRequest) GetJob() uint64 {
@@ -1683,7 +1781,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1793,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1806,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Divergence) GetEpoch() uint64 {
@@ -1768,7 +1866,7 @@ type ReplayJobResponse struct {
 
 func (x *ReplayJobResponse) Reset() {
 	*x = ReplayJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1878,7 @@ func (x *ReplayJobResponse) String() string {
 func (*ReplayJobResponse) ProtoMessage() {}
 
 func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1891,7 @@ func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobResponse.ProtoReflect.Descriptor instead.
 func (*ReplayJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplayJobResponse) GetEpochsVerified() uint64 {
@@ -1839,7 +1937,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1949,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1962,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 type CheckpointResponse struct {
@@ -1876,7 +1974,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1986,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1999,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -1919,7 +2017,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2029,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2042,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 type GetClusterResponse struct {
@@ -1960,7 +2058,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2070,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2083,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -2038,7 +2136,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2148,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2161,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -2155,7 +2253,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2265,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2278,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -2218,7 +2316,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2328,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2341,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2281,12 +2379,848 @@ func (x *ShardStatus) GetQuarantined() bool {
 	return false
 }
 
+type WhoAmIRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhoAmIRequest) Reset() {
+	*x = WhoAmIRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhoAmIRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhoAmIRequest) ProtoMessage() {}
+
+func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
+func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+}
+
+type WhoAmIResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Operator      bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhoAmIResponse) Reset() {
+	*x = WhoAmIResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhoAmIResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhoAmIResponse) ProtoMessage() {}
+
+func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
+func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *WhoAmIResponse) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *WhoAmIResponse) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+type TokenInfo struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	User     string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Operator bool                   `protobuf:"varint,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	Revoked  bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The token is the one in the node's configuration.
+	Bootstrap     bool `protobuf:"varint,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenInfo) Reset() {
+	*x = TokenInfo{}
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenInfo) ProtoMessage() {}
+
+func (x *TokenInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
+func (*TokenInfo) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *TokenInfo) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *TokenInfo) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *TokenInfo) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+func (x *TokenInfo) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *TokenInfo) GetBootstrap() bool {
+	if x != nil {
+		return x.Bootstrap
+	}
+	return false
+}
+
+type CreateTokenRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	User     string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Operator bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The SHA-256 of a random token that the caller made, so that a retry creates no second one.
+	// If empty, the node makes the token.
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTokenRequest) Reset() {
+	*x = CreateTokenRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTokenRequest) ProtoMessage() {}
+
+func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
+func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *CreateTokenRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+func (x *CreateTokenRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type CreateTokenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Info  *TokenInfo             `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	// Set if the node made the token. It cannot be read again.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTokenResponse) Reset() {
+	*x = CreateTokenResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTokenResponse) ProtoMessage() {}
+
+func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
+func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *CreateTokenResponse) GetInfo() *TokenInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *CreateTokenResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type ListTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+}
+
+type ListTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*TokenInfo           `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ListTokensResponse) GetTokens() []*TokenInfo {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type RevokeTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenRequest) Reset() {
+	*x = RevokeTokenRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenRequest) ProtoMessage() {}
+
+func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *RevokeTokenRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type RevokeTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse) Reset() {
+	*x = RevokeTokenResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse) ProtoMessage() {}
+
+func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+}
+
+// Device time that a project's members may book in each period.
+type Quota struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	Members []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// 0 removes the quota.
+	Allowance     *durationpb.Duration `protobuf:"bytes,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	Period        *durationpb.Duration `protobuf:"bytes,4,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *Quota) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *Quota) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Quota) GetAllowance() *durationpb.Duration {
+	if x != nil {
+		return x.Allowance
+	}
+	return nil
+}
+
+func (x *Quota) GetPeriod() *durationpb.Duration {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+type SetQuotaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaRequest) Reset() {
+	*x = SetQuotaRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaRequest) ProtoMessage() {}
+
+func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
+func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *SetQuotaRequest) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+type SetQuotaResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaResponse) Reset() {
+	*x = SetQuotaResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaResponse) ProtoMessage() {}
+
+func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
+func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+}
+
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	Used          *durationpb.Duration   `protobuf:"bytes,2,opt,name=used,proto3" json:"used,omitempty"`
+	PeriodEnd     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=period_end,json=periodEnd,proto3" json:"period_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Usage) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *Usage) GetUsed() *durationpb.Duration {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *Usage) GetPeriodEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PeriodEnd
+	}
+	return nil
+}
+
+type ListUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsageRequest) Reset() {
+	*x = ListUsageRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsageRequest) ProtoMessage() {}
+
+func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
+func (*ListUsageRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+type ListUsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Usage         []*Usage               `protobuf:"bytes,1,rep,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsageResponse) Reset() {
+	*x = ListUsageResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsageResponse) ProtoMessage() {}
+
+func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
+func (*ListUsageResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ListUsageResponse) GetUsage() []*Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+type SetMaintenanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the maintenance window, for a retry or its removal.
+	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Device    string `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	// Leave both out to remove the window.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceRequest) Reset() {
+	*x = SetMaintenanceRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceRequest) ProtoMessage() {}
+
+func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *SetMaintenanceRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SetMaintenanceRequest) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *SetMaintenanceRequest) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SetMaintenanceRequest) GetEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type SetMaintenanceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceResponse) Reset() {
+	*x = SetMaintenanceResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceResponse) ProtoMessage() {}
+
+func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+}
+
 var File_reprise_v1_api_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -2320,6 +3254,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\rFinishRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"3\n" +
 	"\x0eFinishResponse\x12!\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"4\n" +
+	"\fShareRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04with\x18\x02 \x03(\tR\x04with\"2\n" +
+	"\rShareResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"\xdd\x01\n" +
 	"\rClientMessage\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
@@ -2441,14 +3380,61 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18\x04 \x01(\rR\n" +
 	"millicores\x12 \n" +
-	"\vquarantined\x18\x05 \x01(\bR\vquarantined2\x9d\t\n" +
+	"\vquarantined\x18\x05 \x01(\bR\vquarantined\"\x0f\n" +
+	"\rWhoAmIRequest\"@\n" +
+	"\x0eWhoAmIResponse\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\bR\boperator\"\x83\x01\n" +
+	"\tTokenInfo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
+	"\boperator\x18\x03 \x01(\bR\boperator\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
+	"\tbootstrap\x18\x05 \x01(\bR\tbootstrap\"X\n" +
+	"\x12CreateTokenRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\bR\boperator\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"V\n" +
+	"\x13CreateTokenResponse\x12)\n" +
+	"\x04info\x18\x01 \x01(\v2\x15.reprise.v1.TokenInfoR\x04info\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x13\n" +
+	"\x11ListTokensRequest\"C\n" +
+	"\x12ListTokensResponse\x12-\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x15.reprise.v1.TokenInfoR\x06tokens\"$\n" +
+	"\x12RevokeTokenRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
+	"\x13RevokeTokenResponse\"\xa7\x01\n" +
+	"\x05Quota\x12\x18\n" +
+	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x127\n" +
+	"\tallowance\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tallowance\x121\n" +
+	"\x06period\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06period\":\n" +
+	"\x0fSetQuotaRequest\x12'\n" +
+	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\"\x12\n" +
+	"\x10SetQuotaResponse\"\x9a\x01\n" +
+	"\x05Usage\x12'\n" +
+	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\x12-\n" +
+	"\x04used\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04used\x129\n" +
+	"\n" +
+	"period_end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tperiodEnd\"\x12\n" +
+	"\x10ListUsageRequest\"<\n" +
+	"\x11ListUsageResponse\x12'\n" +
+	"\x05usage\x18\x01 \x03(\v2\x11.reprise.v1.UsageR\x05usage\"\xae\x01\n" +
+	"\x15SetMaintenanceRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
+	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
+	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x18\n" +
+	"\x16SetMaintenanceResponse2\xf3\r\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
 	"\bListJobs\x12\x1b.reprise.v1.ListJobsRequest\x1a\x1c.reprise.v1.ListJobsResponse\x12J\n" +
 	"\tWatchJobs\x12\x1c.reprise.v1.WatchJobsRequest\x1a\x1d.reprise.v1.WatchJobsResponse0\x01\x12?\n" +
 	"\x06Cancel\x12\x19.reprise.v1.CancelRequest\x1a\x1a.reprise.v1.CancelResponse\x12?\n" +
-	"\x06Finish\x12\x19.reprise.v1.FinishRequest\x1a\x1a.reprise.v1.FinishResponse\x129\n" +
+	"\x06Finish\x12\x19.reprise.v1.FinishRequest\x1a\x1a.reprise.v1.FinishResponse\x12<\n" +
+	"\x05Share\x12\x18.reprise.v1.ShareRequest\x1a\x19.reprise.v1.ShareResponse\x129\n" +
 	"\x04Send\x12\x17.reprise.v1.SendRequest\x1a\x18.reprise.v1.SendResponse\x12D\n" +
 	"\aReplies\x12\x1a.reprise.v1.RepliesRequest\x1a\x1b.reprise.v1.RepliesResponse0\x01\x12;\n" +
 	"\x04Logs\x12\x17.reprise.v1.LogsRequest\x1a\x18.reprise.v1.LogsResponse0\x01\x12N\n" +
@@ -2461,7 +3447,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
 	"\n" +
-	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponseB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
+	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponse\x12?\n" +
+	"\x06WhoAmI\x12\x19.reprise.v1.WhoAmIRequest\x1a\x1a.reprise.v1.WhoAmIResponse\x12N\n" +
+	"\vCreateToken\x12\x1e.reprise.v1.CreateTokenRequest\x1a\x1f.reprise.v1.CreateTokenResponse\x12K\n" +
+	"\n" +
+	"ListTokens\x12\x1d.reprise.v1.ListTokensRequest\x1a\x1e.reprise.v1.ListTokensResponse\x12N\n" +
+	"\vRevokeToken\x12\x1e.reprise.v1.RevokeTokenRequest\x1a\x1f.reprise.v1.RevokeTokenResponse\x12E\n" +
+	"\bSetQuota\x12\x1b.reprise.v1.SetQuotaRequest\x1a\x1c.reprise.v1.SetQuotaResponse\x12H\n" +
+	"\tListUsage\x12\x1c.reprise.v1.ListUsageRequest\x1a\x1d.reprise.v1.ListUsageResponse\x12W\n" +
+	"\x0eSetMaintenance\x12!.reprise.v1.SetMaintenanceRequest\x1a\".reprise.v1.SetMaintenanceResponseB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_api_proto_rawDescOnce sync.Once
@@ -2475,7 +3469,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
@@ -2489,104 +3483,152 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*CancelResponse)(nil),           // 9: reprise.v1.CancelResponse
 	(*FinishRequest)(nil),            // 10: reprise.v1.FinishRequest
 	(*FinishResponse)(nil),           // 11: reprise.v1.FinishResponse
-	(*ClientMessage)(nil),            // 12: reprise.v1.ClientMessage
-	(*SendRequest)(nil),              // 13: reprise.v1.SendRequest
-	(*SendResponse)(nil),             // 14: reprise.v1.SendResponse
-	(*Reply)(nil),                    // 15: reprise.v1.Reply
-	(*RepliesRequest)(nil),           // 16: reprise.v1.RepliesRequest
-	(*RepliesResponse)(nil),          // 17: reprise.v1.RepliesResponse
-	(*LogsRequest)(nil),              // 18: reprise.v1.LogsRequest
-	(*Block)(nil),                    // 19: reprise.v1.Block
-	(*LogsResponse)(nil),             // 20: reprise.v1.LogsResponse
-	(*ListDevicesRequest)(nil),       // 21: reprise.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),      // 22: reprise.v1.ListDevicesResponse
-	(*ControlDeviceRequest)(nil),     // 23: reprise.v1.ControlDeviceRequest
-	(*ControlDeviceResponse)(nil),    // 24: reprise.v1.ControlDeviceResponse
-	(*ListReservationsRequest)(nil),  // 25: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil), // 26: reprise.v1.ListReservationsResponse
-	(*ListFaultsRequest)(nil),        // 27: reprise.v1.ListFaultsRequest
-	(*ListFaultsResponse)(nil),       // 28: reprise.v1.ListFaultsResponse
-	(*ReplayJobRequest)(nil),         // 29: reprise.v1.ReplayJobRequest
-	(*Divergence)(nil),               // 30: reprise.v1.Divergence
-	(*ReplayJobResponse)(nil),        // 31: reprise.v1.ReplayJobResponse
-	(*CheckpointRequest)(nil),        // 32: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 33: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 34: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 35: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 36: reprise.v1.LaneStatus
-	(*ReplicaStatus)(nil),            // 37: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 38: reprise.v1.ShardStatus
-	nil,                              // 39: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 40: reprise.v1.JobSpec
-	(*Job)(nil),                      // 41: reprise.v1.Job
-	(*Payload)(nil),                  // 42: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 43: google.protobuf.Timestamp
-	(*Record)(nil),                   // 44: reprise.v1.Record
-	(*Device)(nil),                   // 45: reprise.v1.Device
-	(*Reservation)(nil),              // 46: reprise.v1.Reservation
-	(*Fault)(nil),                    // 47: reprise.v1.Fault
+	(*ShareRequest)(nil),             // 12: reprise.v1.ShareRequest
+	(*ShareResponse)(nil),            // 13: reprise.v1.ShareResponse
+	(*ClientMessage)(nil),            // 14: reprise.v1.ClientMessage
+	(*SendRequest)(nil),              // 15: reprise.v1.SendRequest
+	(*SendResponse)(nil),             // 16: reprise.v1.SendResponse
+	(*Reply)(nil),                    // 17: reprise.v1.Reply
+	(*RepliesRequest)(nil),           // 18: reprise.v1.RepliesRequest
+	(*RepliesResponse)(nil),          // 19: reprise.v1.RepliesResponse
+	(*LogsRequest)(nil),              // 20: reprise.v1.LogsRequest
+	(*Block)(nil),                    // 21: reprise.v1.Block
+	(*LogsResponse)(nil),             // 22: reprise.v1.LogsResponse
+	(*ListDevicesRequest)(nil),       // 23: reprise.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),      // 24: reprise.v1.ListDevicesResponse
+	(*ControlDeviceRequest)(nil),     // 25: reprise.v1.ControlDeviceRequest
+	(*ControlDeviceResponse)(nil),    // 26: reprise.v1.ControlDeviceResponse
+	(*ListReservationsRequest)(nil),  // 27: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil), // 28: reprise.v1.ListReservationsResponse
+	(*ListFaultsRequest)(nil),        // 29: reprise.v1.ListFaultsRequest
+	(*ListFaultsResponse)(nil),       // 30: reprise.v1.ListFaultsResponse
+	(*ReplayJobRequest)(nil),         // 31: reprise.v1.ReplayJobRequest
+	(*Divergence)(nil),               // 32: reprise.v1.Divergence
+	(*ReplayJobResponse)(nil),        // 33: reprise.v1.ReplayJobResponse
+	(*CheckpointRequest)(nil),        // 34: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 35: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 36: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 37: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 38: reprise.v1.LaneStatus
+	(*ReplicaStatus)(nil),            // 39: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 40: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 41: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 42: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 43: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 44: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 45: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 46: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 47: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 48: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 49: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 50: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 51: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 52: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 53: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 54: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 55: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 56: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 57: reprise.v1.SetMaintenanceResponse
+	nil,                              // 58: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 59: reprise.v1.JobSpec
+	(*Job)(nil),                      // 60: reprise.v1.Job
+	(*Payload)(nil),                  // 61: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 62: google.protobuf.Timestamp
+	(*Record)(nil),                   // 63: reprise.v1.Record
+	(*Device)(nil),                   // 64: reprise.v1.Device
+	(*Reservation)(nil),              // 65: reprise.v1.Reservation
+	(*Fault)(nil),                    // 66: reprise.v1.Fault
+	(*durationpb.Duration)(nil),      // 67: google.protobuf.Duration
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	40, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	41, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	41, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	41, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	41, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	41, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	41, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	42, // 7: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
-	12, // 8: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	42, // 9: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	15, // 10: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	43, // 11: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	44, // 12: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	19, // 13: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	43, // 14: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	45, // 15: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	39, // 16: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	46, // 17: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	47, // 18: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	30, // 19: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	36, // 20: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	37, // 21: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	38, // 22: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	0,  // 23: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 24: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 25: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 26: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 27: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 28: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	13, // 29: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	16, // 30: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	18, // 31: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	21, // 32: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	23, // 33: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	25, // 34: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	27, // 35: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	29, // 36: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	32, // 37: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	34, // 38: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	1,  // 39: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 40: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 41: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 42: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 43: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 44: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	14, // 45: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	17, // 46: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	20, // 47: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	22, // 48: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	24, // 49: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	26, // 50: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	28, // 51: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	31, // 52: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	33, // 53: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	35, // 54: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	59, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	60, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	60, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	60, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	60, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	60, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	60, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	60, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	61, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	14, // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
+	61, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	17, // 11: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	62, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	63, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	21, // 14: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	62, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	64, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	58, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	65, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	66, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	32, // 20: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	38, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	39, // 22: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	40, // 23: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	43, // 24: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	43, // 25: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	67, // 26: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	67, // 27: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	50, // 28: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	50, // 29: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	67, // 30: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	62, // 31: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	53, // 32: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	62, // 33: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	62, // 34: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	0,  // 35: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,  // 36: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,  // 37: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,  // 38: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,  // 39: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 40: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12, // 41: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15, // 42: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18, // 43: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20, // 44: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	23, // 45: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	25, // 46: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	27, // 47: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	29, // 48: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	31, // 49: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	34, // 50: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	36, // 51: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	41, // 52: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	44, // 53: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	46, // 54: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	48, // 55: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	51, // 56: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	54, // 57: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	56, // 58: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 59: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 60: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 61: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 62: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 63: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 64: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 65: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 66: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 67: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 68: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 69: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 70: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 71: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 72: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 73: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 74: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	37, // 75: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	42, // 76: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	45, // 77: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	47, // 78: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	49, // 79: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	52, // 80: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	55, // 81: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	57, // 82: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	59, // [59:83] is the sub-list for method output_type
+	35, // [35:59] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -2602,7 +3644,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,6 +46,8 @@ const (
 	RepriseServiceCancelProcedure = "/reprise.v1.RepriseService/Cancel"
 	// RepriseServiceFinishProcedure is the fully-qualified name of the RepriseService's Finish RPC.
 	RepriseServiceFinishProcedure = "/reprise.v1.RepriseService/Finish"
+	// RepriseServiceShareProcedure is the fully-qualified name of the RepriseService's Share RPC.
+	RepriseServiceShareProcedure = "/reprise.v1.RepriseService/Share"
 	// RepriseServiceSendProcedure is the fully-qualified name of the RepriseService's Send RPC.
 	RepriseServiceSendProcedure = "/reprise.v1.RepriseService/Send"
 	// RepriseServiceRepliesProcedure is the fully-qualified name of the RepriseService's Replies RPC.
@@ -73,6 +75,25 @@ const (
 	// RepriseServiceGetClusterProcedure is the fully-qualified name of the RepriseService's GetCluster
 	// RPC.
 	RepriseServiceGetClusterProcedure = "/reprise.v1.RepriseService/GetCluster"
+	// RepriseServiceWhoAmIProcedure is the fully-qualified name of the RepriseService's WhoAmI RPC.
+	RepriseServiceWhoAmIProcedure = "/reprise.v1.RepriseService/WhoAmI"
+	// RepriseServiceCreateTokenProcedure is the fully-qualified name of the RepriseService's
+	// CreateToken RPC.
+	RepriseServiceCreateTokenProcedure = "/reprise.v1.RepriseService/CreateToken"
+	// RepriseServiceListTokensProcedure is the fully-qualified name of the RepriseService's ListTokens
+	// RPC.
+	RepriseServiceListTokensProcedure = "/reprise.v1.RepriseService/ListTokens"
+	// RepriseServiceRevokeTokenProcedure is the fully-qualified name of the RepriseService's
+	// RevokeToken RPC.
+	RepriseServiceRevokeTokenProcedure = "/reprise.v1.RepriseService/RevokeToken"
+	// RepriseServiceSetQuotaProcedure is the fully-qualified name of the RepriseService's SetQuota RPC.
+	RepriseServiceSetQuotaProcedure = "/reprise.v1.RepriseService/SetQuota"
+	// RepriseServiceListUsageProcedure is the fully-qualified name of the RepriseService's ListUsage
+	// RPC.
+	RepriseServiceListUsageProcedure = "/reprise.v1.RepriseService/ListUsage"
+	// RepriseServiceSetMaintenanceProcedure is the fully-qualified name of the RepriseService's
+	// SetMaintenance RPC.
+	RepriseServiceSetMaintenanceProcedure = "/reprise.v1.RepriseService/SetMaintenance"
 )
 
 // RepriseServiceClient is a client for the reprise.v1.RepriseService service.
@@ -86,6 +107,8 @@ type RepriseServiceClient interface {
 	Cancel(context.Context, *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error)
 	// Makes a job refuse new inputs, drain, and receive "finish".
 	Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error)
+	// Lets more researchers read, message, cancel and replay a job. Its owner or an operator only.
+	Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error)
 	// Returns once every message is saved.
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
 	// Pushes replies to a session. Each is also a record of its job.
@@ -102,6 +125,19 @@ type RepriseServiceClient interface {
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
+	// Says whose token the call carries.
+	WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error)
+	// Operators only, like the two after it.
+	CreateToken(context.Context, *connect.Request[reprisev1.CreateTokenRequest]) (*connect.Response[reprisev1.CreateTokenResponse], error)
+	ListTokens(context.Context, *connect.Request[reprisev1.ListTokensRequest]) (*connect.Response[reprisev1.ListTokensResponse], error)
+	// Ends a token for good, and every open call that carries it.
+	RevokeToken(context.Context, *connect.Request[reprisev1.RevokeTokenRequest]) (*connect.Response[reprisev1.RevokeTokenResponse], error)
+	// Sets or removes a project's quota of device time. Operators only.
+	SetQuota(context.Context, *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error)
+	// Lists the quotas of the caller's projects, and how much of each is used.
+	ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error)
+	// Keeps new bookings off a device for a time, or ends that. Operators only.
+	SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error)
 }
 
 // NewRepriseServiceClient constructs a client for the reprise.v1.RepriseService service. By
@@ -149,6 +185,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+RepriseServiceFinishProcedure,
 			connect.WithSchema(repriseServiceMethods.ByName("Finish")),
+			connect.WithClientOptions(opts...),
+		),
+		share: connect.NewClient[reprisev1.ShareRequest, reprisev1.ShareResponse](
+			httpClient,
+			baseURL+RepriseServiceShareProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("Share")),
 			connect.WithClientOptions(opts...),
 		),
 		send: connect.NewClient[reprisev1.SendRequest, reprisev1.SendResponse](
@@ -211,6 +253,48 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("GetCluster")),
 			connect.WithClientOptions(opts...),
 		),
+		whoAmI: connect.NewClient[reprisev1.WhoAmIRequest, reprisev1.WhoAmIResponse](
+			httpClient,
+			baseURL+RepriseServiceWhoAmIProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("WhoAmI")),
+			connect.WithClientOptions(opts...),
+		),
+		createToken: connect.NewClient[reprisev1.CreateTokenRequest, reprisev1.CreateTokenResponse](
+			httpClient,
+			baseURL+RepriseServiceCreateTokenProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("CreateToken")),
+			connect.WithClientOptions(opts...),
+		),
+		listTokens: connect.NewClient[reprisev1.ListTokensRequest, reprisev1.ListTokensResponse](
+			httpClient,
+			baseURL+RepriseServiceListTokensProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ListTokens")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeToken: connect.NewClient[reprisev1.RevokeTokenRequest, reprisev1.RevokeTokenResponse](
+			httpClient,
+			baseURL+RepriseServiceRevokeTokenProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("RevokeToken")),
+			connect.WithClientOptions(opts...),
+		),
+		setQuota: connect.NewClient[reprisev1.SetQuotaRequest, reprisev1.SetQuotaResponse](
+			httpClient,
+			baseURL+RepriseServiceSetQuotaProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("SetQuota")),
+			connect.WithClientOptions(opts...),
+		),
+		listUsage: connect.NewClient[reprisev1.ListUsageRequest, reprisev1.ListUsageResponse](
+			httpClient,
+			baseURL+RepriseServiceListUsageProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ListUsage")),
+			connect.WithClientOptions(opts...),
+		),
+		setMaintenance: connect.NewClient[reprisev1.SetMaintenanceRequest, reprisev1.SetMaintenanceResponse](
+			httpClient,
+			baseURL+RepriseServiceSetMaintenanceProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("SetMaintenance")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -222,6 +306,7 @@ type repriseServiceClient struct {
 	watchJobs        *connect.Client[reprisev1.WatchJobsRequest, reprisev1.WatchJobsResponse]
 	cancel           *connect.Client[reprisev1.CancelRequest, reprisev1.CancelResponse]
 	finish           *connect.Client[reprisev1.FinishRequest, reprisev1.FinishResponse]
+	share            *connect.Client[reprisev1.ShareRequest, reprisev1.ShareResponse]
 	send             *connect.Client[reprisev1.SendRequest, reprisev1.SendResponse]
 	replies          *connect.Client[reprisev1.RepliesRequest, reprisev1.RepliesResponse]
 	logs             *connect.Client[reprisev1.LogsRequest, reprisev1.LogsResponse]
@@ -232,6 +317,13 @@ type repriseServiceClient struct {
 	replayJob        *connect.Client[reprisev1.ReplayJobRequest, reprisev1.ReplayJobResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
+	whoAmI           *connect.Client[reprisev1.WhoAmIRequest, reprisev1.WhoAmIResponse]
+	createToken      *connect.Client[reprisev1.CreateTokenRequest, reprisev1.CreateTokenResponse]
+	listTokens       *connect.Client[reprisev1.ListTokensRequest, reprisev1.ListTokensResponse]
+	revokeToken      *connect.Client[reprisev1.RevokeTokenRequest, reprisev1.RevokeTokenResponse]
+	setQuota         *connect.Client[reprisev1.SetQuotaRequest, reprisev1.SetQuotaResponse]
+	listUsage        *connect.Client[reprisev1.ListUsageRequest, reprisev1.ListUsageResponse]
+	setMaintenance   *connect.Client[reprisev1.SetMaintenanceRequest, reprisev1.SetMaintenanceResponse]
 }
 
 // Submit calls reprise.v1.RepriseService.Submit.
@@ -262,6 +354,11 @@ func (c *repriseServiceClient) Cancel(ctx context.Context, req *connect.Request[
 // Finish calls reprise.v1.RepriseService.Finish.
 func (c *repriseServiceClient) Finish(ctx context.Context, req *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
 	return c.finish.CallUnary(ctx, req)
+}
+
+// Share calls reprise.v1.RepriseService.Share.
+func (c *repriseServiceClient) Share(ctx context.Context, req *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error) {
+	return c.share.CallUnary(ctx, req)
 }
 
 // Send calls reprise.v1.RepriseService.Send.
@@ -314,6 +411,41 @@ func (c *repriseServiceClient) GetCluster(ctx context.Context, req *connect.Requ
 	return c.getCluster.CallUnary(ctx, req)
 }
 
+// WhoAmI calls reprise.v1.RepriseService.WhoAmI.
+func (c *repriseServiceClient) WhoAmI(ctx context.Context, req *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
+	return c.whoAmI.CallUnary(ctx, req)
+}
+
+// CreateToken calls reprise.v1.RepriseService.CreateToken.
+func (c *repriseServiceClient) CreateToken(ctx context.Context, req *connect.Request[reprisev1.CreateTokenRequest]) (*connect.Response[reprisev1.CreateTokenResponse], error) {
+	return c.createToken.CallUnary(ctx, req)
+}
+
+// ListTokens calls reprise.v1.RepriseService.ListTokens.
+func (c *repriseServiceClient) ListTokens(ctx context.Context, req *connect.Request[reprisev1.ListTokensRequest]) (*connect.Response[reprisev1.ListTokensResponse], error) {
+	return c.listTokens.CallUnary(ctx, req)
+}
+
+// RevokeToken calls reprise.v1.RepriseService.RevokeToken.
+func (c *repriseServiceClient) RevokeToken(ctx context.Context, req *connect.Request[reprisev1.RevokeTokenRequest]) (*connect.Response[reprisev1.RevokeTokenResponse], error) {
+	return c.revokeToken.CallUnary(ctx, req)
+}
+
+// SetQuota calls reprise.v1.RepriseService.SetQuota.
+func (c *repriseServiceClient) SetQuota(ctx context.Context, req *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error) {
+	return c.setQuota.CallUnary(ctx, req)
+}
+
+// ListUsage calls reprise.v1.RepriseService.ListUsage.
+func (c *repriseServiceClient) ListUsage(ctx context.Context, req *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error) {
+	return c.listUsage.CallUnary(ctx, req)
+}
+
+// SetMaintenance calls reprise.v1.RepriseService.SetMaintenance.
+func (c *repriseServiceClient) SetMaintenance(ctx context.Context, req *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error) {
+	return c.setMaintenance.CallUnary(ctx, req)
+}
+
 // RepriseServiceHandler is an implementation of the reprise.v1.RepriseService service.
 type RepriseServiceHandler interface {
 	// Returns once the job is saved and admitted. A retry with the same request_id returns the same job.
@@ -325,6 +457,8 @@ type RepriseServiceHandler interface {
 	Cancel(context.Context, *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error)
 	// Makes a job refuse new inputs, drain, and receive "finish".
 	Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error)
+	// Lets more researchers read, message, cancel and replay a job. Its owner or an operator only.
+	Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error)
 	// Returns once every message is saved.
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
 	// Pushes replies to a session. Each is also a record of its job.
@@ -341,6 +475,19 @@ type RepriseServiceHandler interface {
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
+	// Says whose token the call carries.
+	WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error)
+	// Operators only, like the two after it.
+	CreateToken(context.Context, *connect.Request[reprisev1.CreateTokenRequest]) (*connect.Response[reprisev1.CreateTokenResponse], error)
+	ListTokens(context.Context, *connect.Request[reprisev1.ListTokensRequest]) (*connect.Response[reprisev1.ListTokensResponse], error)
+	// Ends a token for good, and every open call that carries it.
+	RevokeToken(context.Context, *connect.Request[reprisev1.RevokeTokenRequest]) (*connect.Response[reprisev1.RevokeTokenResponse], error)
+	// Sets or removes a project's quota of device time. Operators only.
+	SetQuota(context.Context, *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error)
+	// Lists the quotas of the caller's projects, and how much of each is used.
+	ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error)
+	// Keeps new bookings off a device for a time, or ends that. Operators only.
+	SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error)
 }
 
 // NewRepriseServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -384,6 +531,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		RepriseServiceFinishProcedure,
 		svc.Finish,
 		connect.WithSchema(repriseServiceMethods.ByName("Finish")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceShareHandler := connect.NewUnaryHandler(
+		RepriseServiceShareProcedure,
+		svc.Share,
+		connect.WithSchema(repriseServiceMethods.ByName("Share")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repriseServiceSendHandler := connect.NewUnaryHandler(
@@ -446,6 +599,48 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("GetCluster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceWhoAmIHandler := connect.NewUnaryHandler(
+		RepriseServiceWhoAmIProcedure,
+		svc.WhoAmI,
+		connect.WithSchema(repriseServiceMethods.ByName("WhoAmI")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceCreateTokenHandler := connect.NewUnaryHandler(
+		RepriseServiceCreateTokenProcedure,
+		svc.CreateToken,
+		connect.WithSchema(repriseServiceMethods.ByName("CreateToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceListTokensHandler := connect.NewUnaryHandler(
+		RepriseServiceListTokensProcedure,
+		svc.ListTokens,
+		connect.WithSchema(repriseServiceMethods.ByName("ListTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceRevokeTokenHandler := connect.NewUnaryHandler(
+		RepriseServiceRevokeTokenProcedure,
+		svc.RevokeToken,
+		connect.WithSchema(repriseServiceMethods.ByName("RevokeToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceSetQuotaHandler := connect.NewUnaryHandler(
+		RepriseServiceSetQuotaProcedure,
+		svc.SetQuota,
+		connect.WithSchema(repriseServiceMethods.ByName("SetQuota")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceListUsageHandler := connect.NewUnaryHandler(
+		RepriseServiceListUsageProcedure,
+		svc.ListUsage,
+		connect.WithSchema(repriseServiceMethods.ByName("ListUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceSetMaintenanceHandler := connect.NewUnaryHandler(
+		RepriseServiceSetMaintenanceProcedure,
+		svc.SetMaintenance,
+		connect.WithSchema(repriseServiceMethods.ByName("SetMaintenance")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.v1.RepriseService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RepriseServiceSubmitProcedure:
@@ -460,6 +655,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceCancelHandler.ServeHTTP(w, r)
 		case RepriseServiceFinishProcedure:
 			repriseServiceFinishHandler.ServeHTTP(w, r)
+		case RepriseServiceShareProcedure:
+			repriseServiceShareHandler.ServeHTTP(w, r)
 		case RepriseServiceSendProcedure:
 			repriseServiceSendHandler.ServeHTTP(w, r)
 		case RepriseServiceRepliesProcedure:
@@ -480,6 +677,20 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
 			repriseServiceGetClusterHandler.ServeHTTP(w, r)
+		case RepriseServiceWhoAmIProcedure:
+			repriseServiceWhoAmIHandler.ServeHTTP(w, r)
+		case RepriseServiceCreateTokenProcedure:
+			repriseServiceCreateTokenHandler.ServeHTTP(w, r)
+		case RepriseServiceListTokensProcedure:
+			repriseServiceListTokensHandler.ServeHTTP(w, r)
+		case RepriseServiceRevokeTokenProcedure:
+			repriseServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case RepriseServiceSetQuotaProcedure:
+			repriseServiceSetQuotaHandler.ServeHTTP(w, r)
+		case RepriseServiceListUsageProcedure:
+			repriseServiceListUsageHandler.ServeHTTP(w, r)
+		case RepriseServiceSetMaintenanceProcedure:
+			repriseServiceSetMaintenanceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -511,6 +722,10 @@ func (UnimplementedRepriseServiceHandler) Cancel(context.Context, *connect.Reque
 
 func (UnimplementedRepriseServiceHandler) Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Finish is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Share is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error) {
@@ -551,4 +766,32 @@ func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.R
 
 func (UnimplementedRepriseServiceHandler) GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetCluster is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.WhoAmI is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) CreateToken(context.Context, *connect.Request[reprisev1.CreateTokenRequest]) (*connect.Response[reprisev1.CreateTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.CreateToken is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ListTokens(context.Context, *connect.Request[reprisev1.ListTokensRequest]) (*connect.Response[reprisev1.ListTokensResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ListTokens is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) RevokeToken(context.Context, *connect.Request[reprisev1.RevokeTokenRequest]) (*connect.Response[reprisev1.RevokeTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) SetQuota(context.Context, *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.SetQuota is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ListUsage is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.SetMaintenance is not implemented"))
 }

@@ -702,11 +702,13 @@ func (x *Divergence) GetCell() uint64 {
 
 // The journal holds a token's SHA-256, never the token.
 type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Operator      bool                   `protobuf:"varint,3,opt,name=operator,proto3" json:"operator,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	User     string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Operator bool                   `protobuf:"varint,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	Hash     []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	// A revoked token is kept, so that no repeated grant can bring it back.
+	Revoked       bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +769,13 @@ func (x *Token) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *Token) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type Quota struct {
@@ -963,12 +972,13 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch\x12#\n" +
 	"\rthrough_epoch\x18\x05 \x01(\x04R\fthroughEpoch\x12\x12\n" +
-	"\x04cell\x18\x06 \x01(\x04R\x04cell\"[\n" +
+	"\x04cell\x18\x06 \x01(\x04R\x04cell\"u\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\bR\boperator\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\fR\x04hash\"q\n" +
+	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x18\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\"q\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1c\n" +

@@ -198,7 +198,7 @@ type Query_Faults struct {
 }
 
 type Query_Tokens struct {
-	// All valid tokens.
+	// All tokens, revoked ones too.
 	Tokens bool `protobuf:"varint,8,opt,name=tokens,proto3,oneof"`
 }
 

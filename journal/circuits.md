@@ -1,0 +1,77 @@
+# Running the circuits that Qiskit really exports
+
+Timings are from one core of an AMD EPYC virtual machine.
+
+## The problem
+
+Researchers bring OpenQASM from Qiskit, and Qiskit's exports are not what either specification describes. We
+printed exports from Qiskit 2.5.2 before writing the parser, and found:
+
+| Export | Consequence |
+|---|---|
+| Version 2 calls `sx`, `p`, `cp`, `rzz` and `c3sqrtx` without defining them. Version 3 defines `rzz` itself, unless it is a basis gate. | All standard gates are always in scope, and a circuit's definition takes precedence. Includes do nothing. |
+| `rx(_loop_i_0/2)` with an integer loop variable | Division in gate arguments is real. Elsewhere it is integer, as Qiskit's classical expressions need. |
+| `gate cx c, t { ctrl @ U(pi, 0, pi) c, t; }` | `U` has Qiskit's phase: that is the one for which this definition is `cx`. |
+| `gate initialize(...) q0 { reset q0; ... }` | `reset` is allowed inside a gate. |
+| `switch_dummy = c;`, `stretch`, `box[10ns]`, `abs`, `sign`, `let a = {_bit0, _bit1};` | Supported. |
+| `range(3, 0, -1)` becomes `[3:-1:-1]` | The text means two more passes than the circuit. We follow the text, because a circuit written by hand would mean it, and the manual warns of it. |
+
+## One kind of gate, one flat list
+
+Every gate expands to one-qubit matrices with controls, and control flow to jumps. That leaves the simulator one
+kernel of ten lines. `ctrl` adds a bit to a mask, `inv` reverses a list, and noise has one place to go. The price:
+a fractional `pow` of a gate with several targets is refused, and a gate's argument cannot depend on a measurement.
+We saw Qiskit export neither. Dense matrices for each gate, or interpreting the syntax tree for each shot, would
+lift those two limits; we built neither.
+
+Qubits get a place in the state only when a gate touches them. Counting measured qubits as well would have refused
+`measure_all` on a 127-qubit layout.
+
+## Checking against Qiskit
+
+`internal/device/quantum/testdata/generate.py` computes answers from Qiskit's circuit objects, never from the
+text. With 100 seeds it made 6,900 circuits and 13,780 exports, and all match within 5 × 10⁻¹⁰ in total variation.
+One seed (138 exports) is kept as a fixture. It found two wrong guesses:
+
+- We thought that complex arguments (`state_preparation(0.3+0.5j, ...)`, which the gate then ignores) came only in
+  version 2. Version 3 has them too.
+- We knew that `θ[0]` becomes `_θ_0_`, but not that a parameter named `x` becomes `x_0`, because a gate has its
+  name. Inputs now answer to both spellings.
+
+Probabilities cannot see a gate's global phase, so a separate test controls the composite gates of the library.
+
+## Exact probabilities: merge branches
+
+Following each measurement result separately is exponential as soon as a loop has two ways to go round again.
+
+| Circuit, on 3 qubits | Separate branches | Merged |
+|---|---|---|
+| `while (c != 7) { reset q; h q; c = measure q; }` | refused at the work limit, after 2.3 s | 0.01 s |
+| 200 rounds of `h`, `measure`, `reset` | refused, after 2.7 s | 0.01 s |
+
+So branches advance together, lowest operation first, and those with equal bits and equal states (up to phase) are
+joined. A density matrix would merge all of them, but squares the memory: 12 qubits instead of 24.
+
+## Sampling: most shots have no error
+
+At the default rates most shots of a short circuit have no gate error, and so end in one state. The sampler draws
+the position of a shot's first error. If there is none, it samples a table made once. Otherwise it runs the shot
+with that error forced, which gives the same distribution. Circuits that measure mid-way run every shot in full.
+
+| 1,024 noisy shots of a GHZ state | Every shot in full | With the table |
+|---|---|---|
+| 2 qubits | 0.22 ms | 0.11 ms |
+| 10 qubits | 21.6 ms | 0.37 ms |
+| 16 qubits | 1,978 ms | 37 ms |
+
+(`go test ./internal/device/quantum -bench Sample`.) Splitting the shot count binomially at each branch would help
+dynamic circuits too, but yields shots in groups, not in an order that can be streamed.
+
+## Limits
+
+Limiting the operations emitted is not enough: 60 gates that each call the last one twice, around an empty body,
+emit nothing for ever. So expansion is charged by the step. Our first prices were wrong: nested empty `for` loops
+took 6.4 s to be refused, against 0.7 s for empty gates, since each pass makes a scope. Charging a pass eight steps
+brought that to 0.7 s. The slowest refusal in the tests is now 1.3 s, for 500,000 real operations. Expression depth
+is measured on the tree, because `1+1+1…` grows deep without any recursion in the parser. 1.3 million fuzzed
+inputs found no panic and no unsound operation.

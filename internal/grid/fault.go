@@ -1,0 +1,175 @@
+package grid
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// hit is what a fault does to one job.
+type hit struct {
+	job    *job
+	action reprisev1.Action
+	// lost are the job's holdings that the fault voids, device by device.
+	lost []*reservation
+	// through is the job whose policy reached this one, which holds nothing that failed.
+	through model.JobID
+	// own says that the fault arose in this job.
+	own bool
+}
+
+// shorten cuts text to a limit without splitting a character.
+func shorten(text string, limit int) string {
+	if len(text) <= limit {
+		return text
+	}
+	return strings.Clone(strings.ToValidUTF8(text[:limit], ""))
+}
+
+// revoke voids windows, and applies the policy of each job that holds one.
+// Holdings that an earlier fault voided count too, so that no fault's scope
+// depends on another's.
+func (g *Grid) revoke(f *fault, lost []*reservation) {
+	f.info.Revoked = uint32(len(lost))
+	var hits []*hit
+	byJob := map[*job]*hit{}
+	for _, r := range lost {
+		j := r.part.job
+		h := byJob[j]
+		if h == nil {
+			h = &hit{job: j, action: reprisev1.Action_ACTION_TERMINATE}
+			if j.info.Spec.OnFault == reprisev1.OnFault_ON_FAULT_RETRY {
+				h.action = reprisev1.Action_ACTION_NOTIFY
+			}
+			byJob[j] = h
+			hits = append(hits, h)
+		}
+		h.lost = append(h.lost, r)
+	}
+	slices.SortFunc(hits, func(a, b *hit) int { return cmp.Compare(a.job.id, b.job.id) })
+	g.strike(f, hits)
+}
+
+// escalate raises the fault of a process that passed its last supervisor.
+func (g *Grid) escalate(id uint64, p *part, e *journalpb.Escalate) {
+	if _, raised := g.faults.Get(id); raised || id == g.omitted {
+		return
+	}
+	f := g.newFault(id, cmp.Or(e.Reason, reprisev1.Reason_REASON_PROGRAM_ERROR), e.Error)
+	g.strike(f, []*hit{{job: p.job, action: reprisev1.Action_ACTION_TERMINATE, own: true}})
+}
+
+// divergence logs that a copy was outvoted. No process is acted on, since the
+// copies that agreed go on; the job is listed so that its owner can see it.
+func (g *Grid) divergence(id uint64, d *journalpb.Divergence) {
+	if id == g.omitted {
+		return
+	}
+	f := g.newFault(id, reprisev1.Reason_REASON_DIVERGENCE, fmt.Sprintf("%s was outvoted on lane %d shard %d, epochs %d to %d",
+		model.NodeID(d.Worker), d.Lane, d.Shard, d.FromEpoch, d.ThroughEpoch))
+	if j := g.job(model.CellID(d.Cell).Job()); j != nil {
+		f.info.Affected = []*reprisev1.Affected{{Job: j.info.Id}}
+		g.enterScope(f, j)
+	}
+	g.recordFault(f)
+}
+
+// strike logs a fault's scope, and then acts on every job in it.
+func (g *Grid) strike(f *fault, hits []*hit) {
+	hits = g.reachGroups(hits)
+	for _, h := range hits {
+		f.info.Affected = append(f.info.Affected, &reprisev1.Affected{
+			Job: h.job.info.Id, Action: h.action, Revoked: uint32(len(h.lost)), ThroughJob: uint64(h.through),
+		})
+		g.enterScope(f, h.job)
+	}
+	g.recordFault(f)
+	for _, h := range hits {
+		g.notify(f, h)
+		if h.action == reprisev1.Action_ACTION_TERMINATE {
+			g.terminate(f, h)
+		}
+	}
+}
+
+// reachGroups extends hits by the groups of the jobs whose policy is abort_owner.
+func (g *Grid) reachGroups(hits []*hit) []*hit {
+	byJob := make(map[*job]*hit, len(hits))
+	for _, h := range hits {
+		byJob[h.job] = h
+	}
+	reached := map[groupKey]bool{}
+	for _, origin := range hits {
+		key := origin.job.groupKey()
+		if origin.job.info.Spec.OnFault != reprisev1.OnFault_ON_FAULT_ABORT_OWNER || reached[key] || g.groups[key] == nil {
+			continue
+		}
+		reached[key] = true
+		for _, member := range g.groups[key].Values() {
+			if h := byJob[member]; h != nil {
+				h.action = reprisev1.Action_ACTION_TERMINATE
+			} else {
+				hits = append(hits, &hit{job: member, action: reprisev1.Action_ACTION_TERMINATE, through: origin.job.id})
+			}
+		}
+	}
+	return hits
+}
+
+// notify revokes a job's windows and tells its parts. If every holder is
+// supervised and the job goes on, the parts that hold none hear nothing.
+func (g *Grid) notify(f *fault, h *hit) {
+	wholeJob := h.action == reprisev1.Action_ACTION_TERMINATE
+	revoked := make([][]uint64, len(h.job.parts))
+	holds := make([]bool, len(h.job.parts))
+	var devices []string
+	for _, r := range h.lost {
+		part := r.part.cell.Part()
+		holds[part], wholeJob = true, wholeJob || !r.supervised
+		if len(devices) == 0 || devices[len(devices)-1] != r.device.name {
+			devices = append(devices, r.device.name)
+		}
+		if r.status != voided {
+			revoked[part] = append(revoked[part], r.id)
+		}
+		g.takeBack(r)
+		r.fault = cmp.Or(r.fault, f.info.Id)
+		f.keepUntil = max(f.keepUntil, r.End)
+		event := r.event(reprisev1.ReservationEvent_KIND_REVOKED, f.info.Reason)
+		event.Fault = f.info.Id
+		g.recordReservationEvent(r.part, event)
+	}
+	for i, p := range h.job.parts {
+		if wholeJob || holds[i] {
+			g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Fault{Fault: &journalpb.FaultNotice{
+				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
+				Devices: devices[:min(len(devices), maxAgentDevices)], Revoked: revoked[i], WholeJob: wholeJob,
+			}}}, p)
+		}
+	}
+}
+
+// terminate marks a job whose parts have been told to end. Its windows stay in
+// the ledgers until the parts forfeit them.
+func (g *Grid) terminate(f *fault, h *hit) {
+	j := h.job
+	j.terminatedBy = append(j.terminatedBy, f.info.Id)
+	if j.stopped {
+		return
+	}
+	j.stopped, j.failed, j.info.Reason = true, h.own, f.info.Reason
+	switch {
+	case h.own:
+		j.info.Error = f.info.Detail
+	case len(h.lost) > 0:
+		j.info.Error = fmt.Sprintf("fault %d revoked its time on %s", f.info.Id, h.lost[0].device.name)
+	default:
+		j.info.Error = fmt.Sprintf("fault %d terminated job %d of the same group", f.info.Id, h.through)
+	}
+	g.setState(j, reprisev1.JobState_JOB_STATE_TERMINATING, f.info.Id)
+}

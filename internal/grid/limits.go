@@ -1,0 +1,43 @@
+package grid
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// These values are part of the semantics: changing one changes decisions.
+const (
+	// Lead is the least time between a decision and the window that it grants.
+	// It lets the agent hear of the window, and covers the skew of its clock.
+	Lead = model.Time(50 * time.Millisecond)
+	// MaxWindow is the longest reservation.
+	MaxWindow = model.Time(7 * 24 * time.Hour)
+	// Horizon is how far ahead a window may start.
+	Horizon = model.Time(366 * 24 * time.Hour)
+	// MaxHeld is the most reservations that one part of a job may hold.
+	MaxHeld = 1 << 16
+	// MaxSubmit is the most bytes in a job's program and spec together.
+	MaxSubmit = 8 << 20
+
+	// maxStartBytes bounds the program and spec times the parts, each of which gets a copy.
+	maxStartBytes   = 64 << 20
+	maxLiveJobs     = 1 << 20
+	maxName         = 256
+	maxNames        = 1024
+	maxAgentDevices = 4096
+	maxDetail       = 16 << 10
+	maxJobFaults    = 256
+
+	// decisionBudget is what one cell is sent in one epoch. The rest of
+	// model.MaxBody is kept for an order to stop, which must not wait.
+	decisionBudget = 12 << 20
+
+	// retention is how long ended jobs, their request ids, faults and programs are kept.
+	retention = model.Time(10 * time.Minute)
+	// Past maxEndedBytes, ended jobs are kept only for minRetention.
+	minRetention    = model.Time(10 * time.Second)
+	maxEndedBytes   = 32 << 20
+	maxProgramBytes = 32 << 20
+	sweepInterval   = model.Time(time.Minute)
+)

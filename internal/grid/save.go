@@ -1,0 +1,130 @@
+package grid
+
+import (
+	"encoding/binary"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// stateFormat is the version of the saved state.
+const stateFormat = 1
+
+// Save returns the state at the latest seal. Equal histories give equal bytes,
+// whatever was saved and loaded on the way. Buffered inputs are not included.
+func (g *Grid) Save() []byte {
+	state := &journalpb.GridState{
+		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
+		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
+		Jobs: make([]*journalpb.GridJob, 0, g.jobs.Len()),
+	}
+	for _, a := range g.agents.Values() {
+		state.Agents = append(state.Agents, &journalpb.GridAgent{
+			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
+		})
+	}
+	for i, d := range g.devices.Values() {
+		d.index = i
+		state.Devices = append(state.Devices, &journalpb.GridDevice{
+			Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
+			Calendar: packLedger(d.calendar), Spare: packLedger(d.spare), Voided: packLedger(d.voided), Maintenance: d.maintenance,
+		})
+	}
+	const typicalReservationBytes = 24
+	packer := reservationPacker{now: g.now(), buf: make([]byte, 0, typicalReservationBytes*len(g.expiries))}
+	for _, j := range g.jobs.Values() {
+		state.Jobs = append(state.Jobs, g.saveJob(j, &packer))
+	}
+	for _, j := range g.ended {
+		state.Ended = append(state.Ended, uint64(j.id))
+	}
+	state.SpentRequests = make([]byte, 0, spentRequestBytes*len(g.spentRequests))
+	for _, spent := range g.spentRequests {
+		state.SpentRequests = append(state.SpentRequests, spent.key[:]...)
+		state.SpentRequests = binary.LittleEndian.AppendUint64(state.SpentRequests, uint64(spent.job))
+		state.SpentRequests = binary.LittleEndian.AppendUint64(state.SpentRequests, uint64(spent.expires))
+	}
+	for _, f := range g.faults.Values() {
+		state.Faults = append(state.Faults, &journalpb.GridFault{Fault: f.info, KeepUntil: int64(f.keepUntil)})
+	}
+	return marshal(nil, state)
+}
+
+const spentRequestBytes = len(requestKey{}) + 8 + 8
+
+func (g *Grid) saveJob(j *job, packer *reservationPacker) *journalpb.GridJob {
+	saved := &journalpb.GridJob{
+		Info: j.encodedInfo, Serving: g.services[j.info.Spec.Serves] == j,
+		Finishing: j.finishing, Drained: j.drained, Stopped: j.stopped, Failed: j.failed, Verdict: j.verdict,
+		TerminatedBy: j.terminatedBy, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight,
+	}
+	for _, id := range j.links {
+		saved.Links = append(saved.Links, uint64(id))
+	}
+	for _, p := range j.parts {
+		saved.Parts = append(saved.Parts, &journalpb.GridPart{
+			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p),
+		})
+	}
+	return saved
+}
+
+func packLedger(l ledger.Ledger) []int64 {
+	packed := make([]int64, 0, 3*len(l))
+	for _, entry := range l {
+		packed = append(packed, int64(entry.Start), int64(entry.End), int64(entry.Label))
+	}
+	return packed
+}
+
+// The varints of one saved reservation, in order. Reservations are most of the
+// state, so they are not messages of their own.
+const (
+	fieldID = iota
+	fieldDevice
+	// fieldStart counts from the time of the seal.
+	fieldStart
+	fieldLength
+	fieldFlags
+	fieldEpoch
+	fieldFault
+	fieldCharged
+	fieldChargedSince
+	fieldCount
+)
+
+// The bits of fieldFlags. The status lies above them.
+const (
+	flagBorrowed = 1 << iota
+	flagSupervised
+	statusShift = iota
+)
+
+type reservationPacker struct {
+	now     model.Time
+	buf     []byte
+	scratch []*reservation
+}
+
+func (w *reservationPacker) pack(p *part) []byte {
+	start := len(w.buf)
+	w.scratch = p.reservations(w.scratch[:0])
+	for _, r := range w.scratch {
+		fields := [fieldCount]int64{
+			fieldID: int64(r.id), fieldDevice: int64(r.device.index), fieldStart: int64(r.Start - w.now), fieldLength: int64(r.Length()),
+			fieldFlags: int64(r.status) << statusShift, fieldEpoch: int64(r.epoch), fieldFault: int64(r.fault),
+			fieldCharged: r.charged, fieldChargedSince: r.chargedSince,
+		}
+		if r.borrowed {
+			fields[fieldFlags] |= flagBorrowed
+		}
+		if r.supervised {
+			fields[fieldFlags] |= flagSupervised
+		}
+		for _, v := range fields {
+			w.buf = binary.AppendVarint(w.buf, v)
+		}
+	}
+	return w.buf[start:]
+}

@@ -1,0 +1,19 @@
+// Package replica runs one replica of a lane: etcd's Raft over the node's log,
+// as a library inside the lane's actor. The actor must pass it every message
+// first ([Group.Receive]) and call [Group.Flush] at the end of its own Flush.
+//
+// Raft is never ticked. Heartbeats, elections and the check for a quorum run on
+// the actor's clock and random stream, so that one seed gives one run.
+//
+// It adds what Raft leaves out:
+//
+//   - guard.go: a disk may be empty, old or damaged at any start. A replica takes
+//     no part until peers have shown it all that it can have promised.
+//   - speed.go: followers replace a leader that is alive but slow.
+//   - repair.go: an entry that cannot be read is fetched from a peer.
+//   - members.go: the leader moves towards the wanted replicas and preferred leader.
+//
+// Entries are applied once they are committed and durable on this node, so every
+// applied entry can be read from the log. Votes and acknowledgements leave only
+// after the writes before them are durable; a leader's entries leave at once.
+package replica

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// baseGrace is how late a leader's heartbeat may be. It doubles while elections are frequent.
+	baseGrace = 150 * time.Millisecond
+	// staggerStep separates the followers' campaigns, so that they rarely split a vote.
+	staggerStep = 25 * time.Millisecond
+	// voteLifetime is how long a candidate counts votes. The guard's safety rests on it.
+	voteLifetime = 2500 * time.Millisecond
+	// stallThreshold is how late a timer must be to show that this process was not running.
+	stallThreshold = 50 * time.Millisecond
+
+	electionMemory = 5 * time.Second
+)
+
+// backoff doubles a wait while events keep coming, and forgets one of them at a time.
+type backoff struct{ clearAt time.Duration }
+
+const (
+	freeEvents   = 2
+	maxDoublings = 4
+)
+
+func (b *backoff) note(now, memory time.Duration) {
+	b.clearAt = min(max(b.clearAt, now)+memory, now+(freeEvents+maxDoublings+1)*memory)
+}
+
+func (b *backoff) stretch(wait, now, memory time.Duration) time.Duration {
+	return wait << min(max((b.clearAt-now)/memory+1-freeEvents, 0), maxDoublings)
+}
+
+// election is when and why a replica that does not lead will campaign.
+type election struct {
+	at            time.Duration
+	stagger       time.Duration
+	leaderOverdue time.Duration // from when it will vote for another
+	invitedUntil  time.Duration // the leader has asked it to take over
+	standingSince time.Duration
+	stalledUntil  time.Duration // silence proves nothing until then
+	deliberate    uint64        // the latest term that began by a handover or takeover
+	recent        backoff
+}
+
+func (g *Group) grace() time.Duration { return g.vote.recent.stretch(baseGrace, g.now, electionMemory) }
+
+func (g *Group) noteElection(term uint64) {
+	g.vote.invitedUntil, g.vote.standingSince = 0, g.now
+	if term != g.vote.deliberate {
+		g.vote.recent.note(g.now, electionMemory)
+	}
+}
+
+// noteLateness gives peers time to be heard after this process was paused or starved.
+func (g *Group) noteLateness(late time.Duration) {
+	if late > stallThreshold {
+		g.vote.stalledUntil = g.env.Uptime() + stallThreshold
+	}
+}
+
+// stagger is how long this replica leaves to better candidates: first the preferred
+// leader, then the others in an order that differs by lane, and last those with poor disks.
+func (g *Group) stagger() time.Duration {
+	voters := slices.Clone(g.members.GetVoters())
+	if len(voters) > 0 {
+		turn := int(g.config.Lane) % len(voters)
+		voters = slices.Concat([]uint32{uint32(g.config.Preferred)}, voters[turn:], voters[:turn])
+	}
+	rank := 0
+	for i, voter := range voters {
+		if voter == uint32(g.self) {
+			break
+		}
+		if voter != 0 && voter != uint32(g.leader) && !slices.Contains(voters[:i], voter) {
+			rank++
+		}
+	}
+	wait := time.Duration(rank)*staggerStep + time.Duration(g.env.Rand().Int64N(int64(staggerStep/3)))
+	if g.writeCost() > slowLeader {
+		wait += 4 * staggerStep
+	}
+	return wait
+}
+
+func (g *Group) heardLeader(beat time.Duration) {
+	g.vote.leaderOverdue = g.now + min(beat, quietBeat) + g.grace()
+	g.vote.at = g.vote.leaderOverdue + g.vote.stagger
+}
+
+// restartElectionTimer leaves time for the election or the leader that has just shown itself.
+func (g *Group) restartElectionTimer() {
+	g.vote.stagger = g.stagger()
+	wait := g.grace()
+	if g.role == raft.StatePreCandidate {
+		wait /= 3 // asking again costs nothing, and no disk is involved
+	} else {
+		wait += 2 * min(g.diskDelay(), voteLifetime/4)
+	}
+	g.vote.at = g.now + wait + g.vote.stagger
+}
+
+func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
+	if g.role == raft.StateFollower && (m.GetFrom() == uint64(g.leader) && m.GetTerm() > g.term || g.now >= g.vote.leaderOverdue) {
+		g.forgetLeader()
+	}
+	deliberate := len(m.GetContext()) > 0 && m.GetTerm() > g.term
+	if deliberate {
+		g.vote.deliberate = m.GetTerm()
+		if takeover {
+			g.speed.recent.note(g.now, takeoverMemory)
+		}
+	}
+	deposed := m.GetType() == raftpb.MsgVote && m.GetTerm() > g.term && g.role != raft.StateLeader
+	g.step(m)
+	// The old leader is gone, and this candidate is behind: waiting for it to fail would only waste time.
+	if deposed && g.leader == 0 && (position{m.GetLogTerm(), m.GetIndex()}).before(g.last) {
+		g.vote.at = g.now + g.vote.stagger/4
+	}
+}
+
+// forgetLeader ends the lease during which Raft ignores candidates, without putting off a campaign.
+func (g *Group) forgetLeader() {
+	if at := g.vote.at; g.leader != 0 {
+		g.command(raftpb.MsgForgetLeader)
+		g.vote.at = at
+	}
+}
+
+// canCampaign also requires all committed entries to be applied, or Raft would read them back to look for changes of members.
+func (g *Group) canCampaign() bool {
+	return g.guard.proven && g.applied == g.commit && isVoter(g.members, g.self) && !g.repair.blocksLeading(g.commit)
+}
+
+func (g *Group) checkElection() {
+	if g.now < g.vote.invitedUntil && g.canCampaign() {
+		g.campaignAtOnce()
+	}
+	if !g.reached(max(g.vote.at, g.vote.stalledUntil)) {
+		return
+	}
+	g.forgetLeader()
+	if g.canCampaign() {
+		g.command(raftpb.MsgHup)
+		g.restartElectionTimer()
+		g.wakeBy(g.vote.at)
+	} else {
+		g.wakeBy(g.now + slowProbeInterval) // what it lacks arrives as a message
+	}
+}
+
+// campaignAtOnce skips the pre-vote and overrides the voters' leases.
+func (g *Group) campaignAtOnce() {
+	g.vote.invitedUntil, g.vote.deliberate = 0, g.term+1
+	g.command(raftpb.MsgTimeoutNow)
+	g.wakeBy(g.vote.at)
+}

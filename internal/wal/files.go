@@ -1,0 +1,73 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Dir is the log's folder within a node's data folder.
+const Dir = "wal"
+
+const (
+	segmentPattern  = "%012d.log"
+	indexPattern    = "%012d.idx"
+	snapshotPattern = "%d-%d.snapshot" // lane, index
+	patchPattern    = "%d-%d-%d.patch" // lane, first and last index
+)
+
+func fileName(pattern string, numbers ...any) string {
+	return path.Join(Dir, fmt.Sprintf(pattern, numbers...))
+}
+
+// matches reports whether a name from Dir has the pattern, and fills in its numbers.
+func matches(name, pattern string, numbers ...any) bool {
+	_, err := fmt.Sscanf(name+"/", pattern+"/", numbers...)
+	return err == nil
+}
+
+// patchFile holds peers' copies of entries that are damaged in their segment.
+type patchFile struct {
+	lane        model.LaneID
+	first, last uint64
+}
+
+func (p patchFile) name() string { return fileName(patchPattern, p.lane, p.first, p.last) }
+
+// readRecord returns the single record of a file, if it is sound.
+func readRecord(fs disk.FS, name string, segment uint64) (record, bool) {
+	data, err := disk.ReadFile(fs, name)
+	if err != nil {
+		return record{}, false
+	}
+	r, _, ok := decodeRecord(data, place{segment: segment})
+	return r, ok
+}
+
+// createFile returns a new file that holds data. On an error it leaves none behind.
+func createFile(fs disk.FS, name string, data []byte, durable bool) (disk.File, error) {
+	file, err := fs.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil && durable {
+		if err = file.Sync(); err == nil {
+			err = fs.SyncDir(Dir)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), fs.Remove(name))
+	}
+	return file, nil
+}
+
+func writeFile(fs disk.FS, name string, data []byte, durable bool) error {
+	file, err := createFile(fs, name, data, durable)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

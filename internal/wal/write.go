@@ -1,0 +1,200 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// maxSegmentEntries bounds a segment's index when entries are small.
+const maxSegmentEntries = 1 << 16
+
+// Write asks the writer to make a change to one lane durable. It answers with a Written.
+type Write struct {
+	Lane model.LaneID
+	// Snapshot, if newer than the lane's, replaces the entries through its index. Later entries
+	// stay if the lane holds that very entry, which makes this the way to compact too.
+	Snapshot *Snapshot
+	// Entries are consecutive, leave no gap, and replace any from their first index on.
+	Entries []Entry
+	State   *State
+}
+
+// Written confirms a Write. The writes of one sender are confirmed in order.
+type Written struct{ Write *Write }
+
+// Patch gives the writer a peer's copies of damaged entries. Those that are not the lane's own are ignored.
+type Patch struct {
+	Lane    model.LaneID
+	Entries []Entry
+}
+
+// commit makes writes durable with one sync, and then visible. After an error none
+// of them is visible, and all must be tried again.
+func (l *Log) commit(writes []*Write) error {
+	if l.file == nil || l.size >= l.options.SegmentBytes || countSlots(l.slots) >= maxSegmentEntries {
+		if err := l.startSegment(); err != nil {
+			return err
+		}
+	}
+	batch, err := l.prepare(writes)
+	if err != nil {
+		return err
+	}
+	l.buffer = l.buffer[:0]
+	for _, r := range batch {
+		r.synced = uint32(l.size)
+		l.buffer = r.appendTo(l.buffer, place{l.segment, l.size + len(l.buffer)})
+	}
+	if _, err = l.file.WriteAt(l.buffer, int64(l.size)); err == nil {
+		err = l.file.Sync()
+	}
+	if err != nil {
+		// After a failed sync the kernel may call pages clean that never reached the disk, so leave the file.
+		return errors.Join(err, l.file.Truncate(int64(l.size)), l.Close())
+	}
+	if l.publish(batch, writes) {
+		l.removeUnused()
+	}
+	return nil
+}
+
+// prepare turns writes into records, and saves the snapshot files that these refer to.
+func (l *Log) prepare(writes []*Write) (batch []record, err error) {
+	bases := map[model.LaneID]uint64{}
+	for _, w := range writes {
+		if s := w.Snapshot; s != nil && s.Index > max(l.peek(w.Lane).base, bases[w.Lane]) {
+			bases[w.Lane] = s.Index
+			r := record{kind: kindSnapshot, lane: w.Lane, index: s.Index, term: s.Term, body: s.Data}
+			if err := writeFile(l.fs, fileName(snapshotPattern, w.Lane, s.Index), r.appendTo(nil, place{}), true); err != nil {
+				return nil, err
+			}
+			r.kind, r.body = kindBase, model.Marshal(s.Members)
+			batch = append(batch, r)
+		}
+		for _, e := range w.Entries {
+			batch = append(batch, entryRecord(w.Lane, e))
+		}
+		// The state comes last, so that a torn batch never leaves a commit index over entries that it was to replace.
+		if w.State != nil {
+			batch = append(batch, record{kind: kindVote, lane: w.Lane, body: model.Marshal(w.State.encoded())})
+		}
+	}
+	return batch, nil
+}
+
+// publish shows a durable batch to readers, and reports whether it dropped any lane's prefix.
+func (l *Log) publish(batch []record, writes []*Write) (rebased bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range batch {
+		if !l.replay(r, l.size) {
+			panic(fmt.Sprintf("wal: record of kind %d at index %d does not follow lane %d", r.kind, r.index, r.lane))
+		}
+		l.size += r.size()
+		if e, ok := r.entry(); ok {
+			l.lanes[r.lane].tail.add(e)
+		}
+	}
+	for _, w := range writes {
+		if lane := l.peek(w.Lane); w.Snapshot != nil && w.Snapshot.Index == lane.base {
+			lane.snapshotData, rebased = w.Snapshot.Data, true
+		}
+	}
+	l.trimTails()
+	return rebased
+}
+
+// startSegment leaves the newest segment for a new one that begins with the directory.
+func (l *Log) startSegment() error {
+	directory := new(journalpb.LogDirectory)
+	for _, id := range l.laneIDs {
+		directory.Lanes = append(directory.Lanes, l.lanes[id].directory(id))
+	}
+	first := record{kind: kindDirectory, index: formatVersion, body: model.Marshal(directory)}
+	// From here on the old segment takes no more: a failure below may leave the new one to be found by Open.
+	if err := l.Close(); err != nil {
+		return err
+	}
+	file, err := createFile(l.fs, fileName(segmentPattern, l.nextSegment), first.appendTo(nil, place{segment: l.nextSegment}), true)
+	if err != nil {
+		return err
+	}
+	if countSlots(l.slots) > 0 {
+		index := record{kind: kindIndex, body: model.Marshal(l.slots)}.appendTo(nil, place{segment: l.segment})
+		_ = writeFile(l.fs, fileName(indexPattern, l.segment), index, false) // readers can do without it
+		l.indexes.Add(l.segment, l.slots)
+	} else if l.segment != 0 && l.size > 0 {
+		// Retries on a failing disk would otherwise pile up segments that hold no entry.
+		_ = l.fs.Remove(fileName(segmentPattern, l.segment))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.file, l.size = file, first.size()
+	l.segment, l.slots = l.nextSegment, new(journalpb.SegmentIndex)
+	l.nextSegment++
+	return nil
+}
+
+// patch saves peers' copies of entries beside the segments.
+func (l *Log) patch(p *Patch) error {
+	if len(p.Entries) == 0 {
+		return nil
+	}
+	entries := l.matching(p.Lane, p.Entries[0].Index, p.Entries)
+	if len(entries) == 0 {
+		return nil
+	}
+	file := patchFile{p.Lane, entries[0].Index, entries[len(entries)-1].Index}
+	if wanted := l.Damage(p.Lane); wanted < file.first || wanted > file.last {
+		return nil
+	}
+	var data []byte
+	for _, e := range entries {
+		data = entryRecord(p.Lane, e).appendTo(data, place{offset: len(data)})
+	}
+	if err := writeFile(l.fs, file.name(), data, true); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Contains(l.patches, file) {
+		l.patches = append(l.patches, file)
+	}
+	l.lanes[p.Lane].unreadable = 0
+	return nil
+}
+
+// removeUnused deletes the files that no lane refers to. What it fails on is left for the next time.
+func (l *Log) removeUnused() {
+	l.mu.Lock()
+	l.patches = slices.DeleteFunc(l.patches, func(p patchFile) bool { return p.last <= l.peek(p.lane).base })
+	l.mu.Unlock()
+	used := map[uint64]bool{l.segment: true}
+	for _, id := range l.laneIDs {
+		for _, segment := range l.lanes[id].segments.values {
+			used[segment] = true
+		}
+	}
+	names, _ := l.fs.List(Dir)
+	for _, name := range names {
+		var segment, index uint64
+		var p patchFile
+		switch {
+		case matches(name, segmentPattern, &segment) && !used[segment],
+			matches(name, indexPattern, &segment) && !used[segment],
+			matches(name, snapshotPattern, &p.lane, &index) && index != l.peek(p.lane).base,
+			matches(name, patchPattern, &p.lane, &p.first, &p.last) && !slices.Contains(l.patches, p):
+			_ = l.fs.Remove(path.Join(Dir, name))
+		}
+	}
+}
+
+func (l *Log) hasRoom() bool {
+	free, err := l.fs.Free()
+	return err == nil && free >= l.options.ReserveBytes
+}

@@ -62,7 +62,7 @@ func (c *checker) readTally(ctx context.Context, j *job) (err error) {
 		j.tally, err = traffic.ParseTally(j.Result)
 		return err
 	case reprisev1.JobState_JOB_STATE_TERMINATED:
-		req := &reprisev1.LogsRequest{Job: j.ID, FromEpoch: j.terminatedAt, Kinds: []string{"telemetry"}}
+		req := &reprisev1.LogsRequest{Job: j.ID, FromEpoch: j.closingAt, Kinds: []string{"telemetry"}}
 		return c.read(ctx, req, func(_ *reprisev1.Block, record *reprisev1.Record) error {
 			if t := record.GetTelemetry(); t.GetName() == traffic.TallyTelemetry {
 				return j.tally.AddRecord(t.Ints)
@@ -118,7 +118,9 @@ func (c *checker) identify(kind reprisev1.MessageKind, tag int64) (in traffic.In
 	if kind > reprisev1.MessageKind_MESSAGE_KIND_TIMEOUT {
 		return in, 0, false
 	}
-	_, position = c.Plan.Split(tag)
+	if _, position = c.Plan.Split(tag); kind == reprisev1.MessageKind_MESSAGE_KIND_ANSWER {
+		position++ // an answer is logged with its call's tag
+	}
 	in, ours = c.Plan.Remake(tag)
 	return in, position, ours
 }

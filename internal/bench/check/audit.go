@@ -198,7 +198,7 @@ func (a *auditor) conclude() {
 	if j.terminated() || a.class.Shape == workload.Service {
 		want = a.logged
 	}
-	if uint64(reported.Count) != want.Count() || uint64(reported.Digest) != want.Digest() {
+	if uint64(reported.Count) != want.Count() || uint64(reported.Digest) != want.Digest() && !j.terminated() {
 		a.violation(Answers, "job %d reports count %d and digest %#x, not %d and %#x",
 			j.ID, reported.Count, uint64(reported.Digest), want.Count(), want.Digest())
 	}

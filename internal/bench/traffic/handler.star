@@ -8,7 +8,7 @@ A message's tag is its input's tag plus its position in the route:
 0 entry, 1 call, 2 answer, and from 3, the hops.
 """
 
-TALLY = ["count", "digest", "chain", "inputs", "proof", "timeouts", "told", "crossed", "reports"]
+TALLY = ["count", "digest", "chain", "inputs", "proof", "timeouts", "told", "crossed"]
 
 # What a process does with a message once the handler has run.
 END, SERVE, LOOP_HEAD, SWEEP_HEAD, WIDE_HEAD, STAGE, ANSWER, SCATTER = range(8)
@@ -36,6 +36,11 @@ def locator(group, crossed):
 
     return locate
 
+def logged(tally):
+    """A terminated job has no result, so each process leaves its share in the log too."""
+    emit_each("tally", tally)
+    return tally
+
 def process(settings, p):
     shape, processes, group, fanout, work, size, slots, records, sampled, link, servers = settings
     role, half, positions, last = role_of(shape, p), processes // 2, sampled - 1, 2 + 2 * fanout
@@ -44,12 +49,12 @@ def process(settings, p):
     locate = locator(group, crossed) if parts() > 1 else None  # in one part, process p is pid p + 1
     answers = {}
 
-    def tally():
-        return words([count, mix(state).sum(), chain, inputs, proof, timeouts, told, crossed[0], 1])
+    def tally(digest):
+        return logged(words([count, digest, chain, inputs, proof, timeouts, told, crossed[0]]))
 
     def terminated():
         emit_each("fault", word.counter(records))
-        emit_each("tally", tally())
+        tally(0)
 
     at_exit(terminated)
     while True:
@@ -63,7 +68,7 @@ def process(settings, p):
             inputs += 1
             proof = word.add(proof, s)
         elif kind == "finish":
-            send(pid(part(), 0), tally())
+            send(pid(part(), 0), tally(mix(state).sum()))
             return
         else:
             if kind == "timeout":
@@ -91,15 +96,16 @@ def process(settings, p):
             if link:
                 request(link, mix(word.counter(size, word.add(x, 1 << 32))), word.mod(x, servers), tag + 1, origin)
                 continue
-            tag += 2
-            at = 2
+            tag, at = tag + 2, 2
+        elif at == 1:
+            if role == SERVE:
+                reply(origin, mix(word.counter(size, word.add(x, 1 << 32))))
+                continue
+            tag, at = tag + 1, 2  # an answer comes with its call's tag
 
         if role == END or at == last and role != SWEEP_HEAD:
             if origin:
                 reply(origin, None, tag)
-            continue
-        if role == SERVE:
-            reply(origin, mix(word.counter(size, word.add(x, 1 << 32))), tag + 1)
             continue
         if role == ANSWER:
             to, tag = 0, tag + (1 if shape == "loop" else fanout)
@@ -157,9 +163,9 @@ def main(args):
     timeouts, locate = 0, locator(group, [0])
 
     def tally():
-        return words([timeouts if name == "timeouts" else 0 for name in TALLY])
+        return logged(words([timeouts if name == "timeouts" else 0 for name in TALLY]))
 
-    at_exit(lambda: emit_each("tally", tally()))
+    at_exit(tally)
     total = words(len(TALLY))
     missing = len(range(here * group, processes, n * group)) * group + (n - 1 if here == 0 else 0)
     while missing:

@@ -19,7 +19,7 @@ var handler string
 const (
 	// StepTelemetry holds the records of one handled message.
 	StepTelemetry = "t"
-	// TallyTelemetry holds the Tally of one terminated process.
+	// TallyTelemetry holds the Tally of one process.
 	TallyTelemetry = "tally"
 )
 
@@ -129,14 +129,12 @@ func (p *Plan) serviceName(slot int) string { return fmt.Sprintf("%s-service-%d"
 
 // Tally is what a job's processes report, summed. Each field is the bits of a wrapping word.
 type Tally struct {
-	// Count, Digest and Chain are as workloads/FORMAT.md defines them.
+	// Count, Digest and Chain are as workloads/FORMAT.md defines them. A terminated job has no Digest.
 	Count, Digest, Chain int64
 	// Inputs, Proof and Timeouts are as in a Ledger.
 	Inputs, Proof, Timeouts int64
 	// Told counts fault notices, and Crossed the messages that went to another part.
 	Told, Crossed int64
-	// Reports counts the processes that are summed.
-	Reports int64
 }
 
 // ParseTally reads the result of a finished job.
@@ -146,9 +144,9 @@ func ParseTally(result *reprisev1.Payload) (Tally, error) {
 	return t, err
 }
 
-// AddRecord adds the TallyTelemetry of one terminated process.
+// AddRecord adds the TallyTelemetry of one process.
 func (t *Tally) AddRecord(ints []int64) error {
-	fields := []*int64{&t.Count, &t.Digest, &t.Chain, &t.Inputs, &t.Proof, &t.Timeouts, &t.Told, &t.Crossed, &t.Reports}
+	fields := []*int64{&t.Count, &t.Digest, &t.Chain, &t.Inputs, &t.Proof, &t.Timeouts, &t.Told, &t.Crossed}
 	if len(ints) != len(fields) {
 		return fmt.Errorf("a tally has %d words, not %d", len(ints), len(fields))
 	}

@@ -1,0 +1,241 @@
+package traffic
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/bench/oracle"
+	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/cell"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/shard"
+)
+
+// rig runs the handler on the grid and one lane's cells, without a journal.
+type rig struct {
+	testing.TB
+	plan      *Plan
+	grid      *grid.Grid
+	cells     *shard.Set
+	epoch     model.Epoch
+	crossings []model.Input
+	jobs      map[uint64]*reprisev1.Job
+	window    *journalpb.Window
+	replies   map[int64]int
+}
+
+var (
+	gateway  = model.SourceOf(model.NodeOf(model.Journal, 1), 1)
+	provider = model.SourceOf(model.NodeOf(model.Agent, 1), 1)
+)
+
+func newRig(t testing.TB, plan *Plan) *rig {
+	r := &rig{TB: t, plan: plan, grid: grid.New(), jobs: map[uint64]*reprisev1.Job{}, replies: map[int64]int{}}
+	r.cells = shard.New(new(cell.Programs), r)
+	start := &journalpb.AgentStart{Provider: plan.ProviderName(0)}
+	for device := range plan.Devices {
+		start.Devices = append(start.Devices, &reprisev1.Device{Name: plan.DeviceName(device), Domain: reprisev1.Domain_DOMAIN_QUANTUM, Size: 1})
+	}
+	r.control(provider, &journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: start}})
+	return r
+}
+
+func (r *rig) must(err error) {
+	if err != nil {
+		r.Helper()
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) Crossing(in *model.Input, _ bool) { r.crossings = append(r.crossings, *in) }
+func (r *rig) Output(o *meshpb.Output)          { r.replies[o.Tag]++ }
+func (r *rig) Block(model.CellDigest, []byte)   {}
+func (r *rig) Checkpoint(model.Epoch, []byte)   {}
+
+func (r *rig) control(source uint64, c *journalpb.Control) {
+	body, err := proto.Marshal(c)
+	r.must(err)
+	r.grid.Apply(&model.Input{Kind: model.KindControl, Source: source, Seq: 1, Body: body})
+}
+
+func (r *rig) submit(class int) {
+	req, err := r.plan.Submission(class, 0)
+	r.must(err)
+	program, hash, err := cell.Compile(req.Filename, []byte(req.Source))
+	r.must(err)
+	r.control(gateway, &journalpb.Control{Kind: &journalpb.Control_Submit{
+		Submit: &journalpb.Submit{Owner: "ada", Spec: req.Spec, Program: program, ProgramHash: hash},
+	}})
+}
+
+// step runs one epoch, with these inputs and all the crossings that follow.
+func (r *rig) step(inputs ...model.Input) {
+	r.epoch++
+	seal := model.Seal{Epoch: r.epoch, Time: model.Time(r.epoch) * model.Time(10*time.Millisecond), Lanes: 1, Semantics: model.Semantics}
+	outcome := r.grid.Seal(seal)
+	for _, job := range outcome.Jobs {
+		if r.jobs[job.Id] = job; job.Error != "" {
+			r.Fatal(job.Error)
+		}
+	}
+	for _, schedule := range outcome.Schedules {
+		if r.window == nil && len(schedule.Added) > 0 {
+			r.window = schedule.Added[0]
+		}
+	}
+	r.crossings = append(append([]model.Input{seal.Input(model.KindMarker)}, outcome.Decisions...), inputs...)
+	for len(r.crossings) > 0 {
+		arrived := r.crossings
+		r.crossings = nil
+		for i := range arrived {
+			if in := &arrived[i]; in.Kind == model.KindCrossing && in.Cell == model.Grid {
+				r.grid.Apply(in)
+			} else {
+				r.must(r.cells.Push(in))
+			}
+		}
+		for r.cells.Run(1 << 30) {
+		}
+	}
+}
+
+func (r *rig) finish(job uint64) Tally {
+	r.control(gateway, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: job}})
+	for range 10 {
+		r.step()
+	}
+	tally, err := ParseTally(r.jobs[job].Result)
+	r.must(err)
+	return tally
+}
+
+// input makes a source's input for a job, as the generator would send it.
+func (r *rig) input(job model.JobID, source int, number uint64) (Input, model.Input) {
+	in, payload := r.plan.Make(source, number, nil)
+	item := model.Item{Tag: in.Tag, Payload: payload}
+	for flag, set := range map[model.Flags]bool{model.FlagNoisy: in.Noisy, model.FlagTimeout: in.Timeout, model.FlagWantReply: r.plan.WantsReply(in)} {
+		if set {
+			item.Flags |= flag
+		}
+	}
+	if source < len(r.plan.Devices) {
+		item.Key, item.Reservation = r.plan.ResultKey(in), r.window.Id
+		return in, model.Input{Kind: model.KindResults, Cell: model.CellID(r.window.Cell), Source: provider, Body: item.Append(nil)}
+	}
+	part, key := r.plan.ClientKey(in)
+	item.Key = key
+	return in, model.Input{Kind: model.KindClient, Cell: model.CellOf(job, int(part), 1), Source: model.SessionAddress(1), Body: item.Append(nil)}
+}
+
+// start runs a service as job 1, and one job of the class as job 2.
+func start(t testing.TB, c workload.Class, parts int) *rig {
+	c.Jobs, c.Reservations, c.WindowMS = 1, 2, 3_600_000
+	c.Pools = []*workload.Pool{{Domain: "quantum", Devices: 1, PerJob: 1, ResultBytes: 32, Noise: 0.1, Timeouts: 0.05}}
+	service := &workload.Class{Shape: workload.Service, Jobs: 1, Processes: 5, Work: 2, MessageBytes: 24, StateBytes: 64, Telemetry: 1}
+	plan := NewPlan(&workload.Workload{Seed: 9, Providers: 1, Classes: []*workload.Class{&c, service}}, "test")
+	plan.Layouts[0].Parts, plan.Layouts[1].Parts = parts, parts
+	r := newRig(t, plan)
+	r.submit(1)
+	r.submit(0)
+	for r.window == nil {
+		r.step()
+	}
+	return r
+}
+
+func TestHandlerAgreesWithTheOracle(t *testing.T) {
+	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Loop: 3, workload.Sweep: 7, workload.Pipeline: 4, workload.Wide: 3} {
+		for _, parts := range []int{1, 3} {
+			for _, linked := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/parts=%d/linked=%v", shape, parts, linked), func(t *testing.T) {
+					agree(t, start(t, workload.Class{
+						Shape: shape, Processes: 10, Fanout: fanout, Linked: linked, Work: 3, MessageBytes: 16, StateBytes: 32, Telemetry: 2,
+					}, parts))
+				})
+			}
+		}
+	}
+}
+
+func agree(t *testing.T, r *rig) {
+	plan, c := r.plan, r.plan.Classes[0]
+	job, service := oracle.NewJob(c), oracle.NewJob(plan.Service())
+	var offered Ledger
+	var inputs []model.Input
+	owed := map[int64]int{}
+	for number := range uint64(1000) {
+		in, packed := r.input(2, int(number%2), number+1)
+		inputs = append(inputs, packed)
+		if plan.Enter(&offered, in); in.Timeout {
+			continue
+		}
+		route := oracle.Route(c, plan.Service(), in.Sum, in.Noisy)
+		if job.HandleRoute(route); route[oracle.Call].Process >= 0 {
+			service.Handle(route[oracle.Call])
+		}
+		if plan.WantsReply(in) {
+			owed[in.Tag] = plan.EndReplies(in)
+		}
+		if in.Sampled {
+			owed[in.Tag]++
+		}
+	}
+	r.step(inputs...)
+	tally := r.finish(2)
+	if tally.Ledger() != offered || uint64(tally.Count) != job.Count() || uint64(tally.Digest) != job.Digest() {
+		t.Errorf("the job reports %+v; want %+v and digest %d", tally, offered, int64(job.Digest()))
+	}
+	if tally := r.finish(1); uint64(tally.Count) != service.Count() || uint64(tally.Digest) != service.Digest() {
+		t.Errorf("the service reports %+v; want count %d and digest %d", tally, service.Count(), int64(service.Digest()))
+	}
+	for tag := range r.replies {
+		input, _ := plan.Split(tag)
+		owed[input]--
+	}
+	for tag, n := range owed {
+		if n != 0 {
+			t.Errorf("input %d is %d replies short", tag, n)
+		}
+	}
+}
+
+func TestHeavyJobsAreSplit(t *testing.T) {
+	for scale, want := range map[float64]bool{1: false, 10: true} {
+		w, err := workload.Load("../../../workloads/corvane.json", scale)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for class, layout := range NewPlan(w, "test").Layouts {
+			if split := want && w.Classes[class].Shape == workload.Wide; split != (layout.Parts > 1) {
+				t.Errorf("at scale %g, %s has %d parts", scale, w.ClassName(class), layout.Parts)
+			}
+		}
+	}
+}
+
+// BenchmarkHandler measures a message with the least work, so the cost of the program and the cell.
+func BenchmarkHandler(b *testing.B) {
+	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Sweep: 8} {
+		b.Run(string(shape), func(b *testing.B) {
+			r := start(b, workload.Class{Shape: shape, Processes: 8, Fanout: fanout, Work: 1, MessageBytes: 64, StateBytes: 512, Telemetry: 7}, 1)
+			var inputs []model.Input
+			var offered Ledger
+			for number := range uint64(200) {
+				in, packed := r.input(2, 0, number+1)
+				inputs = append(inputs, packed)
+				r.plan.Enter(&offered, in)
+			}
+			for b.Loop() {
+				r.step(inputs...)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(offered.Messages), "ns/message")
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"sort"
 )
 
 // Hash is a SHA-256 sum.
@@ -83,4 +84,9 @@ func SplitHashes(buf []byte) []Hash {
 		hashes[i] = Hash(buf[i*sha256.Size:])
 	}
 	return hashes
+}
+
+// DigestsThrough returns how many of the ordered digests belong to that epoch or an earlier one.
+func DigestsThrough(digests []CellDigest, epoch Epoch) int {
+	return sort.Search(len(digests), func(i int) bool { return digests[i].Epoch > epoch })
 }

@@ -42,6 +42,8 @@ type Config struct {
 	Listener net.Listener
 	// Peers holds the mesh addresses of the journal nodes known at the start.
 	Peers map[model.NodeID]string
+	// Pinned holds addresses that override Peers and Learn, for nodes reached through a proxy.
+	Pinned map[model.NodeID]string
 	// Allow, if set, sees each message from another node, and drops it by returning an error.
 	Allow func(from pki.Identity, to actor.Port, msg proto.Message) error
 	// Log defaults to slog.Default.
@@ -149,6 +151,9 @@ func (n *Node) Stats() Stats {
 // Learn says where a journal node listens.
 func (n *Node) Learn(node model.NodeID, address string) {
 	if node != n.id && node.Role() == model.Journal && address != "" {
+		if pinned, ok := n.config.Pinned[node]; ok {
+			address = pinned
+		}
 		n.peer(node).address.Store(&address)
 	}
 }

@@ -29,8 +29,10 @@ type Topology struct {
 	Lanes   []*LaneConfig          `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	// Workers that should run nothing.
 	DrainedWorkers []uint32 `protobuf:"varint,4,rep,packed,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the rules that seals put in force. 0 means 1.
+	Semantics     uint32 `protobuf:"varint,5,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -89,6 +91,13 @@ func (x *Topology) GetDrainedWorkers() []uint32 {
 		return x.DrainedWorkers
 	}
 	return nil
+}
+
+func (x *Topology) GetSemantics() uint32 {
+	if x != nil {
+		return x.Semantics
+	}
+	return 0
 }
 
 type JournalNode struct {
@@ -798,12 +807,13 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xba\x01\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xd8\x01\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x1e.reprise.journal.v1.LaneConfigR\x05lanes\x12'\n" +
-	"\x0fdrained_workers\x18\x04 \x03(\rR\x0edrainedWorkers\"a\n" +
+	"\x0fdrained_workers\x18\x04 \x03(\rR\x0edrainedWorkers\x12\x1c\n" +
+	"\tsemantics\x18\x05 \x01(\rR\tsemantics\"a\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +

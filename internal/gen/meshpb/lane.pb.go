@@ -266,7 +266,9 @@ type Subscribe struct {
 	Attempt uint64 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Next    uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
 	// Stop after this many bytes in this attempt.
-	Limit         uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The bytes of this attempt that have come so far.
+	Received      uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Subscribe) GetNext() uint64 {
 func (x *Subscribe) GetLimit() uint64 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *Subscribe) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
 	}
 	return 0
 }
@@ -563,7 +572,9 @@ type ReportAck struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Report what comes after this epoch.
-	Have          uint64 `protobuf:"varint,2,opt,name=have,proto3" json:"have,omitempty"`
+	Have uint64 `protobuf:"varint,2,opt,name=have,proto3" json:"have,omitempty"`
+	// The report did not follow on from have, and was dropped.
+	Gap           bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +621,13 @@ func (x *ReportAck) GetHave() uint64 {
 		return x.Have
 	}
 	return 0
+}
+
+func (x *ReportAck) GetGap() bool {
+	if x != nil {
+		return x.Gap
+	}
+	return false
 }
 
 // From a worker to the control lane's leader.
@@ -1208,13 +1226,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bGotChunk\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x7f\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9b\x01\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\x04R\x05limit\"\xa8\x02\n" +
+	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceived\"\xa8\x02\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -1237,10 +1256,11 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04wake\x18\a \x01(\x03R\x04wake\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\b \x01(\rR\n" +
-	"millicores\"9\n" +
+	"millicores\"K\n" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
-	"\x04have\x18\x02 \x01(\x04R\x04have\"\x1e\n" +
+	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\"\x1e\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"I\n" +
 	"\x06Roster\x12\x14\n" +

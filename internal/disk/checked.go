@@ -1,0 +1,29 @@
+package disk
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const checksumBytes = 8
+
+// WriteChecked is WriteFile with a checksum at the end.
+func WriteChecked(fs FS, name string, data []byte) error {
+	return WriteFile(fs, name, binary.LittleEndian.AppendUint64(slices.Clip(data), xxhash.Sum64(data)))
+}
+
+// ReadChecked returns what WriteChecked wrote, or an error if it is damaged.
+func ReadChecked(fs FS, name string) ([]byte, error) {
+	file, err := ReadFile(fs, name)
+	if err != nil {
+		return nil, err
+	}
+	n := len(file) - checksumBytes
+	if n < 0 || binary.LittleEndian.Uint64(file[n:]) != xxhash.Sum64(file[:n]) {
+		return nil, fmt.Errorf("%s fails its checksum", name)
+	}
+	return file[:n], nil
+}

@@ -1,0 +1,127 @@
+package follower
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// chunkBytes is small enough that an input behind a chunk in a lane barely waits.
+	chunkBytes = 64 << 10
+	// Chunks go out at uploadRate bytes a second, or faster where that would take longer than uploadWithin.
+	uploadRate   = 256 << 10
+	uploadWithin = 15 * time.Second
+	// uploadWindow chunks may be unanswered.
+	uploadWindow = 8
+	// An upload that makes no progress is resent, and in the end begun again
+	// under a new source, well within the time that a lane remembers it.
+	uploadResend  = time.Second
+	uploadRestart = time.Minute
+	// heldCheckpoints bounds those that wait to be verified or uploaded.
+	heldCheckpoints = 2
+)
+
+// uploads holds a copy's checkpoints until the lane has them.
+type uploads struct {
+	// cuts are the checkpoints that the feed has passed and the machine has not yet saved.
+	cuts   []checkpoint
+	saved  []checkpoint
+	active *upload
+}
+
+type checkpoint struct {
+	epoch       model.Epoch
+	resumeIndex uint64
+	data        []byte
+}
+
+type upload struct {
+	checkpoint
+	source             uint64
+	total, sent, acked uint64
+	began, progressed  time.Duration
+	resendAt           time.Duration
+}
+
+func (u *uploads) cut(epoch model.Epoch, resumeIndex uint64) {
+	u.cuts = append(u.cuts, checkpoint{epoch: epoch, resumeIndex: resumeIndex})
+}
+
+// savedThrough keeps reports from passing an epoch whose checkpoint is still being saved.
+func (u *uploads) savedThrough() model.Epoch {
+	if len(u.cuts) == 0 {
+		return math.MaxUint64
+	}
+	return u.cuts[0].epoch - 1
+}
+
+// AddCheckpoint takes the machine's state at the next epoch that asked for one.
+func (f *Follower) AddCheckpoint(state *journalpb.ShardCheckpoint) {
+	u := &f.uploads
+	c := u.cuts[0]
+	c.data = model.Marshal(state)
+	u.cuts, u.saved = u.cuts[1:], append(u.saved, c)
+	if len(u.saved) > heldCheckpoints {
+		u.saved = slices.Delete(u.saved, 0, 1)
+	}
+	f.AddDigest(model.CellDigest{Epoch: c.epoch, Cell: StateCell, Digest: sha256.Sum256(c.data)})
+}
+
+// Upload moves checkpoints into the lane, at a pace that spreads them out. Only
+// the keeper of a shard sends, but every copy is ready to take over. A checkpoint
+// is sent once two copies agree on it, and if its epoch is at most safe.
+func (f *Follower) Upload(keeper bool, safe model.Epoch) {
+	u := &f.uploads
+	u.saved = slices.DeleteFunc(u.saved, func(c checkpoint) bool { return c.epoch <= f.News.Checkpoint })
+	now := f.env.Uptime()
+	if a := u.active; a != nil && (!keeper || a.epoch <= f.News.Checkpoint || now > a.progressed+uploadRestart) {
+		u.active = nil
+	}
+	if u.active == nil && keeper && len(u.saved) > 0 && u.saved[0].epoch <= min(safe, f.News.Verified, f.reporter.acked) {
+		u.active = &upload{
+			checkpoint: u.saved[0], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
+			total: uint64(len(u.saved[0].data)/chunkBytes + 1), began: now, progressed: now,
+		}
+	}
+	if u.active != nil {
+		f.sendChunks(u.active, now)
+	}
+}
+
+func (f *Follower) sendChunks(a *upload, now time.Duration) {
+	if now >= a.resendAt {
+		a.sent, a.resendAt = a.acked, now+uploadResend
+	}
+	rate := max(uploadRate, float64(len(a.data))/uploadWithin.Seconds())
+	due := 1 + uint64((now-a.began).Seconds()*rate/chunkBytes)
+	for ; a.sent < min(a.total, due, a.acked+uploadWindow); a.sent++ {
+		start := int(a.sent) * chunkBytes
+		in := model.Input{
+			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
+			Body: model.Marshal(&journalpb.Chunk{
+				Shard: uint32(f.shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex,
+				Data: a.data[start:min(start+chunkBytes, len(a.data))],
+			}),
+		}
+		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil)})
+	}
+}
+
+func (f *Follower) chunkAnswered(m *meshpb.OfferReply) bool {
+	a := f.uploads.active
+	if a == nil || m.Id-a.source-1 >= a.total {
+		return false
+	}
+	// Chunks are saved in order, so one answer covers those before it.
+	if seq := m.Id - a.source; m.Status == meshpb.OfferReply_STATUS_SAVED && seq > a.acked {
+		a.acked, a.sent, a.progressed = seq, max(a.sent, seq), f.env.Uptime()
+		a.resendAt = a.progressed + uploadResend
+	}
+	return true
+}

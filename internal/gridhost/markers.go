@@ -1,0 +1,83 @@
+package gridhost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// A lane is pushed at most markersAhead epochs beyond the one that it last named.
+	markersAhead = 512
+	// markersBytes closes one message.
+	markersBytes = 1 << 20
+)
+
+// markers keeps each epoch's decisions until every lane has them.
+type markers struct {
+	first    model.Epoch
+	epochs   []decided
+	watchers []*markerWatcher
+}
+
+type decided struct {
+	marker    []byte
+	decisions []model.Input
+}
+
+type markerWatcher struct {
+	addr        actor.Addr
+	lane        model.LaneID
+	sent, limit model.Epoch
+	expires     time.Duration
+}
+
+func (m *markers) add(seal model.Seal, decisions []model.Input) {
+	marker := seal.Input(model.KindMarker)
+	m.epochs = append(m.epochs, decided{marker.Append(nil), decisions})
+	for m.first <= seal.Chained {
+		m.epochs[0] = decided{}
+		m.first, m.epochs = m.first+1, m.epochs[1:]
+	}
+}
+
+func (m *markers) watch(env actor.Env, from actor.Addr, msg *meshpb.WatchMarkers) {
+	at := slices.IndexFunc(m.watchers, func(w *markerWatcher) bool { return w.addr == from })
+	if at < 0 {
+		at, m.watchers = len(m.watchers), append(m.watchers, &markerWatcher{addr: from, lane: model.LaneID(msg.Lane)})
+	}
+	w, after := m.watchers[at], model.Epoch(msg.After)
+	if msg.Rewind || w.sent < after {
+		w.sent = after
+	}
+	w.limit, w.expires = after+markersAhead, env.Uptime()+watchLease
+}
+
+func (m *markers) push(env actor.Env) {
+	now := env.Uptime()
+	m.watchers = slices.DeleteFunc(m.watchers, func(w *markerWatcher) bool { return now > w.expires })
+	last := m.first + model.Epoch(len(m.epochs)) - 1
+	for _, w := range m.watchers {
+		for w.sent+1 >= m.first && w.sent < min(last, w.limit) {
+			msg := &meshpb.Markers{First: uint64(w.sent + 1)}
+			for size := 0; w.sent < min(last, w.limit) && size < markersBytes; w.sent++ {
+				entry := m.epochs[w.sent+1-m.first].entry(w.lane)
+				msg.Entries, size = append(msg.Entries, entry), size+len(entry)
+			}
+			env.Send(w.addr, msg)
+		}
+	}
+}
+
+func (d *decided) entry(lane model.LaneID) []byte {
+	entry := slices.Clip(d.marker)
+	for i := range d.decisions {
+		if d.decisions[i].Cell.Lane() == lane {
+			entry = d.decisions[i].Append(entry)
+		}
+	}
+	return entry
+}

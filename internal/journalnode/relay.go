@@ -1,0 +1,80 @@
+package journalnode
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	listenLease = 5 * time.Second
+	// outputsBytes closes one message to a listener.
+	outputsBytes = 1 << 20
+)
+
+// relay passes cells' commands and replies to the agents and gateways that
+// listen for them. It promises nothing: commands are resent, and replies are records too.
+type relay struct {
+	listeners map[uint64][]listener
+	outgoing  []outgoing
+}
+
+type listener struct {
+	addr    actor.Addr
+	expires time.Duration
+}
+
+type outgoing struct {
+	to    actor.Addr
+	msg   *meshpb.Outputs
+	bytes int
+}
+
+func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
+	if r.listeners == nil {
+		r.listeners = map[uint64][]listener{}
+	}
+	reply := &meshpb.Listening{}
+	for _, address := range addresses {
+		if from.Node.Role() != model.Journal && address != model.AgentAddress(from.Node) {
+			continue
+		}
+		others := slices.DeleteFunc(r.listeners[address], func(l listener) bool { return l.addr == from })
+		r.listeners[address] = append(others, listener{from, env.Uptime() + listenLease})
+		reply.Addresses = append(reply.Addresses, address)
+	}
+	env.Send(from, reply)
+}
+
+func (r *relay) expire(now time.Duration) {
+	for address, listeners := range r.listeners {
+		r.listeners[address] = slices.DeleteFunc(listeners, func(l listener) bool { return now > l.expires })
+	}
+	maps.DeleteFunc(r.listeners, func(_ uint64, listeners []listener) bool { return len(listeners) == 0 })
+}
+
+func (r *relay) forward(outputs []*meshpb.Output) {
+	for _, output := range outputs {
+		for _, l := range r.listeners[output.Address] {
+			at := slices.IndexFunc(r.outgoing, func(o outgoing) bool { return o.to == l.addr && o.bytes < outputsBytes })
+			if at < 0 {
+				at, r.outgoing = len(r.outgoing), append(r.outgoing, outgoing{to: l.addr, msg: &meshpb.Outputs{}})
+			}
+			o := &r.outgoing[at]
+			o.msg.Outputs = append(o.msg.Outputs, output)
+			o.bytes += len(output.Payload.GetRaw()) + len(output.Payload.GetJson())
+		}
+	}
+}
+
+func (r *relay) flush(env actor.Env) {
+	for _, o := range r.outgoing {
+		env.Send(o.to, o.msg)
+	}
+	clear(r.outgoing)
+	r.outgoing = r.outgoing[:0]
+}

@@ -1,0 +1,165 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/follower"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// A new leader waits adoptTicks to hear what the workers already run.
+	adoptTicks = 5
+	// deadTicks without a hello, a worker's shards go elsewhere.
+	deadTicks = 10
+	// A copy within caughtUpEpochs of the lane can take over from another.
+	caughtUpEpochs = 30
+	// reportTicks is the longest gap between reports to the control lane.
+	reportTicks = 5
+	// maxReportDigests bounds one.
+	maxReportDigests = 1024
+)
+
+// dataDuties are those of a data lane's leader.
+type dataDuties struct {
+	*leader
+	markers   markerSources
+	placement placement.Lane
+	// settled is the epoch through which some copy of each shard has had every crossing stamped.
+	settled [model.ShardsPerLane]model.Epoch
+	ticks   int
+
+	wakeSoon         bool
+	reportedBusy     bool
+	reportedVerified model.Epoch
+}
+
+func newDataDuties(l *leader) *dataDuties {
+	d := &dataDuties{leader: l}
+	d.markers.taken = max(l.epoch, l.afterEpoch())
+	return d
+}
+
+func (d *dataDuties) receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.Markers:
+		d.gotMarkers(from, m)
+	case *meshpb.Hello:
+		if from.Node.Role() == model.Worker {
+			d.hello(from, m)
+		}
+	}
+}
+
+func (d *dataDuties) tick() {
+	d.watchMarkers()
+	d.wakeSoon = false
+	var shards [model.ShardsPerLane]placement.Shard
+	for i := range shards {
+		shards[i] = d.describe(i)
+	}
+	if d.ticks++; d.ticks > adoptTicks {
+		d.placement.Tick(deadTicks, &shards)
+	}
+	for shard, workers := range d.placement.Workers {
+		d.View.setWorkers(shard, workers)
+	}
+	if d.ticks%reportTicks == 0 {
+		d.report()
+	}
+}
+
+func (d *dataDuties) describe(shard int) placement.Shard {
+	agreed := d.verifier.shards[shard]
+	s := placement.Shard{Copies: 2, CaughtUp: func(node model.NodeID) bool {
+		run := agreed.Find(node)
+		return run != nil && run.Reported && run.Have+caughtUpEpochs >= d.epoch
+	}}
+	if agreed.Disputed != nil {
+		s.Copies = 3
+	}
+	measured := false
+	for _, node := range d.placement.Workers[shard] {
+		run := agreed.Find(node)
+		if run == nil {
+			continue
+		}
+		// A copy that is catching up looks heavier than the shard is.
+		if s.CaughtUp(node) && run.Millicores > 0 && (!measured || run.Millicores < s.Millicores) {
+			s.Millicores, measured = run.Millicores, true
+		}
+		d.wakeSoon = d.wakeSoon || run.Wake != 0 && run.Wake < d.ledger.Seal.Time+model.Time(busyFor+idleEpoch)
+	}
+	return s
+}
+
+func (d *dataDuties) busy() bool { return d.wakeSoon || d.env.Uptime() < d.busyUntil }
+
+func (d *dataDuties) flush() {
+	if d.ledger.Verified != d.reportedVerified || d.busy() != d.reportedBusy {
+		d.report()
+	}
+}
+
+func (d *dataDuties) report() {
+	d.reportedVerified, d.reportedBusy = d.ledger.Verified, d.busy()
+	d.toControlReplicas(actor.LanePort(model.ControlLane), &meshpb.LaneReport{
+		Lane: uint32(d.ID), First: uint64(d.ledger.FirstUnchained()),
+		Digests: model.JoinHashes(d.ledger.Unchained[:min(len(d.ledger.Unchained), maxReportDigests)]),
+		Settled: uint64(min(d.ledger.Verified, slices.Min(d.settled[:]))),
+		Busy:    d.reportedBusy, Divergences: d.ledger.Divergences,
+	})
+}
+
+func (d *dataDuties) outvoted(divergence *journalpb.Divergence) {
+	d.placement.Outvote(int(divergence.Shard), model.NodeID(divergence.Worker))
+	d.settled[divergence.Shard] = 0
+}
+
+func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
+	var running []int
+	for _, r := range m.Running {
+		shard := int(r.Shard % model.ShardsPerLane)
+		running = append(running, shard)
+		if slices.Contains(d.placement.Workers[shard], from.Node) {
+			d.settled[shard] = max(d.settled[shard], model.Epoch(r.Settled))
+		}
+	}
+	d.placement.Hello(from.Node, m.Leaving, running)
+
+	followers := d.healthyFollowers()
+	reply := &meshpb.Assignments{Term: d.term}
+	for shard, workers := range d.placement.Workers {
+		at := slices.Index(workers, from.Node)
+		if at < 0 {
+			continue
+		}
+		// The copies are fed by different replicas, so that one slow or dead node delays only one.
+		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
+		if at > 0 && len(followers) > 0 {
+			a.Replica = uint32(followers[(from.Node.Number()+at)%len(followers)])
+		}
+		if disputed := d.verifier.shards[shard].Disputed; disputed != nil && disputed.Cell != follower.StateCell {
+			a.Quarantined = uint64(disputed.Cell)
+		}
+		reply.Shards = append(reply.Shards, a)
+	}
+	d.env.Send(from, reply)
+}
+
+func (l *leader) healthyFollowers() (nodes []model.NodeID) {
+	for _, peer := range l.raft.Peers() {
+		if peer.Healthy && peer.Node != l.env.Self().Node {
+			nodes = append(nodes, peer.Node)
+		}
+	}
+	return nodes
+}
+
+// idleEpoch is the time between seals while nothing happens.
+const idleEpoch = 500 * time.Millisecond

@@ -1,0 +1,23 @@
+package lane
+
+import (
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// These messages pass between a lane and other actors of its own node.
+
+// ReadBarrier asks the control lane for an index that covers every entry
+// committed before now. Without a majority, it is never answered.
+type ReadBarrier struct{ Token uint64 }
+
+// BarrierPassed answers a ReadBarrier.
+type BarrierPassed struct{ Token, Index uint64 }
+
+// Leadership tells the grid host who leads the control lane; 0 if nobody does.
+type Leadership struct{ Leader model.NodeID }
+
+// Compact lets a lane drop its entries through Index. State is the saved ledger at that index.
+type Compact struct {
+	Index uint64
+	State []byte
+}

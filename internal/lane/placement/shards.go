@@ -1,0 +1,183 @@
+// Package placement decides where copies run: which lanes each worker serves,
+// and within a lane, which shards. It affects no result, so a new leader simply
+// adopts what it finds, and a duplicate copy does no harm.
+package placement
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// baseMillicores is what an idle shard counts as, so that idle ones spread out too.
+	baseMillicores = 20
+	// A move must narrow the gap between two workers by a share of the heavier's load.
+	worthwhileShare = 5
+	// maxMoves of shards that are not idle go on at once, since each replays part of the lane.
+	maxMoves = 2
+)
+
+// Shard is what placement needs to know of one shard.
+type Shard struct {
+	// Copies is how many should run: two, or three while they disagree.
+	Copies int
+	// Millicores is what one copy uses.
+	Millicores int
+	// CaughtUp reports whether a worker's copy has reached the present.
+	CaughtUp func(model.NodeID) bool
+}
+
+// Lane places the shards of one lane.
+type Lane struct {
+	// Workers holds each shard's workers, oldest first.
+	Workers [model.ShardsPerLane][]model.NodeID
+	// retiring is the worker that a shard is moving away from, or 0.
+	retiring [model.ShardsPerLane]model.NodeID
+	// outvoted is the worker whose copy of a shard last diverged, or 0.
+	outvoted [model.ShardsPerLane]model.NodeID
+	members  []*member
+}
+
+type member struct {
+	node    model.NodeID
+	leaving bool
+	silent  int
+	load    int
+}
+
+// Hello notes that a worker is alive. It keeps what a new one already runs, unless others have taken over.
+func (l *Lane) Hello(node model.NodeID, leaving bool, running []int) {
+	m := l.member(node)
+	if m == nil {
+		m = &member{node: node}
+		l.members = append(l.members, m)
+		for _, shard := range running {
+			if len(l.Workers[shard]) < 2 && !slices.Contains(l.Workers[shard], node) {
+				l.Workers[shard] = append(l.Workers[shard], node)
+			}
+		}
+	}
+	m.leaving, m.silent = leaving, 0
+}
+
+func (l *Lane) member(node model.NodeID) *member {
+	for _, m := range l.members {
+		if m.node == node {
+			return m
+		}
+	}
+	return nil
+}
+
+// Outvote takes a shard away from a worker, which gets it back only if nobody else can run it.
+func (l *Lane) Outvote(shard int, node model.NodeID) {
+	l.outvoted[shard] = node
+	l.remove(shard, node)
+}
+
+func (l *Lane) remove(shard int, node model.NodeID) {
+	if !slices.Contains(l.Workers[shard], node) {
+		return
+	}
+	// Lists are never changed in place, since readers may hold them.
+	l.Workers[shard] = slices.DeleteFunc(slices.Clone(l.Workers[shard]), func(n model.NodeID) bool { return n == node })
+	l.retiring[shard] = 0
+}
+
+func (l *Lane) add(shard int, to *member, weight int) {
+	l.Workers[shard] = append(slices.Clip(l.Workers[shard]), to.node)
+	to.load += weight
+}
+
+// Tick drops workers that have been silent for limit ticks, fills gaps, and moves load.
+func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
+	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
+		m.silent++
+		m.load = 0
+		if m.silent <= limit {
+			return false
+		}
+		for shard := range l.Workers {
+			l.remove(shard, m.node)
+		}
+		return true
+	})
+	for shard := range shards {
+		l.finishMove(shard, &shards[shard])
+		for _, node := range l.Workers[shard] {
+			if node != l.retiring[shard] {
+				l.member(node).load += shards[shard].weight()
+			}
+		}
+	}
+	for shard := range shards {
+		for len(l.Workers[shard]) < shards[shard].Copies {
+			to := l.lightest(shard)
+			if to == nil {
+				break
+			}
+			l.add(shard, to, shards[shard].weight())
+		}
+	}
+	l.startMoves(shards)
+}
+
+func (s *Shard) weight() int { return baseMillicores + s.Millicores }
+
+func (s *Shard) idle() bool { return s.Millicores < baseMillicores/2 }
+
+func (l *Lane) finishMove(shard int, s *Shard) {
+	workers := l.Workers[shard]
+	if len(workers) <= s.Copies {
+		return
+	}
+	if l.retiring[shard] == 0 {
+		l.retiring[shard] = workers[len(workers)-1]
+	}
+	if !slices.ContainsFunc(workers, func(n model.NodeID) bool { return n != l.retiring[shard] && !s.CaughtUp(n) }) {
+		l.remove(shard, l.retiring[shard])
+	}
+}
+
+// lightest returns the best worker for another copy of a shard, or nil.
+func (l *Lane) lightest(shard int) *member {
+	const lastResort = 1 << 30
+	var best *member
+	bestCost := 0
+	for _, m := range l.members {
+		cost := m.load
+		if m.leaving || m.node == l.outvoted[shard] {
+			cost += lastResort
+		}
+		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost) {
+			best, bestCost = m, cost
+		}
+	}
+	return best
+}
+
+func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
+	moves := 0
+	for shard := range shards {
+		if l.retiring[shard] != 0 && !shards[shard].idle() {
+			moves++
+		}
+	}
+	for shard := range shards {
+		s := &shards[shard]
+		to := l.lightest(shard)
+		if to == nil || to.leaving || to.node == l.outvoted[shard] || len(l.Workers[shard]) != 2 || moves >= maxMoves && !s.idle() {
+			continue
+		}
+		for _, node := range l.Workers[shard] {
+			from := l.member(node)
+			if from.leaving || from.load-(to.load+s.weight()) > max(from.load/worthwhileShare, baseMillicores/2) {
+				l.add(shard, to, s.weight())
+				l.retiring[shard], from.load = node, from.load-s.weight()
+				moves++
+				break
+			}
+		}
+	}
+}

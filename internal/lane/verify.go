@@ -1,0 +1,109 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/follower"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/lane/agreement"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// digestsGap batches epochs into digests inputs.
+	digestsGap = 40 * time.Millisecond
+	// maxDigestEpochs bounds one of them.
+	maxDigestEpochs = 256
+	// forgetTicks without a report, a copy is taken to be gone.
+	forgetTicks = int(10 * time.Second / leaderTickEvery)
+)
+
+// verifier compares the copies of every shard.
+type verifier struct {
+	shards    []*agreement.Shard
+	journaled model.Epoch
+	nextAt    time.Duration
+	// news says that some shard's agreement has advanced.
+	news bool
+}
+
+func newVerifier(lane model.LaneID, verified model.Epoch) verifier {
+	v := verifier{journaled: verified}
+	for range lane.Shards() {
+		v.shards = append(v.shards, agreement.New(verified))
+	}
+	return v
+}
+
+func (v *verifier) expire() {
+	for _, s := range v.shards {
+		s.Age(forgetTicks, v.journaled)
+	}
+}
+
+// quorum is how many runs of the grid, or of a cell, must agree.
+func (l *Lane) quorum(of model.LaneID) int {
+	if of == model.ControlLane {
+		return min(2, len(l.Topology.Lanes[model.ControlLane].Replicas))
+	}
+	return 2
+}
+
+func (l *leader) reported(from actor.Addr, m *meshpb.Report) {
+	digests, err := model.ReadDigests(m.Digests)
+	if err != nil || int(m.Shard) >= len(l.verifier.shards) {
+		return
+	}
+	shard := l.verifier.shards[m.Shard]
+	run := shard.Run(from.Node, m.Session, model.Epoch(m.Oldest))
+	run.Wake, run.Millicores = model.Time(m.Wake), int(m.Millicores)
+	follows := run.Add(model.Epoch(m.After), model.Epoch(m.Through), digests)
+	for _, loss := range shard.Compare(l.quorum(l.ID)) {
+		l.evict(int(m.Shard), loss)
+	}
+	l.verifier.news = true
+	l.env.Send(from, &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows})
+}
+
+// evict journals that a copy was outvoted. The copy stops when its feed reaches
+// this input, so it has sent nothing from a later epoch.
+func (l *leader) evict(shard int, loss agreement.Loss) {
+	divergence := &journalpb.Divergence{
+		Lane: uint32(l.ID), Shard: uint32(shard), Worker: uint32(loss.Node),
+		FromEpoch: uint64(loss.Epoch), ThroughEpoch: uint64(max(l.epoch, loss.Epoch)),
+	}
+	if loss.Cell != follower.StateCell {
+		divergence.Cell = uint64(loss.Cell)
+	}
+	l.env.Log().Error("a copy diverged and was outvoted", "lane", l.ID, "shard", shard,
+		"node", loss.Node, "epoch", loss.Epoch, "cell", model.CellID(divergence.Cell))
+	l.add(&model.Input{Kind: model.KindEviction, Source: loss.Session, Body: model.Marshal(divergence)})
+	l.duties.outvoted(divergence)
+}
+
+func (l *leader) journalDigests() {
+	v := &l.verifier
+	if !v.news || l.env.Uptime() < v.nextAt {
+		return
+	}
+	through := v.journaled + maxDigestEpochs
+	for _, s := range v.shards {
+		through = min(through, s.Agreed)
+	}
+	if v.news = through == v.journaled+maxDigestEpochs; through <= v.journaled {
+		return
+	}
+	var cells []model.CellDigest
+	for _, s := range v.shards {
+		cells = append(cells, s.Between(v.journaled, through)...)
+	}
+	cells = slices.DeleteFunc(cells, func(d model.CellDigest) bool { return d.Cell == follower.StateCell })
+	slices.SortFunc(cells, model.CompareDigests)
+	l.record(model.KindDigests, &journalpb.Digests{
+		FromEpoch: uint64(v.journaled + 1), ThroughEpoch: uint64(through), Cells: model.AppendDigests(nil, cells...),
+	})
+	v.journaled, v.nextAt = through, l.env.Uptime()+digestsGap
+}

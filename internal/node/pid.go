@@ -1,0 +1,38 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// runningFile is locked by the node that uses a folder. The kernel names the
+// holder, so unlike a file with a process id in it, this is never stale.
+const runningFile = "running"
+
+func announce(dataDir string) (release func(), err error) {
+	file, err := os.Create(filepath.Join(dataDir, runningFile))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return func() { file.Close() }, nil
+}
+
+// PID returns the other process that runs a node in that folder, or 0 if none does.
+func PID(dataDir string) int {
+	file, err := os.Open(filepath.Join(dataDir, runningFile))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	return int(lock.Pid)
+}

@@ -1,0 +1,208 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/cell"
+	"github.com/reprise-grid/reprise/internal/follower"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/shard"
+	"github.com/reprise-grid/reprise/internal/telemetry"
+)
+
+const (
+	// sliceFuel is about half a millisecond: the longest that an output or a new
+	// input waits for the cells that are running.
+	sliceFuel = 500_000
+	// resendCommandsEvery covers a command that neither copy's relay delivered.
+	resendCommandsEvery = 500 * time.Millisecond
+	// loadPeriod is the time over which a copy's share of a core is measured.
+	loadPeriod = 2 * time.Second
+)
+
+// orders tell a copy its part, and are sent again when they change.
+type orders struct {
+	leader, replica model.NodeID
+	keeper          bool
+	quarantined     model.CellID
+}
+
+type (
+	dismiss  struct{}
+	copyTick struct{}
+	runMore  struct{}
+)
+
+// shardCopy is the actor that runs one copy of a shard. It is the
+// follower.Machine that takes the feed, and the shard.Sink that takes the results.
+type shardCopy struct {
+	env       actor.Env
+	orders    orders
+	placed    *placedCopy // only a name for the manager; never read here
+	programs  *cell.Programs
+	telemetry *telemetry.Writer
+	follower  *follower.Follower
+
+	cells  *shard.Set
+	outbox outbox
+	// What the cells have sent since the last Flush, and what quarantine holds back.
+	ready, held sent
+	running     bool
+
+	resendAt, loadSince, busy time.Duration
+	millicores                int
+}
+
+type sent struct {
+	crossings []crossing
+	outputs   []*meshpb.Output
+}
+
+func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
+	programs *cell.Programs, writer *telemetry.Writer,
+) *shardCopy {
+	c := &shardCopy{env: env, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
+	c.follower = follower.New(env, lane, index, o.replica, c, func(msg any) {
+		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
+	})
+	env.After(follower.TickEvery, copyTick{})
+	return c
+}
+
+func (c *shardCopy) Receive(from actor.Addr, msg any) {
+	if c.follower.Receive(from, msg) {
+		return
+	}
+	switch msg := msg.(type) {
+	case runMore:
+		c.running = false
+	case copyTick:
+		c.tick()
+		c.env.After(follower.TickEvery, copyTick{})
+	case orders:
+		if msg.quarantined != c.orders.quarantined {
+			c.ready.crossings = append(c.ready.crossings, c.held.crossings...)
+			c.ready.outputs = append(c.ready.outputs, c.held.outputs...)
+			c.held = sent{}
+		}
+		c.orders = msg
+		c.follower.SetReplica(msg.replica)
+	case dismiss:
+		c.telemetry.Flush(c.env)
+		c.env.Stop()
+	}
+}
+
+func (c *shardCopy) Flush() {
+	if !c.follower.Restored() {
+		return
+	}
+	began := c.env.Uptime()
+	if c.cells.Run(sliceFuel) && !c.running {
+		c.running = true
+		c.env.Send(c.env.Self(), runMore{})
+	}
+	c.busy += c.env.Uptime() - began
+
+	complete := c.cells.Complete()
+	report := c.follower.ReportDue(complete)
+	if report || len(c.ready.crossings) > 0 {
+		c.handOver(complete)
+	}
+	if len(c.ready.outputs) > 0 {
+		c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, &meshpb.Outputs{Outputs: c.ready.outputs})
+		c.ready.outputs = nil
+	}
+	if report {
+		c.telemetry.Flush(c.env)
+		c.follower.Report(follower.Status{Complete: complete, Wake: c.cells.Wake(), Millicores: c.millicores})
+		c.follower.Upload(c.orders.keeper, complete)
+	}
+	c.follower.Flush()
+}
+
+func (c *shardCopy) handOver(complete model.Epoch) {
+	if len(c.held.crossings) > 0 {
+		complete = min(complete, c.held.crossings[0].Epoch-1)
+	}
+	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
+		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete})
+	c.ready.crossings = nil
+}
+
+func (c *shardCopy) tick() {
+	c.follower.Tick()
+	if !c.follower.Restored() {
+		return
+	}
+	c.outbox.trim()
+	c.follower.Upload(c.orders.keeper, c.cells.Complete())
+	now := c.env.Uptime()
+	if now >= c.resendAt && c.cells.Complete() >= c.follower.News.Verified {
+		c.resendAt = now + resendCommandsEvery
+		for _, command := range c.cells.Commands() {
+			if model.CellID(command.Cell) != c.orders.quarantined {
+				c.ready.outputs = append(c.ready.outputs, command)
+			}
+		}
+	}
+	if elapsed := now - c.loadSince; elapsed >= loadPeriod {
+		c.millicores, c.busy, c.loadSince = int(1000*c.busy/elapsed), 0, now
+	}
+}
+
+func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint) error {
+	c.outbox, c.ready, c.held = outbox{}, sent{}, sent{}
+	for in := range model.Inputs(checkpoint.Outbox) {
+		c.Crossing(in, false)
+	}
+	var err error
+	c.cells, err = shard.Load(checkpoint.State, c.programs, c)
+	return err
+}
+
+func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
+	c.outbox.advance(marker)
+	return c.cells.Push(in)
+}
+
+func (c *shardCopy) Push(in *model.Input) error { return c.cells.Push(in) }
+
+func (c *shardCopy) Backlog() int { return c.cells.Backlog() }
+
+// destination returns where something that a cell sends should go.
+func (c *shardCopy) destination(from model.CellID) *sent {
+	if from == c.orders.quarantined {
+		return &c.held
+	}
+	return &c.ready
+}
+
+func (c *shardCopy) Crossing(in *model.Input, last bool) {
+	c.outbox.sent = append(c.outbox.sent, *in)
+	if in.Epoch > c.follower.News.Settled {
+		to := c.destination(model.CellID(in.Source))
+		to.crossings = append(to.crossings, crossing{*in, last})
+	}
+}
+
+func (c *shardCopy) Output(out *meshpb.Output) {
+	if model.Epoch(out.Epoch) > c.follower.News.VerifiedAtStart {
+		to := c.destination(model.CellID(out.Cell))
+		to.outputs = append(to.outputs, out)
+	}
+}
+
+func (c *shardCopy) Block(d model.CellDigest, records []byte) {
+	c.follower.AddDigest(d)
+	if c.orders.keeper {
+		c.telemetry.Add(c.env, d, records)
+	}
+}
+
+func (c *shardCopy) Checkpoint(_ model.Epoch, state []byte) {
+	c.follower.AddCheckpoint(&journalpb.ShardCheckpoint{State: state, Outbox: c.outbox.save()})
+}

@@ -1107,8 +1107,10 @@ type LogsRequest struct {
 	// 0 means the latest verified epoch, or with follow, the job's end.
 	ThroughEpoch uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
 	// Names of Record fields, such as "telemetry". Empty means all.
-	Kinds         []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
-	Follow        bool     `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	Kinds  []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	Follow bool     `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	// With job 0: only the grid's own records.
+	GridOnly      bool `protobuf:"varint,6,opt,name=grid_only,json=gridOnly,proto3" json:"grid_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1176,13 @@ func (x *LogsRequest) GetKinds() []string {
 func (x *LogsRequest) GetFollow() bool {
 	if x != nil {
 		return x.Follow
+	}
+	return false
+}
+
+func (x *LogsRequest) GetGridOnly() bool {
+	if x != nil {
+		return x.GridOnly
 	}
 	return false
 }
@@ -2824,8 +2833,9 @@ type Quota struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
 	Members []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	// 0 removes the quota.
-	Allowance     *durationpb.Duration `protobuf:"bytes,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// 0 allows no bookings.
+	Allowance *durationpb.Duration `protobuf:"bytes,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// 0 means that usage is never reset.
 	Period        *durationpb.Duration `protobuf:"bytes,4,opt,name=period,proto3" json:"period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2890,8 +2900,10 @@ func (x *Quota) GetPeriod() *durationpb.Duration {
 }
 
 type SetQuotaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Quota *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Remove the quota of that project.
+	Remove        bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2931,6 +2943,13 @@ func (x *SetQuotaRequest) GetQuota() *Quota {
 		return x.Quota
 	}
 	return nil
+}
+
+func (x *SetQuotaRequest) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
 }
 
 type SetQuotaResponse struct {
@@ -3113,7 +3132,8 @@ type SetMaintenanceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names the maintenance window, for a retry or its removal.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Device    string `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	// A device, or a provider for all of its devices.
+	Device string `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
 	// Leave both out to remove the window.
 	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End           *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
@@ -3287,14 +3307,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\">\n" +
 	"\x0fRepliesResponse\x12+\n" +
-	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\x91\x01\n" +
+	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\xae\x01\n" +
 	"\vLogsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12#\n" +
 	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x12\x14\n" +
 	"\x05kinds\x18\x04 \x03(\tR\x05kinds\x12\x16\n" +
-	"\x06follow\x18\x05 \x01(\bR\x06follow\"\xa1\x01\n" +
+	"\x06follow\x18\x05 \x01(\bR\x06follow\x12\x1b\n" +
+	"\tgrid_only\x18\x06 \x01(\bR\bgridOnly\"\xa1\x01\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x10\n" +
@@ -3408,9 +3429,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x127\n" +
 	"\tallowance\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tallowance\x121\n" +
-	"\x06period\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06period\":\n" +
+	"\x06period\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06period\"R\n" +
 	"\x0fSetQuotaRequest\x12'\n" +
-	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\"\x12\n" +
+	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x12\n" +
 	"\x10SetQuotaResponse\"\x9a\x01\n" +
 	"\x05Usage\x12'\n" +
 	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\x12-\n" +

@@ -1,0 +1,55 @@
+// Package access decides who is calling, and what a node may say. People carry
+// bearer tokens, whose hashes the grid holds; nodes carry certificates.
+package access
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// MaxNameBytes bounds the names of researchers, jobs, groups, projects, services and sessions.
+const MaxNameBytes = 255
+
+// Caller is the person behind a request. An operator who acts for a researcher is just that researcher.
+type Caller struct {
+	User     string
+	Operator bool
+}
+
+// Viewer returns the name by which the grid filters its answers. An operator's is empty.
+func (c Caller) Viewer() string {
+	if c.Operator {
+		return ""
+	}
+	return c.User
+}
+
+type callerKey struct{}
+
+// CallerOf returns the caller of a request that passed Tokens.Authenticate. It
+// panics on any other, so that a handler mounted in the open fails closed.
+func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
+
+// CheckName refuses a name that is empty or too long, or that could pass for something else on a screen.
+func CheckName(what, name string) error {
+	switch {
+	case name == "":
+		return fmt.Errorf("%s is missing", what)
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("%s has %d bytes, and the limit is %d; shorten it", what, len(name), MaxNameBytes)
+	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) || name != strings.TrimSpace(name):
+		return fmt.Errorf("%s %q must be one line of text, with no space at either end", what, name)
+	}
+	return nil
+}
+
+// CheckUser is CheckName for a researcher or an operator.
+func CheckUser(what, name string) error {
+	if name == "*" {
+		return fmt.Errorf(`%s cannot be "*"; name one researcher`, what)
+	}
+	return CheckName(what, name)
+}

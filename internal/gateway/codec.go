@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"bytes"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// largeRequest is the size from which requests take turns to be decoded. A request
+// of many empty messages decodes to fifty times its size, before any limit can see it.
+const largeRequest = 256 << 10
+
+// codec replaces one of Connect's own, to bound decoding.
+type codec struct {
+	name      string
+	marshal   func(proto.Message) ([]byte, error)
+	unmarshal func([]byte, proto.Message) error
+	turns     chan struct{}
+}
+
+func codecs() []connect.HandlerOption {
+	turns := make(chan struct{}, 2)
+	// Unlike Connect's default, this refuses an unknown field, which in JSON is usually a typing error.
+	fromJSON := func(data []byte, msg proto.Message) error {
+		return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), msg)
+	}
+	return []connect.HandlerOption{
+		connect.WithCodec(codec{"proto", proto.Marshal, proto.Unmarshal, turns}),
+		connect.WithCodec(codec{"json", protojson.Marshal, fromJSON, turns}),
+		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, fromJSON, turns}),
+	}
+}
+
+func (c codec) Name() string { return c.name }
+
+func (c codec) Marshal(msg any) ([]byte, error) { return c.marshal(msg.(proto.Message)) }
+
+func (c codec) Unmarshal(data []byte, msg any) error {
+	if len(data) >= largeRequest {
+		c.turns <- struct{}{}
+		defer func() { <-c.turns }()
+	}
+	return c.unmarshal(data, msg.(proto.Message))
+}

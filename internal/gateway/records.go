@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/access"
+	"github.com/reprise-grid/reprise/internal/logs"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+// progressEvery paces the responses of a replay.
+const progressEvery = 200 * time.Millisecond
+
+// records holds what reads the past. Replays take turns, so that they cannot starve the journal.
+type records struct {
+	logs    *logs.Service
+	replays *semaphore.Weighted
+}
+
+func newRecords(history logs.Source) *records {
+	return &records{logs: logs.New(history), replays: semaphore.NewWeighted(max(2, spareCores()))}
+}
+
+// Logs streams verified records in their original order.
+func (g *Gateway) Logs(ctx context.Context, r *connect.Request[reprisev1.LogsRequest], stream *connect.ServerStream[reprisev1.LogsResponse]) error {
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openLogs, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openLogs, 1)
+	query := logs.Query{Request: r.Msg, Binary: !strings.Contains(strings.ToLower(r.Header().Get("Content-Type")), "json")}
+	var err error
+	if r.Msg.Job == 0 {
+		err = operatorOnly(ctx, "read the whole grid's logs")
+	} else {
+		query.Job, err = g.job(ctx, r.Msg.Job)
+	}
+	if err != nil {
+		return err
+	}
+	if err = g.records.logs.Stream(ctx, query, stream.Send); errors.Is(err, logs.ErrBadQuery) {
+		return firstInvalid(err)
+	} else if errors.Is(err, logs.ErrDiverged) {
+		return connect.NewError(connect.CodeDataLoss, err)
+	}
+	return err
+}
+
+// ReplayJob runs a job again, and streams the progress and the verdict.
+func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.ReplayJobRequest], stream *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openReplays, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openReplays, 1)
+	job, err := g.job(ctx, r.Msg.Job)
+	if err != nil {
+		return err
+	}
+	if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+		return refuse(connect.CodeFailedPrecondition, "job %d was refused, so there is nothing to replay; `reprise status` says why", job.Id)
+	}
+
+	// The replay has its own goroutine, so that a client that stops reading holds no turn.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var progress atomic.Pointer[reprisev1.ReplayJobResponse]
+	progress.Store(&reprisev1.ReplayJobResponse{})
+	var report *replay.Report
+	done := make(chan error, 1)
+	go func() {
+		err := g.records.replays.Acquire(ctx, 1)
+		if err == nil {
+			defer g.records.replays.Release(1)
+			report, err = replay.Job(ctx, g.history, job, replay.JobOptions{Progress: func(verified, total uint64) {
+				progress.Store(&reprisev1.ReplayJobResponse{EpochsVerified: verified, EpochsTotal: total})
+			}})
+		}
+		done <- err
+	}()
+	for {
+		select {
+		case <-time.After(progressEvery):
+			if err := stream.Send(progress.Load()); err != nil {
+				return err
+			}
+		case err := <-done:
+			if err != nil {
+				return err
+			}
+			return stream.Send(verdict(report))
+		}
+	}
+}
+
+func verdict(report *replay.Report) *reprisev1.ReplayJobResponse {
+	response := &reprisev1.ReplayJobResponse{
+		EpochsVerified: report.EpochsVerified, EpochsTotal: uint64(report.Through - report.From), Done: true, Hash: report.Hash[:],
+	}
+	if report.Divergence != nil {
+		response.Divergences = []*reprisev1.Divergence{report.Divergence}
+	}
+	return response
+}

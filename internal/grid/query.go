@@ -21,7 +21,8 @@ const (
 	maxListLimit     = 100_000
 )
 
-func listLimit(asked uint32) int { return int(min(cmp.Or(asked, defaultListLimit), maxListLimit)) }
+// ListLimit returns how many items a list holds when that many were asked for.
+func ListLimit(asked uint32) int { return int(min(cmp.Or(asked, defaultListLimit), maxListLimit)) }
 
 // newestBefore returns the highest id that a page may start at. An id of 0 wraps around to the highest of all.
 func newestBefore(id uint64) uint64 { return id - 1 }
@@ -77,7 +78,7 @@ func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) (jobs []*re
 		if Visible(j.info, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.live() || !q.GetLiveOnly()) {
 			jobs = append(jobs, g.describe(j))
 		}
-		return len(jobs) < listLimit(q.GetLimit())
+		return len(jobs) < ListLimit(q.GetLimit())
 	})
 	return jobs
 }
@@ -203,7 +204,7 @@ func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequ
 			list = append(list, entry)
 		}
 		slices.SortStableFunc(list[first:], func(a, b *reprisev1.Reservation) int { return a.Start.AsTime().Compare(b.Start.AsTime()) })
-		if limit := listLimit(q.GetLimit()); len(list) >= limit {
+		if limit := ListLimit(q.GetLimit()); len(list) >= limit {
 			return list[:limit]
 		}
 	}
@@ -239,7 +240,7 @@ func (g *Grid) listFaults(viewer string, q *reprisev1.ListFaultsRequest) (faults
 		} else if shown := RedactFault(f.snapshot(), visible); shown != nil {
 			faults = append(faults, shown)
 		}
-		return len(faults) < listLimit(q.GetLimit())
+		return len(faults) < ListLimit(q.GetLimit())
 	})
 	return faults
 }

@@ -1,0 +1,71 @@
+package cell
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/vm"
+)
+
+// Compile turns a source file into a program for a submission, and returns the
+// hash that names it. An error is a *vm.CompileError, with file, line and column.
+func Compile(filename string, source []byte) (program *journalpb.Program, hash []byte, err error) {
+	compiled, err := vm.Compile(filename, source, host.Names())
+	if err != nil {
+		return nil, nil, err
+	}
+	if !compiled.Defines("main") {
+		return nil, nil, &vm.CompileError{
+			Pos: vm.Position{File: filename, Line: 1, Col: 1}, Message: `the program has no main; add "def main(args):"`,
+		}
+	}
+	bytecode := compiled.Encode()
+	sum := sha256.New()
+	sum.Write(bytecode)
+	sum.Write(source)
+	return &journalpb.Program{Filename: filename, Source: string(source), Bytecode: bytecode}, sum.Sum(nil), nil
+}
+
+// Program is decoded bytecode. It is immutable.
+type Program struct {
+	bytecode string
+	compiled *vm.Program
+}
+
+// Bytecode returns the bytes that the program was decoded from.
+func (p *Program) Bytecode() string { return p.bytecode }
+
+// maxCachedBytecode bounds a Programs. Cells hold their own programs, so
+// forgetting them costs only decoding again.
+const maxCachedBytecode = 32 << 20
+
+// Programs lets cells share decoded programs. It is keyed by the bytecode
+// itself, so what it holds changes no result. The zero value is ready, and is
+// safe for concurrent use.
+type Programs struct {
+	mu      sync.Mutex
+	decoded map[string]*Program
+	bytes   int
+}
+
+// Decode returns the program with that bytecode.
+func (ps *Programs) Decode(bytecode []byte) (*Program, error) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.decoded[string(bytecode)]; p != nil {
+		return p, nil
+	}
+	compiled, err := vm.DecodeProgram(bytecode)
+	if err != nil {
+		return nil, fmt.Errorf("decoding the program: %w", err)
+	}
+	if ps.decoded == nil || ps.bytes > maxCachedBytecode {
+		ps.decoded, ps.bytes = make(map[string]*Program), 0
+	}
+	p := &Program{bytecode: string(bytecode), compiled: compiled}
+	ps.decoded[p.bytecode] = p
+	ps.bytes += len(bytecode)
+	return p, nil
+}

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"sort"
+
+	"github.com/reprise-grid/reprise/internal/cell"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/record"
+)
+
+const (
+	// sliceFuel is how long one cell runs before the next has its turn.
+	sliceFuel = 200_000
+	// turnFuel stands for the Set's own work on one input or epoch.
+	turnFuel = 50
+	// pendingBytes is the size of a queued input without its body.
+	pendingBytes = 96
+)
+
+// slot is one cell and its place in the lane.
+type slot struct {
+	cell   *cell.Cell
+	index  int // in Set.slots
+	inputs queue[pending]
+
+	// at is the epoch that the cell is in or enters next. It is nil while the
+	// cell is parked: up to date, with no block open.
+	at         *marker
+	entered    bool
+	unsettled  bool // the cell has not finished with what it was last given
+	queued     bool // in Set.ready
+	listedOpen bool // in Set.open
+
+	wake      model.Time // 0 if not in Set.timers
+	heapIndex int
+
+	owed []*cut // checkpoints that still need this cell, oldest first
+}
+
+type pending struct {
+	input model.Input
+	at    *marker
+	late  *body // for a crossing that came without its body
+}
+
+func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
+
+// Run gives cells with work a slice each in turn, until about that much fuel
+// is spent. It reports whether work is left.
+func (s *Set) Run(fuel int64) (more bool) {
+	s.deciding = false
+	start := s.fuel
+	s.saveParked() // at least one, so that constant load cannot starve a checkpoint
+	for s.fuel-start < fuel && s.busy() {
+		if s.ready.len() == 0 {
+			s.saveParked()
+			continue
+		}
+		sl := s.ready.pop()
+		sl.queued = false
+		if s.advance(sl, s.fuel+min(sliceFuel, fuel-(s.fuel-start))) {
+			s.enqueue(sl)
+		}
+	}
+	s.trimMarkers()
+	s.finishCuts()
+	return s.busy()
+}
+
+func (s *Set) busy() bool { return s.ready.len() > 0 || s.unsaved.len() > 0 }
+
+// advance runs one cell until the Set's fuel count reaches limit, and reports
+// whether the cell could go on.
+func (s *Set) advance(sl *slot, limit int64) (more bool) {
+	for sl.at != nil {
+		switch next := sl.inputs.first(); {
+		case s.fuel >= limit:
+			return true
+		case sl.unsettled:
+			used, settled := sl.cell.Run(limit - s.fuel)
+			s.fuel += used
+			sl.unsettled = !settled
+		case !sl.entered:
+			s.enter(sl)
+		case next != nil && next.at == sl.at:
+			if next.late != nil && next.late.bytes == nil {
+				return false
+			}
+			s.apply(sl)
+		case sl.at == s.current:
+			s.timers.set(sl, sl.cell.Wake())
+			if !sl.listedOpen {
+				sl.listedOpen = true
+				s.open = append(s.open, sl)
+			}
+			return false
+		default:
+			s.leave(sl)
+		}
+	}
+	return false
+}
+
+// enter shows a cell its marker and decisions. No process runs between them,
+// so none outlives a decision that ends it.
+func (s *Set) enter(sl *slot) {
+	s.save(sl, sl.at.epoch)
+	sl.cell.Begin(sl.at.epoch, sl.at.time)
+	sl.entered, sl.unsettled = true, true
+	s.fuel += turnFuel
+	for next := sl.inputs.first(); next != nil && next.at == sl.at && next.input.Kind == model.KindDecision; next = sl.inputs.first() {
+		s.apply(sl)
+	}
+}
+
+func (s *Set) apply(sl *slot) {
+	next := sl.inputs.first()
+	s.backlog -= next.size()
+	if next.late != nil {
+		next.input.Body = next.late.bytes
+	}
+	sl.cell.Apply(&next.input)
+	sl.inputs.pop()
+	sl.unsettled = true
+	s.fuel += turnFuel
+}
+
+// leave closes the cell's block, and moves it to the next epoch in which it has
+// an input or a timer, if there is one yet.
+func (s *Set) leave(sl *slot) {
+	if block := sl.cell.Records(); len(block) > 0 {
+		s.sink.Block(model.CellDigest{Epoch: sl.at.epoch, Cell: sl.cell.ID(), Digest: record.Digest(block)}, block)
+		s.fuel += int64(len(block))
+	}
+	sl.cell.Close()
+
+	wake := sl.cell.Wake()
+	next := s.firstMarker(sl.at.epoch, wake)
+	if in := sl.inputs.first(); in != nil && (next == nil || in.at.epoch < next.epoch) {
+		next = in.at
+	}
+	sl.at.pins--
+	sl.at, sl.entered = next, false
+	switch {
+	case next != nil:
+		next.pins++
+	case sl.cell.Live():
+		s.timers.set(sl, wake)
+		if len(sl.owed) > 0 {
+			s.unsaved.push(sl)
+		}
+	default:
+		s.save(sl, s.epoch+1)
+		s.drop(sl)
+	}
+}
+
+// firstMarker returns the first marker after an epoch at which a wake time is due.
+func (s *Set) firstMarker(after model.Epoch, wake model.Time) *marker {
+	if wake == 0 {
+		return nil
+	}
+	i := sort.Search(len(s.markers), func(i int) bool { return s.markers[i].epoch > after && s.markers[i].time >= wake })
+	if i == len(s.markers) {
+		return nil
+	}
+	return s.markers[i]
+}
+
+// rouse gives a slot a turn, and brings a parked one into the open epoch.
+func (s *Set) rouse(sl *slot) {
+	if sl.at == nil {
+		sl.at = s.current
+		sl.at.pins++
+	}
+	s.enqueue(sl)
+}
+
+func (s *Set) enqueue(sl *slot) {
+	if !sl.queued {
+		sl.queued = true
+		s.ready.push(sl)
+	}
+}
+
+func (s *Set) trimMarkers() {
+	for len(s.markers) > 0 && s.markers[0].pins == 0 && s.markers[0] != s.current {
+		s.markers[0] = nil
+		s.markers = s.markers[1:]
+	}
+}

@@ -126,7 +126,9 @@ type ReadRequest struct {
 	Digests  []byte `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`
 	MaxBytes uint32 `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// For TOPIC_CATALOG.
-	Query         *journalpb.Query `protobuf:"bytes,12,opt,name=query,proto3" json:"query,omitempty"`
+	Query *journalpb.Query `protobuf:"bytes,12,opt,name=query,proto3" json:"query,omitempty"`
+	// For TOPIC_CHECKPOINT: an entry that the replica must have reached.
+	MinIndex      uint64 `protobuf:"varint,13,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *ReadRequest) GetQuery() *journalpb.Query {
 	return nil
 }
 
+func (x *ReadRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
 // An empty response says that the node is still working.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -301,16 +310,12 @@ func (x *ReadResponse) GetEpoch() uint64 {
 
 // How far one replica's index of a lane reaches.
 type Status struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The latest seal or marker, and its time.
-	Epoch         uint64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Time          int64                   `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	VerifiedEpoch uint64                  `protobuf:"varint,3,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
-	ChainedEpoch  uint64                  `protobuf:"varint,4,opt,name=chained_epoch,json=chainedEpoch,proto3" json:"chained_epoch,omitempty"`
-	Divergences   []*journalpb.Divergence `protobuf:"bytes,5,rep,name=divergences,proto3" json:"divergences,omitempty"`
-	Topology      *journalpb.Topology     `protobuf:"bytes,6,opt,name=topology,proto3" json:"topology,omitempty"`
+	state       protoimpl.MessageState  `protogen:"open.v1"`
+	Position    *Position               `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Divergences []*journalpb.Divergence `protobuf:"bytes,2,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	Topology    *journalpb.Topology     `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The epochs at which every shard of the lane has a checkpoint.
-	Checkpoints   []uint64 `protobuf:"varint,7,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Checkpoints   []uint64 `protobuf:"varint,4,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,32 +350,11 @@ func (*Status) Descriptor() ([]byte, []int) {
 	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Status) GetEpoch() uint64 {
+func (x *Status) GetPosition() *Position {
 	if x != nil {
-		return x.Epoch
+		return x.Position
 	}
-	return 0
-}
-
-func (x *Status) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
-func (x *Status) GetVerifiedEpoch() uint64 {
-	if x != nil {
-		return x.VerifiedEpoch
-	}
-	return 0
-}
-
-func (x *Status) GetChainedEpoch() uint64 {
-	if x != nil {
-		return x.ChainedEpoch
-	}
-	return 0
+	return nil
 }
 
 func (x *Status) GetDivergences() []*journalpb.Divergence {
@@ -398,7 +382,7 @@ var File_reprise_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\x98\x03\n" +
+	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\xb5\x03\n" +
 	"\vReadRequest\x12/\n" +
 	"\x05topic\x18\x01 \x01(\x0e2\x19.reprise.history.v1.TopicR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x1d\n" +
@@ -413,18 +397,16 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\adigests\x18\n" +
 	" \x01(\fR\adigests\x12\x1b\n" +
 	"\tmax_bytes\x18\v \x01(\rR\bmaxBytes\x12/\n" +
-	"\x05query\x18\f \x01(\v2\x19.reprise.journal.v1.QueryR\x05query\"8\n" +
+	"\x05query\x18\f \x01(\v2\x19.reprise.journal.v1.QueryR\x05query\x12\x1b\n" +
+	"\tmin_index\x18\r \x01(\x04R\bminIndex\"8\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9c\x02\n" +
-	"\x06Status\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\x12%\n" +
-	"\x0everified_epoch\x18\x03 \x01(\x04R\rverifiedEpoch\x12#\n" +
-	"\rchained_epoch\x18\x04 \x01(\x04R\fchainedEpoch\x12@\n" +
-	"\vdivergences\x18\x05 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x128\n" +
-	"\btopology\x18\x06 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12 \n" +
-	"\vcheckpoints\x18\a \x03(\x04R\vcheckpoints*\xf5\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe0\x01\n" +
+	"\x06Status\x128\n" +
+	"\bposition\x18\x01 \x01(\v2\x1c.reprise.history.v1.PositionR\bposition\x12@\n" +
+	"\vdivergences\x18\x02 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x128\n" +
+	"\btopology\x18\x03 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12 \n" +
+	"\vcheckpoints\x18\x04 \x03(\x04R\vcheckpoints*\xf5\x01\n" +
 	"\x05Topic\x12\x15\n" +
 	"\x11TOPIC_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -465,21 +447,23 @@ var file_reprise_history_v1_history_proto_goTypes = []any{
 	(*Status)(nil),               // 3: reprise.history.v1.Status
 	(*journalpb.Divergence)(nil), // 4: reprise.journal.v1.Divergence
 	(*journalpb.Query)(nil),      // 5: reprise.journal.v1.Query
-	(*journalpb.Topology)(nil),   // 6: reprise.journal.v1.Topology
+	(*Position)(nil),             // 6: reprise.history.v1.Position
+	(*journalpb.Topology)(nil),   // 7: reprise.journal.v1.Topology
 }
 var file_reprise_history_v1_history_proto_depIdxs = []int32{
 	0, // 0: reprise.history.v1.ReadRequest.topic:type_name -> reprise.history.v1.Topic
 	4, // 1: reprise.history.v1.ReadRequest.divergences:type_name -> reprise.journal.v1.Divergence
 	5, // 2: reprise.history.v1.ReadRequest.query:type_name -> reprise.journal.v1.Query
-	4, // 3: reprise.history.v1.Status.divergences:type_name -> reprise.journal.v1.Divergence
-	6, // 4: reprise.history.v1.Status.topology:type_name -> reprise.journal.v1.Topology
-	1, // 5: reprise.history.v1.HistoryService.Read:input_type -> reprise.history.v1.ReadRequest
-	2, // 6: reprise.history.v1.HistoryService.Read:output_type -> reprise.history.v1.ReadResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: reprise.history.v1.Status.position:type_name -> reprise.history.v1.Position
+	4, // 4: reprise.history.v1.Status.divergences:type_name -> reprise.journal.v1.Divergence
+	7, // 5: reprise.history.v1.Status.topology:type_name -> reprise.journal.v1.Topology
+	1, // 6: reprise.history.v1.HistoryService.Read:input_type -> reprise.history.v1.ReadRequest
+	2, // 7: reprise.history.v1.HistoryService.Read:output_type -> reprise.history.v1.ReadResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_history_proto_init() }
@@ -487,6 +471,7 @@ func file_reprise_history_v1_history_proto_init() {
 	if File_reprise_history_v1_history_proto != nil {
 		return
 	}
+	file_reprise_history_v1_segment_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

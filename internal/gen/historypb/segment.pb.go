@@ -22,21 +22,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A place in a lane: all that an index needs to carry on from there.
+// A place in a lane. No field ever falls.
 type Position struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last entry read.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// The latest seal or marker, and its time.
-	Epoch         uint64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Time          int64                   `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	VerifiedEpoch uint64                  `protobuf:"varint,4,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
-	ChainedEpoch  uint64                  `protobuf:"varint,5,opt,name=chained_epoch,json=chainedEpoch,proto3" json:"chained_epoch,omitempty"`
-	Divergences   []*journalpb.Divergence `protobuf:"bytes,6,rep,name=divergences,proto3" json:"divergences,omitempty"`
-	// Checkpoints of which some chunks have been read, at most a few for each shard.
-	Uploads       []*journalpb.CheckpointRef `protobuf:"bytes,7,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Time          int64  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	VerifiedEpoch uint64 `protobuf:"varint,4,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
+	ChainedEpoch  uint64 `protobuf:"varint,5,opt,name=chained_epoch,json=chainedEpoch,proto3" json:"chained_epoch,omitempty"`
+	// The oldest of the shards' latest checkpoints.
+	CheckpointEpoch uint64 `protobuf:"varint,6,opt,name=checkpoint_epoch,json=checkpointEpoch,proto3" json:"checkpoint_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -104,38 +103,99 @@ func (x *Position) GetChainedEpoch() uint64 {
 	return 0
 }
 
-func (x *Position) GetDivergences() []*journalpb.Divergence {
+func (x *Position) GetCheckpointEpoch() uint64 {
 	if x != nil {
-		return x.Divergences
+		return x.CheckpointEpoch
 	}
-	return nil
+	return 0
 }
 
-func (x *Position) GetUploads() []*journalpb.CheckpointRef {
+// A checksummed range of a file.
+type Section struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Section) Reset() {
+	*x = Section{}
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Section) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Section) ProtoMessage() {}
+
+func (x *Section) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[1]
 	if x != nil {
-		return x.Uploads
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return nil
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Section.ProtoReflect.Descriptor instead.
+func (*Section) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Section) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Section) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Section) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // The head of a segment's index.
 type Summary struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Lane   uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	// Counts from 0 in the lane.
+	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// The places before and after the segment's entries.
-	Start *Position `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	End   *Position `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Start *Position `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	End   *Position `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	// Pairs of a first and a last job id, which cover every job with an input or a digest here.
-	Jobs []uint64 `protobuf:"varint,4,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
-	// The checkpoints whose last chunk is here.
-	Checkpoints   []*journalpb.CheckpointRef `protobuf:"bytes,5,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Jobs []uint64 `protobuf:"varint,6,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	// The epochs whose checkpoint the last of the lane's shards completed here.
+	Checkpoints []uint64 `protobuf:"varint,7,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// A Timeline, a Resume, and the table of cells.
+	Timeline      *Section `protobuf:"bytes,8,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Resume        *Section `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
+	Cells         *Section `protobuf:"bytes,10,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[1]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +207,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[1]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,12 +220,26 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{1}
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Summary) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 func (x *Summary) GetLane() uint32 {
 	if x != nil {
 		return x.Lane
+	}
+	return 0
+}
+
+func (x *Summary) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
 	}
 	return 0
 }
@@ -191,31 +265,54 @@ func (x *Summary) GetJobs() []uint64 {
 	return nil
 }
 
-func (x *Summary) GetCheckpoints() []*journalpb.CheckpointRef {
+func (x *Summary) GetCheckpoints() []uint64 {
 	if x != nil {
 		return x.Checkpoints
 	}
 	return nil
 }
 
-// What a segment's index holds for each epoch.
+func (x *Summary) GetTimeline() *Section {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+func (x *Summary) GetResume() *Section {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+func (x *Summary) GetCells() *Section {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// What a segment's index holds in the order of epochs.
 type Timeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The packed seals or markers, and the entry of each.
-	Seals       []byte   `protobuf:"bytes,1,opt,name=seals,proto3" json:"seals,omitempty"`
+	Seals       [][]byte `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
 	SealEntries []uint64 `protobuf:"varint,2,rep,packed,name=seal_entries,json=sealEntries,proto3" json:"seal_entries,omitempty"`
 	// For each digests input, its entry and the last epoch that it covers.
 	DigestEntries []uint64 `protobuf:"varint,3,rep,packed,name=digest_entries,json=digestEntries,proto3" json:"digest_entries,omitempty"`
 	DigestEpochs  []uint64 `protobuf:"varint,4,rep,packed,name=digest_epochs,json=digestEpochs,proto3" json:"digest_epochs,omitempty"`
 	// The hashes that were saved in the segment.
-	Hashes        []byte `protobuf:"bytes,5,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Hashes []byte `protobuf:"bytes,5,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// The checkpoints whose last chunk is in the segment.
+	Checkpoints   []*journalpb.CheckpointRef `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +324,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,10 +337,10 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{2}
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Timeline) GetSeals() []byte {
+func (x *Timeline) GetSeals() [][]byte {
 	if x != nil {
 		return x.Seals
 	}
@@ -278,31 +375,106 @@ func (x *Timeline) GetHashes() []byte {
 	return nil
 }
 
+func (x *Timeline) GetCheckpoints() []*journalpb.CheckpointRef {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+// What the indexer needs to carry on after a segment.
+type Resume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A LaneState, folded from seals, markers and bookkeeping alone.
+	Ledger []byte `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// The epoch of each shard's checkpoint that other shards may still match.
+	Unmatched     []uint64 `protobuf:"varint,2,rep,packed,name=unmatched,proto3" json:"unmatched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resume) Reset() {
+	*x = Resume{}
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resume) ProtoMessage() {}
+
+func (x *Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
+func (*Resume) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Resume) GetLedger() []byte {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+func (x *Resume) GetUnmatched() []uint64 {
+	if x != nil {
+		return x.Unmatched
+	}
+	return nil
+}
+
 var File_reprise_history_v1_segment_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_segment_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/segment.proto\x12\x12reprise.history.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x95\x02\n" +
+	" reprise/history/v1/segment.proto\x12\x12reprise.history.v1\x1a\x1dreprise/journal/v1/lane.proto\"\xc1\x01\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12%\n" +
 	"\x0everified_epoch\x18\x04 \x01(\x04R\rverifiedEpoch\x12#\n" +
-	"\rchained_epoch\x18\x05 \x01(\x04R\fchainedEpoch\x12@\n" +
-	"\vdivergences\x18\x06 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12;\n" +
-	"\auploads\x18\a \x03(\v2!.reprise.journal.v1.CheckpointRefR\auploads\"\xda\x01\n" +
-	"\aSummary\x12\x12\n" +
-	"\x04lane\x18\x01 \x01(\rR\x04lane\x122\n" +
-	"\x05start\x18\x02 \x01(\v2\x1c.reprise.history.v1.PositionR\x05start\x12.\n" +
-	"\x03end\x18\x03 \x01(\v2\x1c.reprise.history.v1.PositionR\x03end\x12\x12\n" +
-	"\x04jobs\x18\x04 \x03(\x04R\x04jobs\x12C\n" +
-	"\vcheckpoints\x18\x05 \x03(\v2!.reprise.journal.v1.CheckpointRefR\vcheckpoints\"\xa7\x01\n" +
+	"\rchained_epoch\x18\x05 \x01(\x04R\fchainedEpoch\x12)\n" +
+	"\x10checkpoint_epoch\x18\x06 \x01(\x04R\x0fcheckpointEpoch\"Q\n" +
+	"\aSection\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x88\x03\n" +
+	"\aSummary\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x122\n" +
+	"\x05start\x18\x04 \x01(\v2\x1c.reprise.history.v1.PositionR\x05start\x12.\n" +
+	"\x03end\x18\x05 \x01(\v2\x1c.reprise.history.v1.PositionR\x03end\x12\x12\n" +
+	"\x04jobs\x18\x06 \x03(\x04R\x04jobs\x12 \n" +
+	"\vcheckpoints\x18\a \x03(\x04R\vcheckpoints\x127\n" +
+	"\btimeline\x18\b \x01(\v2\x1b.reprise.history.v1.SectionR\btimeline\x123\n" +
+	"\x06resume\x18\t \x01(\v2\x1b.reprise.history.v1.SectionR\x06resume\x121\n" +
+	"\x05cells\x18\n" +
+	" \x01(\v2\x1b.reprise.history.v1.SectionR\x05cells\"\xec\x01\n" +
 	"\bTimeline\x12\x14\n" +
-	"\x05seals\x18\x01 \x01(\fR\x05seals\x12!\n" +
+	"\x05seals\x18\x01 \x03(\fR\x05seals\x12!\n" +
 	"\fseal_entries\x18\x02 \x03(\x04R\vsealEntries\x12%\n" +
 	"\x0edigest_entries\x18\x03 \x03(\x04R\rdigestEntries\x12#\n" +
 	"\rdigest_epochs\x18\x04 \x03(\x04R\fdigestEpochs\x12\x16\n" +
-	"\x06hashes\x18\x05 \x01(\fR\x06hashesB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\x06hashes\x18\x05 \x01(\fR\x06hashes\x12C\n" +
+	"\vcheckpoints\x18\x06 \x03(\v2!.reprise.journal.v1.CheckpointRefR\vcheckpoints\">\n" +
+	"\x06Resume\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\fR\x06ledger\x12\x1c\n" +
+	"\tunmatched\x18\x02 \x03(\x04R\tunmatchedB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_segment_proto_rawDescOnce sync.Once
@@ -316,25 +488,27 @@ func file_reprise_history_v1_segment_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_segment_proto_rawDescData
 }
 
-var file_reprise_history_v1_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_history_v1_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_history_v1_segment_proto_goTypes = []any{
 	(*Position)(nil),                // 0: reprise.history.v1.Position
-	(*Summary)(nil),                 // 1: reprise.history.v1.Summary
-	(*Timeline)(nil),                // 2: reprise.history.v1.Timeline
-	(*journalpb.Divergence)(nil),    // 3: reprise.journal.v1.Divergence
-	(*journalpb.CheckpointRef)(nil), // 4: reprise.journal.v1.CheckpointRef
+	(*Section)(nil),                 // 1: reprise.history.v1.Section
+	(*Summary)(nil),                 // 2: reprise.history.v1.Summary
+	(*Timeline)(nil),                // 3: reprise.history.v1.Timeline
+	(*Resume)(nil),                  // 4: reprise.history.v1.Resume
+	(*journalpb.CheckpointRef)(nil), // 5: reprise.journal.v1.CheckpointRef
 }
 var file_reprise_history_v1_segment_proto_depIdxs = []int32{
-	3, // 0: reprise.history.v1.Position.divergences:type_name -> reprise.journal.v1.Divergence
-	4, // 1: reprise.history.v1.Position.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	0, // 2: reprise.history.v1.Summary.start:type_name -> reprise.history.v1.Position
-	0, // 3: reprise.history.v1.Summary.end:type_name -> reprise.history.v1.Position
-	4, // 4: reprise.history.v1.Summary.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 0: reprise.history.v1.Summary.start:type_name -> reprise.history.v1.Position
+	0, // 1: reprise.history.v1.Summary.end:type_name -> reprise.history.v1.Position
+	1, // 2: reprise.history.v1.Summary.timeline:type_name -> reprise.history.v1.Section
+	1, // 3: reprise.history.v1.Summary.resume:type_name -> reprise.history.v1.Section
+	1, // 4: reprise.history.v1.Summary.cells:type_name -> reprise.history.v1.Section
+	5, // 5: reprise.history.v1.Timeline.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_segment_proto_init() }
@@ -348,7 +522,7 @@ func file_reprise_history_v1_segment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_segment_proto_rawDesc), len(file_reprise_history_v1_segment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

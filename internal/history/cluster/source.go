@@ -1,0 +1,227 @@
+package cluster
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// maxAskedBlocks is the most digests that one request for blocks names.
+	maxAskedBlocks = 4096
+	cachedBytes    = 4 << 20
+)
+
+// Head implements history.Source. It never goes back, and it consults every
+// replica of the control lane unless the first is plainly keeping up.
+func (s *Source) Head(ctx context.Context) (history.Head, error) {
+	head, err := s.Await(ctx, 0)
+	s.mu.Lock()
+	sealed := model.Time(s.control.GetPosition().GetTime())
+	s.mu.Unlock()
+	if err != nil || history.Current(sealed) {
+		return head, err
+	}
+	var asking sync.WaitGroup
+	for _, r := range s.replicas(model.ControlLane) {
+		asking.Go(func() {
+			var status historypb.Status
+			if _, err := s.whole(ctx, r, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS}, &status); err == nil {
+				s.learn(&status)
+			}
+		})
+	}
+	asking.Wait()
+	return s.learn(nil), ctx.Err()
+}
+
+// Await returns the head once hashes are saved through an epoch.
+func (s *Source) Await(ctx context.Context, epoch model.Epoch) (history.Head, error) {
+	var status historypb.Status
+	if _, err := s.ask(ctx, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS, ThroughEpoch: uint64(epoch)}, &status); err != nil {
+		return history.Head{}, err
+	}
+	return s.learn(&status), nil
+}
+
+// learn returns the furthest head seen, counting this status of the control lane.
+func (s *Source) learn(status *historypb.Status) history.Head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if status != nil && status.GetPosition().GetIndex() >= s.control.GetPosition().GetIndex() {
+		s.control = status
+	}
+	return history.Head{
+		Chained:  model.Epoch(s.control.GetPosition().GetChainedEpoch()),
+		Topology: s.control.GetTopology(), Divergences: s.control.GetDivergences(),
+	}
+}
+
+// Checkpoints implements history.Source. It lists none beyond the head.
+func (s *Source) Checkpoints(ctx context.Context) ([]model.Epoch, error) {
+	head, err := s.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var whole []model.Epoch
+	for lane, config := range head.Topology.GetLanes() {
+		if config.AfterEpoch >= uint64(head.Chained) {
+			continue
+		}
+		var status historypb.Status
+		request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_CHECKPOINTS, Lane: uint32(lane), ThroughEpoch: uint64(head.Chained)}
+		if _, err := s.ask(ctx, request, &status); err != nil {
+			return nil, err
+		}
+		s.mu.Lock()
+		s.reached[model.LaneID(lane)] = max(s.reached[model.LaneID(lane)], status.GetPosition().GetIndex())
+		s.mu.Unlock()
+		if model.LaneID(lane) == model.ControlLane {
+			for _, epoch := range status.Checkpoints {
+				whole = append(whole, model.Epoch(epoch))
+			}
+		}
+		whole = slices.DeleteFunc(whole, func(epoch model.Epoch) bool {
+			_, saved := slices.BinarySearch(status.Checkpoints, uint64(epoch))
+			return epoch > head.Chained || (!saved && uint64(epoch) > config.AfterEpoch)
+		})
+	}
+	return whole, nil
+}
+
+// Checkpoint implements history.Source. It finds every checkpoint that Checkpoints has listed.
+func (s *Source) Checkpoint(ctx context.Context, lane model.LaneID, shard int, at model.Epoch) (model.Epoch, *journalpb.ShardCheckpoint, error) {
+	s.mu.Lock()
+	reached := s.reached[lane]
+	s.mu.Unlock()
+	checkpoint := new(journalpb.ShardCheckpoint)
+	epoch, err := s.ask(ctx, &historypb.ReadRequest{
+		Topic: historypb.Topic_TOPIC_CHECKPOINT, Lane: uint32(lane), Shard: uint32(shard), ThroughEpoch: uint64(at), MinIndex: reached,
+	}, checkpoint)
+	return epoch, checkpoint, err
+}
+
+// Lane implements history.Source.
+func (s *Source) Lane(ctx context.Context, lane model.LaneID, from, through model.Epoch, carried bool, yield func(inputs []byte) error) error {
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE, Lane: uint32(lane), Carried: carried}
+	if !carried {
+		// Which bodies are recorded inputs is settled only for verified epochs. Sending
+		// the list along also keeps the answer the same on every replica.
+		head, err := s.Await(ctx, through)
+		if err != nil {
+			return err
+		}
+		request.Divergences = head.Divergences
+	}
+	return s.stream(ctx, request, from, through, yield)
+}
+
+// Tape implements history.Source.
+func (s *Source) Tape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func(inputs []byte) error) error {
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Lane: uint32(cell.Lane()), Cell: uint64(cell)}
+	return s.stream(ctx, request, from, through, yield)
+}
+
+// CellDigests implements history.Source.
+func (s *Source) CellDigests(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func([]model.CellDigest) error) error {
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_CELL_DIGESTS, Lane: uint32(cell.Lane()), Cell: uint64(cell)}
+	return s.stream(ctx, request, from, through, unpacking(yield))
+}
+
+// LaneDigests implements history.Source. The digests of one epoch come in one call.
+func (s *Source) LaneDigests(ctx context.Context, lane model.LaneID, from, through model.Epoch, yield func([]model.CellDigest) error) error {
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE_DIGESTS, Lane: uint32(lane)}
+	return s.stream(ctx, request, from, through, unpacking(yield))
+}
+
+func unpacking(yield func([]model.CellDigest) error) func([]byte) error {
+	return func(packed []byte) error {
+		digests, err := model.ReadDigests(packed)
+		if err != nil {
+			return err
+		}
+		return yield(digests)
+	}
+}
+
+// Hashes implements history.Source.
+func (s *Source) Hashes(ctx context.Context, from, through model.Epoch) (hashes []model.Hash, err error) {
+	err = s.stream(ctx, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_HASHES}, from, through, func(packed []byte) error {
+		hashes = append(hashes, model.SplitHashes(packed)...)
+		return nil
+	})
+	return hashes, err
+}
+
+// Times returns the times of those epochs' seals.
+func (s *Source) Times(ctx context.Context, from, through model.Epoch) (times []model.Time, err error) {
+	err = s.stream(ctx, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TIMES}, from, through, func(packed []byte) error {
+		for ; len(packed) >= 8; packed = packed[8:] {
+			times = append(times, model.Time(binary.LittleEndian.Uint64(packed)))
+		}
+		return nil
+	})
+	return times, err
+}
+
+// Blocks returns what the cache holds for the first few digests, which are all of
+// one shard: at least one element, and no more once maxBytes is passed. An element
+// is empty if the cache lacks the block or cannot be reached. The caller must
+// check each against its digest.
+func (s *Source) Blocks(ctx context.Context, digests []model.CellDigest, maxBytes int) ([][]byte, error) {
+	digests = digests[:min(len(digests), maxAskedBlocks)]
+	if len(digests) == 0 {
+		return nil, nil
+	}
+	cell := digests[0].Cell
+	request := &historypb.ReadRequest{
+		Topic: historypb.Topic_TOPIC_BLOCKS, Lane: uint32(cell.Lane()), Shard: uint32(cell.Shard()),
+		Digests: model.AppendDigests(nil, digests...), MaxBytes: uint32(maxBytes),
+	}
+	var answer meshpb.Blocks
+	final, err := s.round(ctx, cell.Lane(), func(r replica) error {
+		_, err := s.whole(ctx, r, request, &answer)
+		return err
+	})
+	if final && err != nil {
+		return nil, err
+	}
+	if !final || len(answer.Blocks) == 0 || len(answer.Blocks) > len(digests) {
+		return make([][]byte, len(digests)), nil
+	}
+	return answer.Blocks, nil
+}
+
+// Cached implements history.Source.
+func (s *Source) Cached(ctx context.Context, digests []model.CellDigest) ([][]byte, error) {
+	checked := make([][]byte, 0, len(digests))
+	for len(checked) < len(digests) {
+		blocks, err := s.Blocks(ctx, digests[len(checked):], cachedBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			if sha256.Sum256(block) != digests[len(checked)].Digest {
+				block = nil
+			}
+			checked = append(checked, block)
+		}
+	}
+	return checked, nil
+}
+
+// Catalog answers a query for a job, jobs or faults from all that there ever
+// were, as of an epoch or later.
+func (s *Source) Catalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {
+	answer := new(journalpb.Answer)
+	_, err := s.ask(ctx, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_CATALOG, Query: query, ThroughEpoch: uint64(atLeast)}, answer)
+	return answer, err
+}

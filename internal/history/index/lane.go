@@ -1,0 +1,306 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// readBytes is how much of the log is read at once.
+	readBytes = 1 << 20
+	// pace is the indexer's rest once it has caught up, so that it wakes for many
+	// entries at a time on a busy lane.
+	pace = 5 * time.Millisecond
+	// retryAfter is its rest after a failure.
+	retryAfter = time.Second
+
+	cachedSegments = 8
+)
+
+// Archive holds the segments that logs have let go.
+type Archive interface {
+	// ReadIndex returns a range of a segment's index file.
+	ReadIndex(ctx context.Context, lane model.LaneID, segment, offset, size uint64) ([]byte, error)
+	// ReadEntries returns one or more of a segment's entries, from lo up to but not
+	// including hi. Derivable bodies are empty, except in the control lane.
+	ReadEntries(ctx context.Context, lane model.LaneID, segment, lo, hi uint64) ([][]byte, error)
+}
+
+// Carrier returns the body that an archived input has lost.
+type Carrier = func(ctx context.Context, in *model.Input) ([]byte, error)
+
+// Config says which lane to follow, and where its index goes.
+type Config struct {
+	Lane    model.LaneID
+	Journal history.Journal
+	FS      disk.FS
+	Log     *slog.Logger
+	// Archive is nil if the cluster has none.
+	Archive Archive
+	// NewCarrier starts deriving the bodies for one cell of a lane, or with
+	// model.Grid, for all of them. It is needed only with an archive.
+	NewCarrier func(model.LaneID, model.CellID) Carrier
+}
+
+// Lane is the index of one replica. It is safe for concurrent use.
+type Lane struct {
+	Config
+	timelines *lru.Cache[uint64, *historypb.Timeline]
+	tables    *lru.Cache[uint64, []byte]
+
+	mu sync.RWMutex
+	// rows has a summary for each segment before the open one.
+	rows disk.File
+	open *builder
+	// changed is closed and replaced whenever the index has moved.
+	changed chan struct{}
+	// rebuildFrom is the first segment that a reader found damaged, or none.
+	rebuildFrom uint64
+	interrupt   context.CancelFunc
+}
+
+const none = ^uint64(0)
+
+// New returns an index that answers nothing until Run has read the lane.
+func New(config Config) *Lane {
+	l := &Lane{
+		Config: config, open: newBuilder(0, ledger.New(config.Lane), nil),
+		changed: make(chan struct{}), rebuildFrom: none, interrupt: func() {},
+	}
+	// The only error is for a size that is not positive.
+	l.timelines, _ = lru.New[uint64, *historypb.Timeline](cachedSegments)
+	l.tables, _ = lru.New[uint64, []byte](cachedSegments)
+	return l
+}
+
+// Run follows the lane until the context ends. It retries after any failure,
+// and meanwhile the replica is behind.
+func (l *Lane) Run(ctx context.Context) {
+	var reported string
+	for ctx.Err() == nil {
+		attempt, interrupt := context.WithCancel(ctx)
+		l.mu.Lock()
+		keep := l.rebuildFrom
+		l.rebuildFrom, l.interrupt = none, interrupt
+		l.mu.Unlock()
+		err := l.resume(attempt, keep)
+		for err == nil {
+			err = l.advance(attempt)
+		}
+		if attempt.Err() == nil && err.Error() != reported {
+			reported = err.Error()
+			l.Log.Warn("indexing has stopped and will be retried; other replicas answer meanwhile", "lane", l.Lane, "error", err)
+		}
+		history.Sleep(attempt, retryAfter)
+		interrupt()
+	}
+	if l.rows != nil {
+		l.rows.Close()
+	}
+}
+
+func (l *Lane) fileName(segment uint64) string {
+	return fmt.Sprintf("lane-%d/%012d.index", l.Lane, segment)
+}
+
+// resume opens the segment after the last sound one, keeping no more than keep.
+func (l *Lane) resume(ctx context.Context, keep uint64) error {
+	if l.rows == nil {
+		name := fmt.Sprintf("lane-%d/segments", l.Lane)
+		rows, err := l.FS.Open(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			rows, err = l.FS.Create(name)
+		}
+		if err != nil {
+			return err
+		}
+		l.rows = rows
+	}
+	size, err := l.rows.Size()
+	if err != nil {
+		return err
+	}
+	for count := min(uint64(size)/RowBytes, keep); ; count-- {
+		next, err := l.builderAfter(ctx, count)
+		if errors.Is(err, errDamaged) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		l.update(func() { l.open = next })
+		return l.rows.Truncate(int64(count) * RowBytes)
+	}
+}
+
+// builderAfter returns the builder that follows the first count segments.
+func (l *Lane) builderAfter(ctx context.Context, count uint64) (*builder, error) {
+	if count == 0 {
+		return newBuilder(0, ledger.New(l.Lane), nil), nil
+	}
+	last, err := l.readRow(count - 1)
+	if err != nil {
+		return nil, err
+	}
+	var resume historypb.Resume
+	if err := l.readMessage(ctx, last, last.Resume, &resume); err != nil {
+		return nil, err
+	}
+	books, err := ledger.Load(l.Lane, resume.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	return newBuilder(count, books, resume.Unmatched), nil
+}
+
+// advance indexes the next run of committed entries, waiting for one if need be.
+func (l *Lane) advance(ctx context.Context) error {
+	next := l.open.books.Index + 1
+	committed, err := l.Journal.Await(ctx, l.Lane, next)
+	if err != nil {
+		return err
+	}
+	if first := l.Journal.First(l.Lane); next < first {
+		return l.importSegments(ctx, first)
+	}
+	entries, err := l.Journal.Entries(l.Lane, next, committed+1, readBytes)
+	if err != nil {
+		return err
+	}
+	caughtUp := next+uint64(len(entries)) > committed
+	for len(entries) > 0 {
+		l.update(func() {
+			for ; err == nil && len(entries) > 0 && !l.open.endsBefore(entries[0]); entries = entries[1:] {
+				err = l.open.add(entries[0])
+			}
+			if err != nil {
+				// Half an entry must not be seen. The retry starts from the last closed segment.
+				l.open = newBuilder(0, ledger.New(l.Lane), nil)
+			}
+		})
+		if err == nil && len(entries) > 0 {
+			err = l.closeSegment()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if caughtUp {
+		history.Sleep(ctx, pace)
+	}
+	return ctx.Err()
+}
+
+func (l *Lane) closeSegment() error {
+	done := l.open
+	encoded := done.encode()
+	file, err := l.FS.Create(l.fileName(done.number))
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(encoded, 0)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if _, err := l.rows.WriteAt(encoded[:RowBytes], int64(done.number)*RowBytes); err != nil {
+		return err
+	}
+	l.update(func() { l.open = newBuilder(done.number+1, done.books, done.unmatched) })
+	return nil
+}
+
+// importSegments copies from the archive the summaries of all that lies before the log's first entry.
+func (l *Lane) importSegments(ctx context.Context, first uint64) error {
+	if l.Archive == nil {
+		return fmt.Errorf("entries before %d are only in the archive; give this node the cluster's archive setting", first)
+	}
+	for count, end := l.open.number, uint64(0); end+1 < first; count++ {
+		row, err := l.Archive.ReadIndex(ctx, l.Lane, count, 0, RowBytes)
+		if err != nil {
+			return err
+		}
+		summary, err := ReadSummary(row, l.Lane, count)
+		if err != nil {
+			return fmt.Errorf("archived segment %d: %w", count, err)
+		}
+		if _, err := l.rows.WriteAt(row, int64(count)*RowBytes); err != nil {
+			return err
+		}
+		end = summary.End.Index
+	}
+	return l.resume(ctx, none)
+}
+
+func (l *Lane) update(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// repair has the index built again from a segment on, if err says that it is damaged.
+func (l *Lane) repair(segment uint64, err error) error {
+	if !errors.Is(err, errDamaged) {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if segment < min(l.rebuildFrom, l.open.number) {
+		l.Log.Warn("rebuilding a damaged index", "lane", l.Lane, "segment", segment)
+		l.rebuildFrom = segment
+		l.interrupt()
+	}
+	return fmt.Errorf("%w: it is rebuilding its index", history.ErrBehind)
+}
+
+// Status says how far the index reaches. It leaves out the list of checkpoints.
+func (l *Lane) Status() *historypb.Status {
+	status, _ := l.status()
+	return status
+}
+
+func (l *Lane) status() (*historypb.Status, <-chan struct{}) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	books := l.open.books
+	return &historypb.Status{Position: l.open.position(), Divergences: books.Divergences, Topology: books.Topology}, l.changed
+}
+
+// Await returns the status once reach is at least want, or history.ErrBehind if
+// that takes too long.
+func (l *Lane) Await(ctx context.Context, reach Reach, want uint64) (*historypb.Status, error) {
+	var giveUp <-chan time.Time
+	for {
+		status, changed := l.status()
+		if reach(status.Position) >= want {
+			return status, nil
+		}
+		if giveUp == nil {
+			giveUp = time.After(history.Patience(model.Time(status.Position.Time)))
+		}
+		select {
+		case <-changed:
+		case <-giveUp:
+			return nil, history.ErrBehind
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Reach is one measure of how far a position is, such as (*historypb.Position).GetEpoch.
+type Reach func(*historypb.Position) uint64

@@ -1,0 +1,259 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// segment is a reader's view of one segment.
+type segment struct {
+	*historypb.Summary
+	lane *Lane
+	// builder is set if the segment was open when the view was taken.
+	builder *builder
+}
+
+// Closed returns how many segments are closed.
+func (l *Lane) Closed() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.open.number
+}
+
+// Summary describes a segment.
+func (l *Lane) Summary(number uint64) (*historypb.Summary, error) {
+	s, err := l.segment(number)
+	return s.Summary, err
+}
+
+// File returns the whole index of a closed segment that the log still holds.
+func (l *Lane) File(number uint64) ([]byte, error) {
+	summary, err := l.Summary(number)
+	if err != nil {
+		return nil, err
+	}
+	file, err := disk.ReadFile(l.FS, l.fileName(number))
+	if err != nil || !intact(file, summary) {
+		return nil, l.repair(number, errDamaged)
+	}
+	return file, nil
+}
+
+// Evict deletes the index files of the first count segments, which are in the archive.
+func (l *Lane) Evict(count uint64) error {
+	kept := l.fileName(count)
+	names, err := l.FS.List(path.Dir(kept))
+	for _, name := range names {
+		if name = path.Join(path.Dir(kept), name); name < kept {
+			err = errors.Join(err, l.FS.Remove(name))
+		}
+	}
+	return err
+}
+
+// ResumeIndex returns the oldest entry that a shard needs to recover from its latest checkpoint.
+func (l *Lane) ResumeIndex() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	oldest := ^uint64(0)
+	for _, ref := range l.open.books.Checkpoints {
+		oldest = min(oldest, ref.GetResumeIndex())
+	}
+	return oldest
+}
+
+func (l *Lane) segment(number uint64) (segment, error) {
+	l.mu.RLock()
+	s, open := segment{lane: l}, l.open.number
+	if number == open {
+		s.Summary, s.builder = l.open.summary(), l.open
+	}
+	l.mu.RUnlock()
+	var err error
+	switch {
+	case number > open:
+		err = history.ErrBehind
+	case number < open:
+		s.Summary, err = l.readRow(number)
+	}
+	return s, l.repair(number, err)
+}
+
+func (l *Lane) readRow(number uint64) (*historypb.Summary, error) {
+	row := make([]byte, RowBytes)
+	if _, err := l.rows.ReadAt(row, int64(number)*RowBytes); err != nil {
+		return nil, errDamaged
+	}
+	return ReadSummary(row, l.Lane, number)
+}
+
+// find returns the first segment that ends with reach at want or beyond, or else the open one.
+func (l *Lane) find(reach Reach, want uint64) (segment, error) {
+	closed := l.Closed()
+	last, err := l.segment(closed)
+	if err != nil || reach(last.Start) < want {
+		return last, err
+	}
+	number := sort.Search(int(closed), func(number int) bool {
+		s, failure := l.segment(uint64(number))
+		if failure != nil {
+			err = failure
+		}
+		return failure != nil || reach(s.End) >= want
+	})
+	if err != nil {
+		return segment{}, err
+	}
+	return l.segment(uint64(number))
+}
+
+// Find returns the number of the first segment that ends with reach at want or
+// beyond, or else of the open one.
+func (l *Lane) Find(reach Reach, want uint64) (uint64, error) {
+	s, err := l.find(reach, want)
+	return s.GetNumber(), err
+}
+
+// holding returns the segment in which reach gets to want, and waits for that if need be.
+func (l *Lane) holding(ctx context.Context, reach Reach, want uint64) (segment, error) {
+	if _, err := l.Await(ctx, reach, want); err != nil {
+		return segment{}, err
+	}
+	s, err := l.find(reach, want)
+	if err == nil && reach(s.End) < want {
+		err = history.ErrBehind
+	}
+	return s, err
+}
+
+// readSection reads part of a closed segment's index, from this node or from the archive.
+func (l *Lane) readSection(ctx context.Context, s *historypb.Summary, section *historypb.Section) ([]byte, error) {
+	data := make([]byte, section.GetSize())
+	if file, err := l.FS.Open(l.fileName(s.Number)); err == nil {
+		_, err = file.ReadAt(data, int64(section.GetOffset()))
+		file.Close()
+		if err == nil && Checksum(data) == section.GetChecksum() {
+			return data, nil
+		}
+	}
+	if len(data) == 0 {
+		return nil, nil
+	}
+	if l.Archive == nil || s.Start.Index+1 >= l.Journal.First(l.Lane) {
+		return nil, errDamaged
+	}
+	data, err := l.Archive.ReadIndex(ctx, l.Lane, s.Number, section.GetOffset(), section.GetSize())
+	if err == nil && Checksum(data) != section.GetChecksum() {
+		err = fmt.Errorf("the archive's index of lane %d, segment %d is damaged; restore that object from a backup", l.Lane, s.Number)
+	}
+	return data, err
+}
+
+func (l *Lane) readMessage(ctx context.Context, s *historypb.Summary, section *historypb.Section, into proto.Message) error {
+	data, err := l.readSection(ctx, s, section)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, into)
+}
+
+// timeline may reach further than the view's End.
+func (s segment) timeline(ctx context.Context) (*historypb.Timeline, error) {
+	l := s.lane
+	if s.builder != nil {
+		l.mu.RLock()
+		defer l.mu.RUnlock()
+		t := s.builder.timeline
+		return &historypb.Timeline{
+			Seals: t.Seals, SealEntries: t.SealEntries, DigestEntries: t.DigestEntries,
+			DigestEpochs: t.DigestEpochs, Hashes: t.Hashes, Checkpoints: t.Checkpoints,
+		}, nil
+	}
+	t, cached := l.timelines.Get(s.Number)
+	if !cached {
+		t = new(historypb.Timeline)
+		if err := l.readMessage(ctx, s.Summary, s.Timeline, t); err != nil {
+			return nil, l.repair(s.Number, err)
+		}
+		l.timelines.Add(s.Number, t)
+	}
+	return t, nil
+}
+
+// cell may reach further than the view's End.
+func (s segment) cell(ctx context.Context, id model.CellID) (cellIndex, error) {
+	l := s.lane
+	if s.builder != nil {
+		l.mu.RLock()
+		defer l.mu.RUnlock()
+		if c := s.builder.cells[id]; c != nil {
+			return *c, nil
+		}
+		return cellIndex{}, nil
+	}
+	if !mayHold(s.Jobs, id.Job()) {
+		return cellIndex{}, nil
+	}
+	table, cached := l.tables.Get(s.Number)
+	if !cached {
+		var err error
+		if table, err = l.readSection(ctx, s.Summary, s.Cells); err != nil {
+			return cellIndex{}, l.repair(s.Number, err)
+		}
+		l.tables.Add(s.Number, table)
+	}
+	section, entriesBytes := findCell(table, id)
+	if section == nil {
+		return cellIndex{}, nil
+	}
+	data, err := l.readSection(ctx, s.Summary, section)
+	if err != nil {
+		return cellIndex{}, l.repair(s.Number, err)
+	}
+	return cellIndex{entries: data[:entriesBytes], digests: data[entriesBytes:]}, nil
+}
+
+// EachEntry visits the entries from lo up to but not including hi, wherever they lie.
+func (l *Lane) EachEntry(ctx context.Context, lo, hi uint64, visit func(index uint64, entry []byte) error) error {
+	for lo < hi {
+		entries, err := l.readEntries(ctx, lo, hi)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if err := visit(lo, entry); err != nil {
+				return err
+			}
+			lo++
+		}
+	}
+	return nil
+}
+
+func (l *Lane) readEntries(ctx context.Context, lo, hi uint64) ([][]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	entries, err := l.Journal.Entries(l.Lane, lo, hi, readBytes)
+	if err == nil && len(entries) == 0 {
+		err = history.ErrBehind
+	}
+	if err == nil || l.Archive == nil || lo >= l.Journal.First(l.Lane) {
+		return entries, err
+	}
+	s, err := l.holding(ctx, (*historypb.Position).GetIndex, lo)
+	if err != nil {
+		return nil, err
+	}
+	return l.Archive.ReadEntries(ctx, l.Lane, s.Number, lo, min(hi, s.End.Index+1))
+}

@@ -1,0 +1,35 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// ErrBehind says that a replica has not got as far as the question. Another may have.
+var ErrBehind = errors.New("this replica has not got that far")
+
+// Current reports whether a replica whose latest seal has that time is keeping
+// up. A wrong clock only makes readers ask more replicas than they need.
+func Current(sealed model.Time) bool {
+	return time.Since(time.Unix(0, int64(sealed))) < 2*time.Second
+}
+
+// Patience is how long a question waits at a replica whose latest seal has that
+// time, before it fails with ErrBehind. An idle cluster seals twice a second.
+func Patience(sealed model.Time) time.Duration {
+	if Current(sealed) {
+		return 1200 * time.Millisecond
+	}
+	return 50 * time.Millisecond
+}
+
+// Sleep waits for d, or until the context ends.
+func Sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

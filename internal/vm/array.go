@@ -67,14 +67,18 @@ func arrayFunctions() []definition {
 	}
 }
 
+func (m *Machine) zeros(kind Kind, n int64) Value {
+	if n < 0 {
+		raise(CodeValue, "an array cannot have length %d", n)
+	}
+	return m.newArray(kind, int(n))
+}
+
 // toArray makes a new array from a length, bytes, or an iterable of numbers.
 func (m *Machine) toArray(kind Kind, from Value) Value {
 	switch from.Kind() {
 	case KindInt:
-		if from.int() < 0 {
-			raise(CodeValue, "an array cannot have length %d", from.int())
-		}
-		return m.newArray(kind, int(from.int()))
+		return m.zeros(kind, from.int())
 	case KindBytes:
 		text := from.text()
 		return arrayFromBytes(m, kind, unsafe.Slice(unsafe.StringData(text), len(text))) // only read

@@ -33,42 +33,42 @@ const (
 	opAddInPlace               //
 	opOrInPlace                //
 	opIn                       // a = b in c
-	opCompare                  // a = whether b and c have one of the relations; see relation
+	opCompare                  // a = whether a relation holds between b and c
 	opJumpWhen   = opCompare + relationCount
+	opJumpUnless = opJumpWhen + relationCount
 )
 
 const (
-	opNeg        opcode = opJumpWhen + relationCount + iota // a = -b
-	opPos                                                   // a = +b
-	opInvert                                                // a = ~b
-	opNot                                                   // a = not b
-	opJump                                                  // go to a
-	opJumpIf                                                // go to a if b
-	opJumpIfNot                                             // go to a if not b
-	opIterate                                               // a, a+1 = b, a cursor at its start
-	opNext                                                  // if b, b+1 has an element: c = it; go to a
-	opList                                                  // a = [c registers from b]
-	opTuple                                                 // a = (c registers from b)
-	opDict                                                  // a = {}
-	opAppend                                                // a.append(b)
-	opToTuple                                               // a = tuple(b)
-	opPutNew                                                // a[b] = c, refusing a repeated key
-	opIndex                                                 // a = b[c]
-	opSetIndex                                              // a[b] = c
-	opSlice                                                 // a = b[b+1 : b+2 : b+3]
-	opAttr                                                  // a = b.names[c]
-	opUnpack                                                // c registers from a = elements of b
-	opClosure                                               // a = protos[c], with defaults from b
-	opCall                                                  // a = b(arguments from b+1, as in sites[c])
-	opCallConst                                             // the same, calling the site's constant
-	opCallMethod                                            // the same, calling the site's method of b
-	opReturn                                                // return b
+	opNeg        opcode = opJumpUnless + relationCount + iota // a = -b
+	opPos                                                     // a = +b
+	opInvert                                                  // a = ~b
+	opNot                                                     // a = not b
+	opJump                                                    // go to a
+	opJumpIf                                                  // go to a if b
+	opJumpIfNot                                               // go to a if not b
+	opIterate                                                 // a, a+1 = b, a cursor at its start
+	opNext                                                    // if b, b+1 has an element: c = it; go to a
+	opList                                                    // a = [c registers from b]
+	opTuple                                                   // a = (c registers from b)
+	opDict                                                    // a = {}
+	opAppend                                                  // a.append(b)
+	opToTuple                                                 // a = tuple(b)
+	opPutNew                                                  // a[b] = c, refusing a repeated key
+	opIndex                                                   // a = b[c]
+	opSetIndex                                                // a[b] = c
+	opSlice                                                   // a = b[b+1 : b+2 : b+3]
+	opAttr                                                    // a = b.names[c]
+	opUnpack                                                  // c registers from a = elements of b
+	opClosure                                                 // a = protos[c], with defaults from b
+	opCall                                                    // a = b(arguments from b+1, as in sites[c])
+	opCallConst                                               // the same, calling the site's constant
+	opCallMethod                                              // the same, calling the site's method of b
+	opReturn                                                  // return b
 	opCount
 )
 
 // relation is a comparison operator. It is added to opCompare, or to opJumpWhen
-// for an instruction that goes to a if the relation holds between b and c.
-// Values are totally ordered, so relation^1 is the exact opposite.
+// or opJumpUnless, which go to a when or unless it holds between b and c.
 type relation = opcode
 
 const (
@@ -146,7 +146,13 @@ type callSite struct {
 	positional     int
 	names          []string
 	star, starStar bool
+
+	// Set by link, if there are only positional arguments.
+	builtin *builtin     // what the target means as a constant
+	methods *methodTable // what it means as a name
 }
+
+func (s *callSite) plain() bool { return len(s.names) == 0 && !s.star && !s.starStar }
 
 func (s *callSite) registers() int {
 	return s.positional + len(s.names) + count(s.star) + count(s.starStar)

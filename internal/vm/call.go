@@ -34,7 +34,7 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 
 	rest := regs[in.b+1:]
 	a := arguments{positional: rest[:site.positional]}
-	if len(site.names) > 0 || site.star || site.starStar {
+	if !site.plain() {
 		m.expand(&a, site, rest[site.positional:])
 	}
 	base := int(f.base + in.b + 1)
@@ -42,7 +42,7 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	switch kind := callee.Kind(); {
 	case b != nil:
 	case kind == KindFunction:
-		if fn := callee.function(); fn.proto.arity == site.positional && site.registers() == site.positional {
+		if fn := callee.function(); fn.proto.arity == site.positional && site.plain() {
 			m.push(t, fn, base, site.positional)
 		} else {
 			m.pushBound(t, fn, base, a)
@@ -62,18 +62,29 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	}
 
 	c := &m.call
-	c.Thread, c.callee, c.receiver = t, b, receiver
-	c.args, c.kwNames, c.kwValues = a.positional, nil, nil
-	if n := len(a.positional); len(a.names) > 0 || n < b.required || n > len(b.params) && !b.varargs {
+	c.callee, c.receiver, c.args = b, receiver, a.positional
+	if len(a.names) > 0 || !b.takes(len(a.positional)) {
 		m.bindBuiltin(c, a)
 	}
 	if b.keyed != nil && hasKey(c) {
 		m.pushBound(t, b.keyed, base, a)
-		return
+	} else {
+		regs[in.a] = m.invoke()
 	}
-	c.active = true
-	regs[in.a] = b.fn(m, c)
-	c.active = false
+	m.forgetCall()
+}
+
+// invoke runs the builtin that m.call describes.
+func (m *Machine) invoke() Value { return m.call.callee.fn(m, &m.call) }
+
+// forgetCall leaves m.call without keywords, as the inner loop expects, and
+// stops it from keeping garbage alive.
+func (m *Machine) forgetCall() {
+	c := &m.call
+	if c.callee != nil {
+		clear(m.bound[:len(c.callee.params)])
+	}
+	c.args, c.kwNames, c.kwValues = nil, nil, nil
 }
 
 // expand adds the named, *args and **kwargs arguments that regs starts with.

@@ -10,6 +10,13 @@ func (m *Machine) related(r relation, x, y Value) bool {
 	if r == relEq || r == relNe {
 		return m.equal(x, y, 0) == (r == relEq)
 	}
+	if x.Kind() == KindSet && y.Kind() == KindSet { // < is "proper subset"
+		inner, outer := x, y
+		if r == relGt || r == relGe {
+			inner, outer = y, x
+		}
+		return holds(r, cmp.Compare(x.Len(), y.Len())) && !m.setOp(opSub, inner, outer).Truth()
+	}
 	return holds(r, m.order(x, y, 0))
 }
 
@@ -23,6 +30,9 @@ func (m *Machine) equal(x, y Value, depth int) bool {
 	}
 	if kind == KindInt {
 		return x.n == y.n
+	}
+	if kind >= KindString {
+		m.chargeVisit()
 	}
 	if x.Len() != y.Len() {
 		return false
@@ -99,7 +109,8 @@ func (m *Machine) order(x, y Value, depth int) int {
 		case KindBool:
 			return cmp.Compare(x.n, y.n)
 		case KindString, KindBytes:
-			m.charge(fuelProbe + int64(min(x.Len(), y.Len()))/(4*bytesPerFuel))
+			m.chargeVisit()
+			m.charge(int64(min(x.Len(), y.Len())) / (4 * bytesPerFuel))
 			return strings.Compare(x.text(), y.text())
 		case KindList, KindTuple:
 			a, b := x.seq().elems, y.seq().elems
@@ -153,7 +164,7 @@ func (m *Machine) sortedOrder(keys []Value, reverse bool) []int32 {
 		overtakes = 1
 	}
 	for width := 1; width < n; width *= 2 {
-		m.chargeEach(n, fuelProbe+missCost(width)/8)
+		m.chargeEach(n, fuelVisit+missCost(width)/8)
 		for lo := 0; lo < n; lo += 2 * width {
 			mid, hi := min(lo+width, n), min(lo+2*width, n)
 			left, right := lo, mid

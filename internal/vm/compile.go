@@ -99,16 +99,21 @@ func (c *compiler) parse(source []byte, isHost, isLibrary func(string) bool) *sy
 // checkTree bounds the recursion of the passes that follow. The parser bounds
 // its own, but builds chains such as 1+1+... in a loop.
 func (c *compiler) checkTree(file *syntax.File) {
-	depth := 0
+	// The resolver records each name in every scope around its use, so their
+	// depth has a tighter limit. scopes has that depth for each open node.
+	scopes := []int{0}
 	syntax.Walk(file, func(node syntax.Node) bool {
 		if node == nil {
-			depth--
+			scopes = scopes[:len(scopes)-1]
 			return true
 		}
 		if c.err != nil {
 			return false
 		}
+		scope := scopes[len(scopes)-1]
 		switch node := node.(type) {
+		case *syntax.DefStmt, *syntax.LambdaExpr:
+			scope++
 		case *syntax.LoadStmt:
 			c.errorf(node.Load, "load is not supported: a job is one file, and math, json, random and word are built in")
 		case *syntax.Ident:
@@ -116,11 +121,14 @@ func (c *compiler) checkTree(file *syntax.File) {
 				c.errorf(node.NamePos, "a name has %d bytes; the limit is %d", len(node.Name), MaxNameBytes)
 			}
 		case *syntax.Comprehension:
-			if len(node.Clauses) > MaxNesting {
+			if scope++; len(node.Clauses) > MaxNesting {
 				c.errorf(node.Lbrack, "a comprehension has more than %d clauses", MaxNesting)
 			}
 		}
-		if depth++; depth > MaxNesting {
+		if scope > maxScopes {
+			c.errorf(syntax.Start(node), "functions and comprehensions are nested more than %d deep", maxScopes)
+		}
+		if scopes = append(scopes, scope); len(scopes) > MaxNesting {
 			c.errorf(syntax.Start(node), "nested more than %d deep; split the expression or the elif chain", MaxNesting)
 		}
 		return true

@@ -265,7 +265,10 @@ func (f *functionCompiler) branch(e syntax.Expr, when bool) jumps {
 		if rel, ok := relations[e.Op]; ok {
 			x, y := f.operand(e.X), f.operand(e.Y)
 			f.pos = e.OpPos
-			return f.jump(opJumpWhen+(rel^relation(count(!when))), x, y)
+			if !when {
+				return f.jump(opJumpUnless+rel, x, y)
+			}
+			return f.jump(opJumpWhen+rel, x, y)
 		}
 		if e.Op == syntax.AND || e.Op == syntax.OR {
 			decisive := e.Op == syntax.OR // the truth of X that settles the matter

@@ -86,6 +86,7 @@ func (m *Machine) counted(v Value) Value {
 
 func (m *Machine) newSequence(kind Kind, n int) Value {
 	m.alloc(objectBytes + product(n, valueBytes))
+	m.chargeEach(n, missCost(n)/8) // fresh pages, and the collector's scan of them
 	return sequenceValue(kind, n)
 }
 

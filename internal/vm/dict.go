@@ -221,9 +221,11 @@ func (m *Machine) hash(v Value, depth int) uint64 {
 		}
 		return mix(v.n)
 	case KindString, KindBytes:
-		m.charge(fuelProbe + int64(v.Len())/bytesPerFuel)
+		m.chargeVisit()
+		m.chargeBytes(v.Len())
 		return xxhash.Sum64String(v.text())
 	case KindTuple, KindStruct:
+		m.chargeVisit()
 		hash := uint64(kind)
 		for _, e := range v.seq().elems {
 			hash = mix(hash ^ m.hash(e, deeper(depth)))

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// Code classifies a run-time error. Codes are stable and may be hashed;
-// messages may be reworded. Hosts may add codes of their own.
+// Code classifies a run-time error. Codes are stable. Messages are the same on
+// every node, but a release may reword them. Hosts may add codes of their own.
 type Code string
 
 // The codes that the VM raises.

@@ -88,13 +88,15 @@ func newBuiltin(name, params string, fn func(m *Machine, c *Call) Value) *builti
 	return b
 }
 
+// takes reports whether n positional arguments fit the parameters.
+func (b *builtin) takes(n int) bool { return n >= b.required && (n <= len(b.params) || b.varargs) }
+
 // Call holds the arguments of a host function. It and its slices are reused as
 // soon as the function returns.
 type Call struct {
 	Machine *Machine
 	Thread  *Thread
 
-	active   bool
 	callee   *builtin
 	receiver Value
 	args     []Value // by parameter, then the rest

@@ -35,9 +35,9 @@ func read(regs, constants []Value, operand int32) Value {
 	return constants[^operand]
 }
 
-// runSimple is the inner loop. It executes the cases that cannot fail or
-// allocate, and returns the first instruction that needs more, already fetched
-// and paid for, or nil when the fuel is spent.
+// runSimple is the inner loop, which stays in one frame and executes the common
+// cases. It returns the first instruction that needs more, already fetched and
+// paid for, or nil when the fuel is spent or the thread has blocked.
 func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction) {
 	code, constants := f.fn.proto.code, f.fn.proto.program.constants
 	pc, left := f.pc, end-m.fuel
@@ -100,6 +100,12 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 				regs[in.a] = Float(float64(x.float() * y.float()))
 				continue
 			}
+		case opDiv:
+			if x, y := read(regs, constants, in.b), read(regs, constants, in.c); x.isFloat() && y.isFloat() && y.float() != 0 {
+				left -= fuelInstruction
+				regs[in.a] = Float(x.float() / y.float())
+				continue
+			}
 		case opMod, opFloorDiv:
 			x, y := read(regs, constants, in.b), read(regs, constants, in.c)
 			if x.isInt() && y.isInt() && x.int() >= 0 && y.int() > 0 {
@@ -133,6 +139,13 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 				}
 				continue
 			}
+		case opJumpUnless + relEq, opJumpUnless + relNe, opJumpUnless + relLt, opJumpUnless + relGe, opJumpUnless + relGt, opJumpUnless + relLe:
+			if x, y := read(regs, constants, in.b), read(regs, constants, in.c); x.isInt() && y.isInt() {
+				if !holds(in.op-opJumpUnless, cmp.Compare(x.int(), y.int())) {
+					pc = in.a
+				}
+				continue
+			}
 		case opNext:
 			if over, cursor := regs[in.b], &regs[in.b+1]; over.Kind() == KindRange && cursor.isInt() {
 				if s := over.span(); cursor.int() < s.count {
@@ -141,6 +154,36 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 				}
 				continue
 			}
+		case opAttr:
+			if x := read(regs, constants, in.b); x.Kind() == KindStruct {
+				name, r := f.fn.proto.program.names[in.c], x.record()
+				if i := r.shape.find(name); i >= 0 {
+					left -= fieldCost(r, name)
+					regs[in.a] = r.elems[i]
+					continue
+				}
+			}
+		case opCallConst, opCallMethod:
+			site := &f.fn.proto.program.sites[in.c]
+			b := site.builtin
+			if in.op == opCallMethod {
+				b = site.methods.of(regs[in.b])
+			} else if b != nil && b.fn == nil {
+				b = m.hostFuncs[b.hostIndex]
+			}
+			if b == nil || !b.takes(site.positional) || b.keyed != nil {
+				break
+			}
+			f.pc, m.opStart = pc, end-left
+			m.fuel = m.opStart + fuelCall
+			c := &m.call
+			c.callee, c.receiver, c.args = b, regs[in.b], regs[in.b+1:][:site.positional]
+			regs[in.a] = m.invoke()
+			if m.settle(); c.Thread.status == Blocked {
+				return nil
+			}
+			left = end - m.fuel
+			continue
 		case opIndex:
 			x, i := read(regs, constants, in.b), read(regs, constants, in.c)
 			if kind := x.Kind(); i.isInt() && (kind == KindList || kind == KindTuple) && i.n < uint64(len(x.seq().elems)) {
@@ -234,7 +277,7 @@ func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 			regs[in.a] = m.binary(op, x, y)
 		case op < opJumpWhen:
 			regs[in.a] = Bool(m.related(op-opCompare, x, y))
-		case m.related(op-opJumpWhen, x, y):
+		case m.related((op-opJumpWhen)%relationCount, x, y) == (op < opJumpUnless):
 			f.pc = in.a
 		}
 	}

@@ -79,7 +79,7 @@ func jsonEscape(b byte) string {
 }
 
 func (p *printer) json(v Value, depth int) {
-	p.m.charge(fuelVisit)
+	p.m.chargeVisit()
 	separator := ""
 	switch kind := v.Kind(); kind {
 	case KindAbsent, KindNone:
@@ -143,7 +143,8 @@ func (m *Machine) decodeJSON(data []byte, fallback Value) Value {
 	}
 	if fallback.IsAbsent() {
 		problem, _ := errors.AsType[*json.SyntaxError](json.Unmarshal(data, new(struct{})))
-		raise(CodeValue, "invalid JSON at byte %d: %v", problem.Offset, problem)
+		// Go's own wording may change with its releases, and a replay must not.
+		raise(CodeValue, "invalid JSON at byte %d", problem.Offset)
 	}
 	return fallback
 }

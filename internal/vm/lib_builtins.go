@@ -239,7 +239,7 @@ func (m *Machine) parseFloat(s string) (float64, error) {
 	f, err := strconv.ParseFloat(s, 64)
 	// Long numbers, and those at the ends of the range, take a far slower path.
 	if size := math.Abs(f); len(s) > 24 || size > 1e300 || size < 1e-300 && strings.ContainsAny(s, "123456789") {
-		m.charge(200 * fuelFloatText)
+		m.charge(300 * fuelFloatText)
 	}
 	return f, err
 }

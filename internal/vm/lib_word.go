@@ -4,7 +4,7 @@ package vm
 
 const (
 	golden  = 0x9e3779b97f4a7c15
-	fuelMix = 3
+	fuelMix = 4
 )
 
 // mix is one step of SplitMix64: its increment, then its finalizer.
@@ -94,14 +94,25 @@ func wordFunctions() []definition {
 		{"less", "x, y", func(_ *Machine, c *Call) Value { return Bool(c.word(0) < c.word(1)) }},
 		{"hex", "x", func(m *Machine, c *Call) Value { return copyText(m, KindString, hexWord(c.word(0))) }},
 		{"to_float", "x", func(_ *Machine, c *Call) Value { return Float(unsignedToFloat(c.word(0))) }},
-		{"counter", "n, start?, step?", func(m *Machine, c *Call) Value {
-			v := m.toArray(KindWords, Int(c.int(0)))
-			next, step, elems := uint64(c.intOr(1, 0)), uint64(c.intOr(2, 1)), v.array()
-			for i := range elems {
-				elems[i] = next
-				next += step
+		{"counter", "n, start?, step?", counter},
+		{"stream", "n, start?, step?", func(m *Machine, c *Call) Value { // a counter-based generator
+			v := counter(m, c)
+			elems := v.array()
+			m.charge(int64(len(elems)))
+			for i, w := range elems {
+				elems[i] = mix(w)
 			}
 			return v
 		}},
 	}
+}
+
+func counter(m *Machine, c *Call) Value {
+	v := m.zeros(KindWords, c.int(0))
+	next, step, elems := uint64(c.intOr(1, 0)), uint64(c.intOr(2, 1)), v.array()
+	for i := range elems {
+		elems[i] = next
+		next += step
+	}
+	return v
 }

@@ -139,11 +139,15 @@ func loadPrelude() {
 	}
 }
 
+func fieldCost(r *record, name string) int64 {
+	return int64(min(len(r.elems), 32) * (2 + len(name)/16))
+}
+
 // attr returns v.name, or the absent Value.
 func (m *Machine) attr(v Value, name string) Value {
 	switch v.Kind() {
 	case KindStruct:
-		m.charge(int64(min(len(v.seq().elems), 16)) * (1 + int64(len(name))/16))
+		m.charge(fieldCost(v.record(), name))
 		return v.Field(name)
 	case KindModule:
 		m.charge(2*fuelObject + int64(len(name)))

@@ -21,13 +21,14 @@ const (
 	MaxEncodedBytes = 16 << 20
 	// MaxOpFuel is the most that one instruction may cost. An instruction cannot
 	// be interrupted, so this also bounds how far Run overdraws its fuel.
-	MaxOpFuel = 500_000_000
+	MaxOpFuel = 1_000_000_000
 	// DefaultMemoryLimit is a machine's limit on live data, in bytes, unless
 	// its Config sets another.
 	DefaultMemoryLimit = 256 << 20
 
 	maxMemoryLimit = 16 << 30
 	maxRegisters   = 1 << 16 // per function
+	maxScopes      = 20      // functions and comprehensions inside each other
 	maxParams      = 255
 	maxProbes      = 256 // honest keys need more with probability below 1e-20
 )
@@ -45,14 +46,14 @@ const (
 // Fuel prices, where one fuel is about a nanosecond. BenchmarkFuel compares
 // them with real time.
 const (
-	fuelInstruction = 2
-	fuelSlowPath    = 6  // an instruction that leaves the interpreter's inner loop
-	fuelCall        = 10 // entering a function or a builtin
-	fuelObject      = 20 // one allocation, before its bytes
-	fuelVisit       = 8  // one value in a traversal
-	fuelProbe       = 4
-	fuelCacheMiss   = 40 // touching a table too large for the cache
+	fuelInstruction = 3
+	fuelSlowPath    = 15 // an instruction that leaves the interpreter's inner loop
+	fuelCall        = 15 // entering a function or a builtin
+	fuelObject      = 40 // one allocation, before its bytes
+	fuelVisit       = 12 // one value in a traversal
+	fuelProbe       = 6
+	fuelCacheMiss   = 100 // touching a table too large for the cache
 	fuelError       = 3000
-	fuelFloatText   = 100
-	bytesPerFuel    = 4 // allocating, copying, comparing or hashing
+	fuelFloatText   = 150
+	bytesPerFuel    = 2 // allocating, copying, comparing or hashing
 )

@@ -108,6 +108,13 @@ func errTooCostly() *Error {
 	return Errorf(CodeCost, "one operation needs more than %d fuel; split the work into smaller steps", MaxOpFuel)
 }
 
+// chargeVisit pays for reading an object during a traversal. One that has gone
+// on for long has outgrown the processor's cache.
+func (m *Machine) chargeVisit() {
+	const cachedFuel = 1 << 20
+	m.charge(fuelVisit + fuelCacheMiss*int64(count(m.fuel-m.opStart > cachedFuel)))
+}
+
 func (m *Machine) chargeEach(n int, fuel int64) { m.charge(product(n, fuel)) }
 func (m *Machine) chargeBytes(n int)            { m.charge(int64(n) / bytesPerFuel) }
 

@@ -54,9 +54,6 @@ func (m *Machine) takeCensus() {
 		m.roots(c)
 	}
 	m.used = c.bytes
-	if !m.call.active {
-		clear(m.bound[:]) // or it could keep garbage alive
-	}
 	m.fuel += c.fuel
 	m.opStart += c.fuel // the operation that happened to trigger it is not to blame
 	if m.used > m.limit {

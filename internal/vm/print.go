@@ -168,6 +168,7 @@ func (p *printer) span(s span) {
 func (p *printer) container(v Value, opening, closing string) {
 	p.put(opening)
 	kind := v.Kind()
+	p.m.chargeVisit()
 	p.m.charge(fuelObject + int64(len(p.path)))
 	if (kind == KindList || kind == KindDict) && slices.Contains(p.path, v) {
 		p.put("..." + closing)

@@ -74,6 +74,15 @@ func (p *Program) link() error {
 	for _, name := range p.names {
 		p.methods = append(p.methods, methodTables[name])
 	}
+	for i := range p.sites {
+		site := &p.sites[i]
+		if site.plain() && site.target < len(p.constants) && p.constants[site.target].Kind() == KindBuiltin {
+			site.builtin = p.constants[site.target].builtin()
+		}
+		if site.plain() && site.target < len(p.methods) {
+			site.methods = p.methods[site.target]
+		}
+	}
 	for i, f := range p.protos {
 		f.program, f.index, f.arity = p, i, f.params
 		if f.varargs || f.kwargs || f.keywordOnly > 0 {
@@ -139,7 +148,10 @@ func DecodeProgram(data []byte) (*Program, error) {
 	p := &Program{filename: r.String(), globals: readList(r, r.name), names: readList(r, r.name)}
 	p.literals = readList(r, func() literal { return literal{Kind(r.byte()), r.Uint(), r.String()} })
 	p.sites = readList(r, func() callSite {
-		return callSite{r.upTo(math.MaxInt32), r.upTo(maxParams), readList(r, r.name), r.Bool(), r.Bool()}
+		return callSite{
+			target: r.upTo(math.MaxInt32), positional: r.upTo(maxParams),
+			names: readList(r, r.name), star: r.Bool(), starStar: r.Bool(),
+		}
 	})
 	p.protos = readList(r, func() *proto { return decodeProto(r) })
 	err := r.Finish()

@@ -126,13 +126,14 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 		panic("vm: Run needs a paused thread and an idle machine")
 	}
 	start := m.fuel
-	m.running = t
+	m.running, m.call.Thread = t, t
 	defer func() {
-		m.running, m.call.active = nil, false
+		m.running = nil
 		if r := recover(); r != nil {
 			result.Err = asError(r)
 			result.Err.Stack = t.traceback()
 			m.fuel += fuelError
+			m.forgetCall()
 			t.Stop()
 			t.status = Failed
 		}

@@ -72,7 +72,7 @@ func (m *Machine) copyObject(w walk, v Value, depth int) Value {
 	if v.immutable() {
 		return v
 	}
-	m.charge(fuelVisit)
+	m.chargeVisit()
 	if number, isNew := w.meet(v.header()); !isNew {
 		return m.copies[number]
 	}
@@ -163,7 +163,9 @@ func (e *valueEncoder) room(n int) {
 func (e *valueEncoder) value(v Value, depth int) {
 	v = v.or(None)
 	kind := v.Kind()
-	e.byte(byte(kind))
+	if e.byte(byte(kind)); kind >= KindString {
+		e.m.chargeVisit()
+	}
 	switch kind {
 	case KindNone, KindBool, KindInt, KindFloat, KindRange:
 		e.room(0)

@@ -118,7 +118,7 @@ func (v Value) Kind() Kind {
 }
 
 // IsAbsent reports whether v is the zero Value.
-func (v Value) IsAbsent() bool { return v == Value{} }
+func (v Value) IsAbsent() bool { return v.n == 0 && v.p == nil }
 
 // IsNone reports whether v is None or absent.
 func (v Value) IsNone() bool { return v == None || v.IsAbsent() }

@@ -11,29 +11,29 @@ type opcode uint8
 
 // The numbers appear in encoded programs.
 const (
-	opMove       opcode = iota // a = b
-	opCheck                    // fail if local a is unset
-	opGetGlobal                // a = globals[b]
-	opSetGlobal                // globals[a] = b
-	opMakeCell                 // a = a cell holding a
-	opGetCell                  // a = contents of cell b
-	opSetCell                  // contents of cell a = b
-	opGetFree                  // a = contents of the function's cell number b
-	opAdd                      // a = b + c, and so on to opOrInPlace
-	opSub                      //
-	opMul                      //
-	opDiv                      //
-	opFloorDiv                 //
-	opMod                      //
-	opAnd                      //
-	opOr                       //
-	opXor                      //
-	opShl                      //
-	opShr                      //
-	opAddInPlace               //
-	opOrInPlace                //
-	opIn                       // a = b in c
-	opCompare                  // a = whether a relation holds between b and c
+	opMove      opcode = iota // a = b
+	opCheck                   // fail if local a is unset
+	opGetGlobal               // a = globals[b]
+	opSetGlobal               // globals[a] = b
+	opMakeCell                // a = a cell holding a
+	opGetCell                 // a = contents of cell b
+	opSetCell                 // contents of cell a = b
+	opGetFree                 // a = contents of the function's cell number b
+	opAdd                     // a = b + c, and so on to opOrInPlace
+	opSub
+	opMul
+	opDiv
+	opFloorDiv
+	opMod
+	opAnd
+	opOr
+	opXor
+	opShl
+	opShr
+	opAddInPlace
+	opOrInPlace
+	opIn         // a = b in c
+	opCompare    // a = whether a relation holds between b and c
 	opJumpWhen   = opCompare + relationCount
 	opJumpUnless = opJumpWhen + relationCount
 )
@@ -87,25 +87,33 @@ func holds(r relation, sign int) bool {
 	return masks>>(3*uint(r)+uint(sign+1))&1 != 0
 }
 
+// jumpsOn says whether a comparing jump is taken, given such a sign.
+func jumpsOn(op opcode, sign int) bool {
+	if op >= opJumpUnless {
+		return !holds(op-opJumpUnless, sign)
+	}
+	return holds(op-opJumpWhen, sign)
+}
+
 // operand says how the validator checks one field of an instruction.
 type operand uint8
 
 const (
-	unused       operand = iota
-	aRegister            //
-	aLocal               // a register that has a name
-	aValue               // a register, or if negative the constant ^n
-	aPair                // two registers
-	aQuad                // four registers
-	aRun                 // c registers
-	aCount               //
-	aTarget              // an instruction
-	aGlobal              //
-	aFree                //
-	aName                //
-	aProto               // whose defaults start at register b
-	aSite                // whose arguments follow register b
-	firstOfGroup         // checked with the aProto beside it
+	unused operand = iota
+	aRegister
+	aLocal // a register that has a name
+	aValue // a register, or if negative the constant ^n
+	aPair  // two registers
+	aQuad  // four registers
+	aRun   // c registers
+	aCount
+	aTarget // an instruction
+	aGlobal
+	aFree
+	aName
+	aProto       // whose defaults start at register b
+	aSite        // whose arguments follow register b
+	firstOfGroup // checked with the aProto beside it
 )
 
 var opTable = func() (table [opCount][3]operand) {

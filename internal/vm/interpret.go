@@ -1,6 +1,9 @@
 package vm
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+)
 
 // interpret runs t until it stops or the machine's fuel account reaches end.
 func (m *Machine) interpret(t *Thread, end int64) (result Value) {
@@ -60,6 +63,16 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 		case opGetGlobal:
 			if v := m.globals[in.b]; !v.IsAbsent() {
 				regs[in.a] = v
+				continue
+			}
+		case opGetCell:
+			if v := regs[in.b]; v.Kind() == kindCell && !v.seq().elems[0].IsAbsent() {
+				regs[in.a] = v.seq().elems[0]
+				continue
+			}
+		case opSetCell:
+			if v := regs[in.a]; v.Kind() == kindCell && !v.seq().frozen() {
+				v.seq().elems[0] = read(regs, constants, in.b)
 				continue
 			}
 		case opGetFree:
@@ -126,22 +139,21 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 			pc = in.a
 			continue
 		case opJumpIf, opJumpIfNot:
-			if v := read(regs, constants, in.b); v == True || v == False {
-				if (v == True) == (in.op == opJumpIf) {
+			if v := read(regs, constants, in.b); (v == True || v != False && v.Truth()) == (in.op == opJumpIf) {
+				pc = in.a
+			}
+			continue
+		case opJumpWhen + relEq, opJumpWhen + relNe, opJumpWhen + relLt, opJumpWhen + relGe, opJumpWhen + relGt, opJumpWhen + relLe,
+			opJumpUnless + relEq, opJumpUnless + relNe, opJumpUnless + relLt, opJumpUnless + relGe, opJumpUnless + relGt, opJumpUnless + relLe:
+			x, y := read(regs, constants, in.b), read(regs, constants, in.c)
+			if x.isInt() && y.isInt() {
+				if jumpsOn(in.op, cmp.Compare(x.int(), y.int())) {
 					pc = in.a
 				}
 				continue
-			}
-		case opJumpWhen + relEq, opJumpWhen + relNe, opJumpWhen + relLt, opJumpWhen + relGe, opJumpWhen + relGt, opJumpWhen + relLe:
-			if x, y := read(regs, constants, in.b), read(regs, constants, in.c); x.isInt() && y.isInt() {
-				if holds(in.op-opJumpWhen, cmp.Compare(x.int(), y.int())) {
-					pc = in.a
-				}
-				continue
-			}
-		case opJumpUnless + relEq, opJumpUnless + relNe, opJumpUnless + relLt, opJumpUnless + relGe, opJumpUnless + relGt, opJumpUnless + relLe:
-			if x, y := read(regs, constants, in.b), read(regs, constants, in.c); x.isInt() && y.isInt() {
-				if !holds(in.op-opJumpUnless, cmp.Compare(x.int(), y.int())) {
+			} else if x.isShortString() && y.isShortString() {
+				left -= fuelProbe
+				if jumpsOn(in.op, strings.Compare(x.text(), y.text())) {
 					pc = in.a
 				}
 				continue
@@ -152,6 +164,13 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 					cursor.n++
 					regs[in.c], pc = Int(s.at(cursor.int()-1)), in.a
 				}
+				continue
+			}
+		case opSetIndex:
+			x, i := read(regs, constants, in.a), read(regs, constants, in.b)
+			if x.Kind() == KindList && i.isInt() && i.n < uint64(len(x.seq().elems)) && !x.seq().frozen() {
+				left -= fuelInstruction
+				x.seq().elems[i.n] = read(regs, constants, in.c)
 				continue
 			}
 		case opAttr:
@@ -220,23 +239,15 @@ func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 	case opMakeCell:
 		regs[in.a] = m.sequenceOf(kindCell, regs[in.a])
 	case opGetCell:
-		v := expect(regs[in.b], kindCell).seq().elems[0]
-		if v.IsAbsent() {
-			unassigned("local", p.locals[in.b])
-		}
-		regs[in.a] = v
+		unassigned("local", p.locals[in.b])
 	case opSetCell:
-		mutable(expect(regs[in.a], kindCell)).seq().elems[0] = value(in.b)
+		raise(CodeFrozen, "cannot assign %s: a frozen function shares it", p.locals[in.a])
 	case opIn:
 		regs[in.a] = Bool(m.contains(value(in.c), value(in.b)))
 	case opNeg, opPos, opInvert:
 		regs[in.a] = m.unary(op, value(in.b))
 	case opNot:
 		regs[in.a] = Bool(!value(in.b).Truth())
-	case opJumpIf, opJumpIfNot:
-		if value(in.b).Truth() == (op == opJumpIf) {
-			f.pc = in.a
-		}
 	case opIterate:
 		over := value(in.b)
 		regs[in.a], regs[in.a+1] = over, Int(int64(startCursor(over)))

@@ -55,7 +55,10 @@ func EncodedToJSON(encoded []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return scratchMachine().AppendJSON(nil, v)
+	// Only a range can grow more than eightfold, and it can grow without bound.
+	m := scratchMachine()
+	m.limit, m.threshold = 1<<20+8*int64(len(encoded)), 0
+	return m.AppendJSON(nil, v)
 }
 
 // JSONToEncoded converts JSON to a canonical encoding.

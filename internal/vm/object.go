@@ -146,10 +146,10 @@ func withElems[T any](n int) (*T, []Value) {
 			elems  [4]Value
 		})
 		return &block.object, block.elems[:n]
-	case n <= 7:
+	case n <= 8:
 		block := new(struct {
 			object T
-			elems  [7]Value
+			elems  [8]Value
 		})
 		return &block.object, block.elems[:n]
 	}

@@ -253,6 +253,8 @@ func (v Value) isText() bool   { k := v.Kind(); return k == KindString || k == K
 func (v Value) int() int64     { return int64(v.n) }
 func (v Value) float() float64 { return math.Float64frombits(v.n) }
 
+func (v Value) isShortString() bool { return v.Kind() == KindString && v.n&lengthMask <= shortString }
+
 // or returns fallback in place of an absent value.
 func (v Value) or(fallback Value) Value {
 	if v.IsAbsent() {

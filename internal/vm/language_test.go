@@ -1,0 +1,95 @@
+package vm
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const sameSource = `def same(got, want): return repr(got) == repr(want) and got == want or fail("got", repr(got), "want", repr(want))`
+
+// languagePrograms returns the programs of language.star, padded so that they
+// keep their line numbers.
+func languagePrograms(t testing.TB) (programs []string) {
+	text, err := os.ReadFile("testdata/language.star")
+	if err != nil {
+		t.Fatal(err)
+	}
+	line := 0
+	for chunk := range strings.SplitSeq(strings.ReplaceAll(string(text), "\r\n", "\n"), "---\n") {
+		programs = append(programs, sameSource+strings.Repeat("\n", line)+chunk)
+		line += 1 + strings.Count(chunk, "\n")
+	}
+	return programs
+}
+
+var expectation = regexp.MustCompile(`(?m)^[^#\n]+### (\w+): (.*)`)
+
+func TestLanguage(t *testing.T) {
+	for _, source := range languagePrograms(t) {
+		r := runSource(t, source)
+		at := expectation.FindStringSubmatchIndex(source)
+		if at == nil {
+			if r.err != nil {
+				t.Error(r.err.Traceback())
+			}
+			continue
+		}
+		line, code, text := 1+strings.Count(source[:at[0]], "\n"), Code(source[at[2]:at[3]]), source[at[4]:at[5]]
+		switch {
+		case r.err == nil:
+			t.Errorf("line %d did not fail", line)
+		case r.err.Code != code || !strings.Contains(r.err.Message, text) || r.err.Stack[len(r.err.Stack)-1].Pos.Line != line:
+			t.Errorf("line %d should fail with %s: %s\n%s", line, code, text, r.err.Traceback())
+		}
+	}
+}
+
+func TestCompileErrors(t *testing.T) {
+	const many = MaxSourceBytes/8 - 10
+	for _, c := range []struct{ source, want string }{
+		{"x = (1,\n", "job.star:2:1: got end of file"},
+		{"total = 1\nprint(totl)", "job.star:2:1: undefined: print"},
+		{"total = 1\nx = totl", "job.star:2:5: undefined: totl (did you mean total?)"},
+		{"x = _sorted_by", "job.star:1:5: undefined: _sorted_by"},
+		{"x = math.sine", "job.star:1:9: module math has no .sine"},
+		{"load('a', 'b')", "job.star:1:1: load is not supported"},
+		{"x = 9223372036854775808", "job.star:1:5: the integer does not fit"},
+		{"x = 0x10000000000000000", "job.star:1:5: the integer does not fit"},
+		{"x = {}\nx.a += 1", "job.star:2:2: cannot assign to .a"},
+		{"break", "job.star:1:1: break not in a loop"},
+		{"\xff\xfex\x00", "job.star:1:1: the source is UTF-16"},
+		{strings.Repeat("#", MaxSourceBytes+1), "the limit is 1048576"},
+		{strings.Repeat("x", 256) + " = 1", "a name has 256 bytes"},
+		{"1" + strings.Repeat("+1", many), "nested more than 500 deep"},
+		{"len" + strings.Repeat("().a[0]", many), "nested more than 500 deep"},
+		{"if 1:0\n" + strings.Repeat("elif 1:0\n", many/2), "nested more than 500 deep"},
+		{strings.Repeat("(", many), "excessive nesting"},
+		{strings.Repeat("-", many) + "1", "excessive nesting"},
+		{strings.Repeat("lambda: ", 21) + "1", "nested more than 20 deep"},
+		{"[1 " + strings.Repeat("for x in [] ", 501) + "]", "more than 500 clauses"},
+		{strings.Repeat("a,", 70_000) + "a = []", "more than 65536 variables"},
+	} {
+		_, err := Compile("job.star", []byte(c.source), nil)
+		if problem, ok := errors.AsType[*CompileError](err); !ok || !strings.Contains(problem.Error(), c.want) {
+			t.Errorf("%.40q: got %v, want %s", c.source, err, c.want)
+		}
+	}
+}
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	const clean = "größe = '''a\nb''' + \\\n  'c'\nif größe:\n\tnote(größe)\n"
+	saved := "\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n")
+	if !slices.Equal(mustCompile(t, saved).Encode(), mustCompile(t, clean).Encode()) {
+		t.Error("a byte-order mark and CRLF changed the bytecode")
+	}
+	if got := runSource(t, saved).notes; !slices.Equal(got, []string{`"a\nbc"`}) {
+		t.Errorf("got %q", got)
+	}
+	if r := runSource(t, ""); r.thread.Status() != Done {
+		t.Error("an empty file did not run")
+	}
+}

@@ -1,0 +1,146 @@
+package vm
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// checkSavedAtEveryStep runs a program twice: straight through, and from its
+// decoded bytecode with a save and restore after every instruction.
+func checkSavedAtEveryStep(t *testing.T, source string, limit int64) (whole *runner, steps int) {
+	t.Helper()
+	program := mustCompile(t, source)
+	whole = newRunner(t, program, limit).run(testBudget)
+	stepped := newRunner(t, must(DecodeProgram(program.Encode())), limit)
+	for ; stepped.step(1); steps++ {
+		stepped.reload()
+	}
+	if !slices.Equal(stepped.notes, whole.notes) || outcome(stepped) != outcome(whole) || !bytes.Equal(stepped.save(), whole.save()) {
+		t.Fatalf("restored: %q, %s\nstraight: %q, %s\n%s", stepped.notes, outcome(stepped), whole.notes, outcome(whole), source)
+	}
+	return whole, steps
+}
+
+func outcome(r *runner) string {
+	text := fmt.Sprintf("%s, fuel %d, memory %d", r.thread.Status(), r.m.Fuel(), r.m.Memory())
+	if r.err != nil {
+		text += "\n" + r.err.Traceback()
+	}
+	return text
+}
+
+func TestSavingAtEveryInstructionChangesNothing(t *testing.T) {
+	sources := languagePrograms(t)
+	for seed := range uint64(300) {
+		sources = append(sources, generateProgram(seed))
+	}
+	total, outOfMemory := 0, 0
+	for i, source := range sources {
+		_, steps := checkSavedAtEveryStep(t, source, 0)
+		// A limit near the program's needs makes the census run all the time.
+		tight, more := checkSavedAtEveryStep(t, source, 1500+int64(i%20)*100)
+		total += steps + more
+		outOfMemory += count(tight.err != nil && tight.err.Code == CodeMemory)
+	}
+	t.Logf("%d restores; %d of %d programs ran out of memory", total, outOfMemory, len(sources))
+	if outOfMemory < 20 || outOfMemory > len(sources)-20 {
+		t.Error("the limits are no longer near the programs' needs")
+	}
+}
+
+func TestSharingSurvivesARestore(t *testing.T) {
+	r, _ := checkSavedAtEveryStep(t, `
+CONSTANT = "`+strings.Repeat("c", 5000)+`"
+def main():
+    long, kept, d = "x" * 3000, [], {}
+    for i in range(1000):
+        kept.append([long, CONSTANT, long[:9], long + "", range(i, 9)][i % 5] if i % 50 < 5 else None)
+        d[str(i)] = kept
+        d.pop(str(i - 11 - i % 3), None)
+        note(i)
+`, 20_000)
+	if r.err == nil || r.err.Code != CodeMemory || len(r.notes) < 100 {
+		t.Errorf("after %d rounds: %s", len(r.notes), outcome(r))
+	}
+}
+
+func TestVeryDeepValuesAreSavedAndFrozen(t *testing.T) {
+	r := runSource(t, "x = None\nfor i in range(300000):\n  x = [x]")
+	r.reload()
+	depth := 0
+	for v := r.m.Global("x"); !v.IsNone() && v.immutable(); v = v.seq().elems[0] {
+		depth++
+	}
+	if depth != 300_000 {
+		t.Errorf("got %d frozen levels", depth)
+	}
+}
+
+func TestADictsIndexFollowsFromItsEntries(t *testing.T) {
+	m, random, d := scratchMachine(), rand.New(rand.NewPCG(1, 1)), new(dict)
+	model := map[int64]bool{}
+	for step := range 20_000 {
+		m.opStart = m.fuel
+		key, growing := random.Int64N(300), step/2000%2 == 0
+		if had := model[key]; growing == (random.IntN(20) > 0) {
+			if model[key] = true; m.put(d, Int(key), None) == had {
+				t.Fatalf("step %d: put is wrong", step)
+			}
+		} else if delete(model, key); m.remove(d, Int(key)).IsAbsent() == had {
+			t.Fatalf("step %d: remove is wrong", step)
+		}
+		if rebuilt, _ := buildIndex(d.entries); !slices.Equal(rebuilt, d.index) || d.live != len(model) {
+			t.Fatalf("step %d: the index differs from a rebuilt one", step)
+		}
+	}
+}
+
+func TestSavedStateNeedsItsOwnProgramAndVersion(t *testing.T) {
+	r := runSource(t, "x = [1]")
+	saved, program := r.save(), r.m.Program()
+	if err := r.restore(mustCompile(t, "x = [2]"), saved); err == nil || !strings.Contains(err.Error(), "another program") {
+		t.Errorf("got %v", err)
+	}
+	for n := range saved {
+		if r.restore(program, saved[:n]) == nil {
+			t.Errorf("%d of %d bytes were accepted", n, len(saved))
+		}
+	}
+	bytecode := program.Encode()
+	saved[len(stateMagic)]++
+	bytecode[len(programMagic)]++
+	_, programErr := DecodeProgram(bytecode)
+	for _, err := range []error{r.restore(program, saved), programErr} {
+		if err == nil || !strings.Contains(err.Error(), "upgrade this node") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// TestSemanticsAreFixed pins bytecode, results, fuel, memory and saved bytes.
+// It must pass on every processor. If a change to the VM alters the digest, old
+// journals would replay differently: that change needs a new SemanticsVersion.
+// Editing the test programs alters it too, so do that in a commit of its own.
+func TestSemanticsAreFixed(t *testing.T) {
+	sources := languagePrograms(t)
+	for seed := range uint64(200) {
+		sources = append(sources, generateProgram(seed))
+	}
+	digest := sha256.New()
+	for _, source := range sources {
+		r := newRunner(t, mustCompile(t, source), 8000)
+		digest.Write(r.m.Program().Encode())
+		for r.step(2000) {
+			digest.Write(r.save())
+		}
+		fmt.Fprint(digest, r.notes, r.thread.Status(), r.save())
+	}
+	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "6d715f5e8b6fc03bcdd6a0a714af732f840e06003913947bae6db288c0055ff2" {
+		t.Errorf("digest %s", got)
+	}
+}

@@ -2,7 +2,6 @@ package grid
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/record"
 )
 
 // Outcome is what the grid decided in one epoch. The caller may keep all of
@@ -50,7 +50,7 @@ func marshal(buf []byte, m proto.Message) []byte {
 }
 
 func (g *Grid) record(r *reprisev1.Record) {
-	g.out.records = marshal(binary.AppendUvarint(g.out.records, uint64(proto.Size(r))), r)
+	g.out.records = record.Append(g.out.records, r)
 }
 
 // reject logs an input that was not carried out. The tag is its ordinal.

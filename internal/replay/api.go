@@ -1,0 +1,108 @@
+package replay
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Options say what part of the history Grid replays, and on what.
+type Options struct {
+	// From is the checkpoint to start at, or 0 for the beginning.
+	From model.Epoch
+	// Through is the last epoch. 0 means the latest whose hash is saved.
+	Through model.Epoch
+	// Workers is how many workers share the cells. With 0, everything runs on
+	// the caller's goroutine, in one fixed order.
+	Workers int
+	// Command, if set, starts each worker as a process that calls ServeWorker.
+	// Otherwise workers are goroutines.
+	Command []string
+	// Progress, if set, is called as epochs are verified, one call at a time.
+	Progress func(verified, total uint64)
+	// Carried, if set, gets every derived decision and crossing, one call at a
+	// time and in no fixed order. The input is valid during the call.
+	Carried func(*model.Input)
+}
+
+// JobOptions say how far Job replays.
+type JobOptions struct {
+	// Through is the last epoch. 0 means the job's end or, while it runs, the
+	// latest epoch whose hash is saved.
+	Through model.Epoch
+	// Progress, if set, is called as epochs are verified, one call at a time.
+	Progress func(verified, total uint64)
+}
+
+// Report is the verdict of a replay.
+type Report struct {
+	// The epochs after From, up to and including Through, were to be replayed.
+	From, Through model.Epoch
+	// EpochsVerified counts those that matched, up to the first that did not.
+	EpochsVerified uint64
+	// LogicalTime is the time between the first and the last seal that were read.
+	LogicalTime time.Duration
+	// Hash is the derived hash of the last verified epoch, or for one job, the
+	// head of its chain.
+	Hash model.Hash
+	// Divergence is the earliest difference, or nil. Job 0 is the grid.
+	Divergence *reprisev1.Divergence
+}
+
+// Test names one of the two containment tests.
+type Test int
+
+const (
+	// KeepCrossings deletes the fault and keeps every other input and crossing.
+	// Only jobs in the fault's scope may change.
+	KeepCrossings Test = iota + 1
+	// DeriveCrossings deletes the fault and derives every crossing afresh. Only
+	// jobs with an exposure path from the scope may change.
+	DeriveCrossings
+)
+
+// WhatIfOptions say which containment test WhatIf runs, and how far.
+type WhatIfOptions struct {
+	Test Test
+	// From is a checkpoint before the fault, or 0 for the beginning.
+	From model.Epoch
+	// Through is the last epoch. 0 means the latest whose hash is saved.
+	Through model.Epoch
+	// Progress, if set, is called as epochs are compared, one call at a time.
+	Progress func(compared, total uint64)
+}
+
+// Containment is what changed when a fault was deleted.
+type Containment struct {
+	// Fault is the fault with its scope as logged by the last epoch.
+	Fault *reprisev1.Fault
+	// Compared counts the jobs that had to stay the same.
+	Compared int
+	// Changed lists every job that differed, by id.
+	Changed []Change
+}
+
+// Change is a job that would have run differently.
+type Change struct {
+	Job model.JobID
+	// Epoch is the first in which it differs.
+	Epoch model.Epoch
+	// Excuse says why it may differ, such as "affected" or "heir". A job with
+	// none is a breach of containment.
+	Excuse string
+}
+
+// Breaches returns the changes that the test does not allow.
+func (c *Containment) Breaches() []Change {
+	var breaches []Change
+	for _, change := range c.Changed {
+		if change.Excuse == "" {
+			breaches = append(breaches, change)
+		}
+	}
+	return breaches
+}
+
+// Contained reports whether some jobs were compared, and none of them changed.
+func (c *Containment) Contained() bool { return c.Compared > 0 && len(c.Breaches()) == 0 }

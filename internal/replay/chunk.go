@@ -1,0 +1,278 @@
+package replay
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// chunkBytes is about how much of the journal is read at a time.
+	chunkBytes       = 16 << 20
+	firstChunkEpochs = 8
+	maxChunkEpochs   = 512
+)
+
+// epochInputs is what the journal holds for one epoch.
+type epochInputs struct {
+	seal model.Seal
+	// control holds the packed inputs before the seal.
+	control []byte
+	// lanes holds the data lanes, from lane 1.
+	lanes []laneInputs
+	// hash is the one that was saved live.
+	hash model.Hash
+}
+
+type laneInputs struct {
+	marker []byte
+	// bins holds the packed inputs, sorted into the reader's bins. It is nil if there are none.
+	bins [][]byte
+}
+
+// reader reads all lanes of a span of the history, a chunk of epochs at a time.
+// It leaves out decisions, which the grid derives.
+type reader struct {
+	src  history.Source
+	head history.Head
+	// The epochs after from, through the given one.
+	from, through model.Epoch
+	// carried keeps the bodies of all crossings, not only those that count as recorded.
+	carried bool
+	// serial starts no goroutines.
+	serial bool
+	bins   int
+	binOf  func(model.CellID) int
+
+	next        model.Epoch
+	chunkEpochs model.Epoch
+}
+
+// newReader checks that a replay can start at from. A through of 0 means as far as hashes are saved.
+func newReader(ctx context.Context, src history.Source, from, through model.Epoch) (*reader, error) {
+	head, err := src.Head(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("find the end of the history: %w", err)
+	}
+	if through == 0 {
+		through = head.Chained
+	}
+	if through < from {
+		return nil, fmt.Errorf("the replay would end at epoch %d, before its start at %d; choose an earlier checkpoint", through, from)
+	}
+	if from != 0 {
+		checkpoints, err := src.Checkpoints(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("list the checkpoints: %w", err)
+		}
+		if i, found := slices.BinarySearch(checkpoints, from); !found {
+			earlier := append([]model.Epoch{0}, checkpoints...)[i]
+			return nil, fmt.Errorf("there is no checkpoint of the whole grid at epoch %d; start at epoch %d", from, earlier)
+		}
+	}
+	return &reader{src: src, head: head, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs}, nil
+}
+
+func (r *reader) dataLanes() int { return max(len(r.head.Topology.GetLanes())-1, 0) }
+
+func (r *reader) firstEpoch(lane model.LaneID) model.Epoch {
+	if lane == model.ControlLane {
+		return 1
+	}
+	return model.Epoch(r.head.Topology.Lanes[lane].AfterEpoch) + 1
+}
+
+// checkpoint returns a shard's state where the replay starts.
+func (r *reader) checkpoint(ctx context.Context, lane model.LaneID, shard int) (*journalpb.ShardCheckpoint, error) {
+	if r.from < r.firstEpoch(lane) {
+		return &journalpb.ShardCheckpoint{}, nil
+	}
+	epoch, checkpoint, err := r.src.Checkpoint(ctx, lane, shard, r.from)
+	if err != nil {
+		return nil, fmt.Errorf("read the checkpoint of lane %d shard %d: %w", lane, shard, err)
+	}
+	if epoch != r.from || model.Validate(checkpoint.GetOutbox()) != nil {
+		return nil, fmt.Errorf("lane %d shard %d has no sound checkpoint at epoch %d; start at an earlier one", lane, shard, r.from)
+	}
+	return checkpoint, nil
+}
+
+// recorded reports whether a divergence has made a crossing's carried bytes an input of their own.
+func (r *reader) recorded(in *model.Input) bool {
+	source := model.CellID(in.Source)
+	return slices.ContainsFunc(r.head.Divergences, func(d *journalpb.Divergence) bool {
+		return d.Lane == uint32(source.Lane()) && int(d.Shard) == source.Shard() &&
+			d.FromEpoch <= uint64(in.Epoch) && uint64(in.Epoch) <= d.ThroughEpoch
+	})
+}
+
+// each calls do with every number below n, and returns the first error.
+func (r *reader) each(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
+	const readsAtOnce = 32
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i := range n {
+		if !r.serial {
+			group.Go(func() error { return do(ctx, i) })
+		} else if err := do(ctx, i); err != nil {
+			_ = group.Wait() // only to release its context
+			return err
+		}
+	}
+	return group.Wait()
+}
+
+// read returns the next epochs, or none at the end.
+func (r *reader) read(ctx context.Context) ([]epochInputs, error) {
+	if r.next > r.through {
+		return nil, nil
+	}
+	first := r.next
+	epochs := make([]epochInputs, min(r.chunkEpochs, r.through-first+1))
+	for i := range epochs {
+		epochs[i].lanes = make([]laneInputs, r.dataLanes())
+	}
+	sizes := make([]int, 1+r.dataLanes())
+	err := r.each(ctx, len(sizes)+1, func(ctx context.Context, lane int) (err error) {
+		if lane == len(sizes) {
+			return r.readHashes(ctx, first, epochs)
+		}
+		if sizes[lane], err = r.readLane(ctx, model.LaneID(lane), first, epochs); err != nil {
+			return fmt.Errorf("read lane %d from epoch %d: %w", lane, first, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i := range epochs {
+		if err := epochs[i].check(); err != nil {
+			return nil, err
+		}
+	}
+	size := 1
+	for _, s := range sizes {
+		size += s
+	}
+	r.next += model.Epoch(len(epochs))
+	r.chunkEpochs = model.Epoch(max(min(len(epochs)*chunkBytes/size, 2*len(epochs), maxChunkEpochs), 1))
+	return epochs, nil
+}
+
+func (r *reader) readHashes(ctx context.Context, first model.Epoch, epochs []epochInputs) error {
+	hashes, err := savedHashes(ctx, r.src, first, len(epochs))
+	for i := range hashes {
+		epochs[i].hash = hashes[i]
+	}
+	return err
+}
+
+func savedHashes(ctx context.Context, src history.Source, first model.Epoch, count int) ([]model.Hash, error) {
+	hashes, err := src.Hashes(ctx, first, first+model.Epoch(count)-1)
+	if err == nil && len(hashes) != count {
+		err = fmt.Errorf("got %d of %d", len(hashes), count)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the saved hashes from epoch %d: %w", first, err)
+	}
+	return hashes, nil
+}
+
+// check makes sure that every lane of the epoch repeats its seal.
+func (e *epochInputs) check() error {
+	if err := checkSemantics(e.seal); err != nil {
+		return err
+	}
+	if e.seal.Lanes > len(e.lanes) {
+		return fmt.Errorf("epoch %d has %d data lanes, but the history has %d", e.seal.Epoch, e.seal.Lanes, len(e.lanes))
+	}
+	e.lanes = e.lanes[:e.seal.Lanes]
+	seal := e.seal.Input(model.KindMarker)
+	for i, lane := range e.lanes {
+		if !bytes.Equal(lane.marker, seal.Body) {
+			return fmt.Errorf("the history is damaged: marker %d of lane %d does not repeat its seal", e.seal.Epoch, i+1)
+		}
+	}
+	return nil
+}
+
+func checkSemantics(seal model.Seal) error {
+	if seal.Semantics > model.Semantics {
+		return fmt.Errorf("epoch %d uses semantics version %d, but this release knows only up to %d; upgrade it",
+			seal.Epoch, seal.Semantics, model.Semantics)
+	}
+	return nil
+}
+
+// readLane fills in one lane's part of each epoch, and returns the bytes that it read.
+func (r *reader) readLane(ctx context.Context, lane model.LaneID, first model.Epoch, epochs []epochInputs) (size int, err error) {
+	from, last := max(first, r.firstEpoch(lane)), first+model.Epoch(len(epochs))-1
+	if from > last {
+		return 0, nil
+	}
+	due := from // the next seal or marker
+	err = r.src.Lane(ctx, lane, from, last, r.carried, eachInput(func(in *model.Input, packed []byte) error {
+		size += len(packed)
+		if in.Kind == model.KindCrossing && len(in.Body) > 0 && !r.carried && !r.recorded(in) {
+			in.Body = nil
+			packed = in.Append(nil)
+		}
+		switch boundary := in.Kind == model.KindSeal || in.Kind == model.KindMarker; {
+		case !in.Kind.ForMachines() || in.Kind == model.KindDecision:
+			return nil
+		case boundary && in.Epoch != due, due > last && (boundary || lane == model.ControlLane):
+			return fmt.Errorf("an input of epoch %d lies where the start or end of epoch %d is due", in.Epoch, due)
+		case lane == model.ControlLane:
+			e := &epochs[due-first]
+			if !boundary {
+				e.control = append(e.control, packed...)
+				return nil
+			}
+			due++
+			var err error
+			e.seal, err = in.Seal()
+			return err
+		case boundary:
+			epochs[due-first].lanes[lane-1].marker = in.Body
+			due++
+		case due == from || in.Cell.Lane() != lane:
+			return fmt.Errorf("an input for %v lies before its marker or in the wrong lane", in.Cell)
+		default:
+			inputs := &epochs[due-1-first].lanes[lane-1]
+			if inputs.bins == nil {
+				inputs.bins = make([][]byte, r.bins)
+			}
+			bin := r.binOf(in.Cell)
+			inputs.bins[bin] = append(inputs.bins[bin], packed...)
+		}
+		return nil
+	}))
+	if err == nil && due != last+1 {
+		err = fmt.Errorf("it ends before epoch %d", due)
+	}
+	return size, err
+}
+
+// eachInput turns a handler of single inputs into one that a Source can call.
+func eachInput(handle func(in *model.Input, packed []byte) error) func([]byte) error {
+	return func(inputs []byte) error {
+		rest := len(inputs)
+		for in, packed := range model.Inputs(inputs) {
+			rest -= len(packed)
+			if err := handle(in, packed); err != nil {
+				return err
+			}
+		}
+		if rest != 0 {
+			return model.ErrMalformed
+		}
+		return nil
+	}
+}

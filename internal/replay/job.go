@@ -1,0 +1,168 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cell"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// jobChunkEpochs is how many epochs of a job's saved digests are in memory at a time.
+const jobChunkEpochs = 2048
+
+// Job runs one job again from its start, on the tapes of its cells, and compares
+// every block with its saved digest. It reads nothing about any other job. The
+// report's hash is the head of the job's chain.
+func Job(ctx context.Context, src history.Source, job *reprisev1.Job, options JobOptions) (*Report, error) {
+	if job.GetId() == 0 || job.StartEpoch == 0 || job.Lanes == 0 || job.Lanes > model.MaxLanes || job.GetSpec().GetParts() > model.MaxParts {
+		return nil, errors.New("the job's id, start epoch, lanes or parts are missing or out of range; pass the job as the cluster describes it")
+	}
+	report := &Report{From: model.Epoch(job.StartEpoch) - 1, Through: cmp.Or(options.Through, model.Epoch(job.EndEpoch))}
+	if report.Through == 0 {
+		head, err := src.Head(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("find the end of the history: %w", err)
+		}
+		report.Through = head.Chained
+	}
+	report.Through = max(report.Through, report.From+1)
+
+	programs := new(cell.Programs)
+	parts := make([]*partReplay, max(job.GetSpec().GetParts(), 1))
+	for i := range parts {
+		var err error
+		if parts[i], err = newPartReplay(model.CellOf(model.JobID(job.Id), i, int(job.Lanes)), programs); err != nil {
+			return nil, err
+		}
+	}
+	for from := report.From + 1; from <= report.Through && report.Divergence == nil; from += jobChunkEpochs {
+		if err := replayParts(ctx, src, parts, from, min(from+jobChunkEpochs-1, report.Through), report); err != nil {
+			return nil, err
+		}
+		if options.Progress != nil {
+			options.Progress(report.EpochsVerified, uint64(report.Through-report.From))
+		}
+	}
+	report.LogicalTime = time.Duration(parts[0].lastTime - parts[0].firstTime)
+	return report, nil
+}
+
+// replayParts takes every part through some epochs, and adds them to the report.
+func replayParts(ctx context.Context, src history.Source, parts []*partReplay, from, through model.Epoch, report *Report) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, p := range parts {
+		group.Go(func() error {
+			if err := p.replay(groupCtx, src, from, through); err != nil {
+				return fmt.Errorf("replay %v from epoch %d: %w", p.cell, from, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+
+	var first *mismatch
+	var digests []model.CellDigest
+	for _, p := range parts {
+		digests = append(digests, p.saved[:p.matched]...)
+		if p.mismatch != nil && (first == nil || model.CompareDigests(p.mismatch.at(), first.at()) < 0) {
+			first = p.mismatch
+		}
+	}
+	if first != nil {
+		through = first.at().Epoch - 1
+		report.Divergence = first.explain(ctx, src)
+	}
+	slices.SortFunc(digests, model.CompareDigests)
+	for _, d := range digests {
+		if d.Epoch <= through {
+			report.Hash = model.JobHash(report.Hash, d)
+		}
+	}
+	report.EpochsVerified = uint64(through - report.From)
+	return nil
+}
+
+// partReplay is one cell of the job, and how it compares so far.
+type partReplay struct {
+	cell   model.CellID
+	player *player
+	// saved are the digests of the present epochs, of which the first have been matched.
+	saved    []model.CellDigest
+	matched  int
+	mismatch *mismatch
+
+	firstTime, lastTime model.Time
+}
+
+// errMismatch stops a tape at the first difference.
+var errMismatch = errors.New("the replay differs")
+
+func newPartReplay(id model.CellID, programs *cell.Programs) (p *partReplay, err error) {
+	p = &partReplay{cell: id}
+	p.player, err = newPlayer(nil, programs, func(other model.CellID) bool { return other == id }, p.compare)
+	return p, err
+}
+
+func (p *partReplay) replay(ctx context.Context, src history.Source, from, through model.Epoch) error {
+	p.saved, p.matched = p.saved[:0], 0
+	err := src.CellDigests(ctx, p.cell, from, through, func(digests []model.CellDigest) error {
+		p.saved = append(p.saved, digests...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	feed := p.player.feed(ctx)
+	err = src.Tape(ctx, p.cell, from, through, func(inputs []byte) error {
+		p.noteTimes(inputs)
+		return feed(inputs)
+	})
+	if err == nil {
+		err = p.player.endEpoch(ctx)
+	}
+	switch {
+	case p.mismatch != nil:
+		return nil
+	case err != nil:
+		return err
+	case p.player.epoch != through:
+		return fmt.Errorf("its tape ends at epoch %d, before epoch %d", p.player.epoch, through)
+	case p.matched < len(p.saved):
+		p.mismatch = &mismatch{saved: &p.saved[p.matched]}
+	}
+	return nil
+}
+
+func (p *partReplay) noteTimes(inputs []byte) {
+	for in := range model.Inputs(inputs) {
+		if in.Kind != model.KindMarker {
+			continue
+		}
+		if seal, err := in.Seal(); err == nil {
+			p.firstTime, p.lastTime = cmp.Or(p.firstTime, seal.Time), seal.Time
+		}
+	}
+}
+
+func (p *partReplay) compare(b block) error {
+	rest := p.saved[p.matched:]
+	if len(rest) > 0 && rest[0] == b.digest {
+		p.matched++
+		return nil
+	}
+	p.mismatch = firstMismatch(rest[:min(len(rest), 1)], []block{{b.digest, slices.Clone(b.records)}}, true)
+	return errMismatch
+}

@@ -1,0 +1,115 @@
+package replay
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// crossingKey names a crossing. Its number counts within the destination's lane.
+type crossingKey struct {
+	source, seq uint64
+	cell        model.CellID
+}
+
+func keyOf(in *model.Input) crossingKey { return crossingKey{in.Source, in.Seq, in.Cell} }
+
+// matches reports whether a derived crossing is the one that a stamp describes.
+func matches(stamp, derived *model.Input) bool {
+	return keyOf(stamp) == keyOf(derived) && stamp.Epoch == derived.Epoch && stamp.Check == model.Checksum(derived.Body)
+}
+
+// waitingStamp is a stamp in the journal, and the epoch in which it lies.
+type waitingStamp struct {
+	model.Input
+	epoch model.Epoch
+}
+
+// matcher brings stamps and derived crossings together, whichever comes first.
+// A pair that disagrees is never released: what needs it stays blocked, and the
+// replay comes to rest at the first epoch that cannot be completed.
+type matcher struct {
+	stamps  map[crossingKey]waitingStamp
+	derived map[crossingKey]model.Input
+	// superseded are crossings still to be derived whose recorded bytes were used instead.
+	superseded map[crossingKey]bool
+	supply     func(crossing *model.Input)
+}
+
+func newMatcher(supply func(crossing *model.Input)) *matcher {
+	return &matcher{
+		stamps: map[crossingKey]waitingStamp{}, derived: map[crossingKey]model.Input{},
+		superseded: map[crossingKey]bool{}, supply: supply,
+	}
+}
+
+// addStamp takes a stamp of an epoch. One with a body is a recorded input, and needs no supply.
+func (m *matcher) addStamp(stamp *model.Input, epoch model.Epoch) {
+	key := keyOf(stamp)
+	derived, early := m.derived[key]
+	switch {
+	case len(stamp.Body) > 0 && !early:
+		m.superseded[key] = true
+	case len(stamp.Body) > 0:
+		delete(m.derived, key)
+	case early && matches(stamp, &derived):
+		delete(m.derived, key)
+		m.supply(&derived)
+	default:
+		m.stamps[key] = waitingStamp{*stamp, epoch}
+	}
+}
+
+// addDerived takes packed crossings, and keeps their bytes.
+func (m *matcher) addDerived(crossings []byte) {
+	for in := range model.Inputs(crossings) {
+		key := keyOf(in)
+		switch stamp, waiting := m.stamps[key]; {
+		case waiting && matches(&stamp.Input, in):
+			delete(m.stamps, key)
+			m.supply(in)
+		case m.superseded[key]:
+			delete(m.superseded, key)
+		default:
+			m.derived[key] = *in
+		}
+	}
+}
+
+// stalls lists the stamps of an epoch that nothing has matched, in no fixed order.
+func (m *matcher) stalls(epoch model.Epoch) (stalls []*journalpb.ReplayStall) {
+	for key, stamp := range m.stamps {
+		if stamp.epoch != epoch {
+			continue
+		}
+		stall := &journalpb.ReplayStall{
+			Source: key.source, Cell: uint64(key.cell), Seq: key.seq, SentEpoch: uint64(stamp.Epoch), Check: stamp.Check,
+		}
+		if derived, sent := m.derived[key]; sent {
+			stall.Sent, stall.DerivedEpoch, stall.DerivedCheck = true, uint64(derived.Epoch), model.Checksum(derived.Body)
+		}
+		stalls = append(stalls, stall)
+	}
+	return stalls
+}
+
+// rootStall picks the stall that best explains the others: one whose crossing
+// came out differently, or else one whose sender is not itself held up.
+func rootStall(stalls []*journalpb.ReplayStall) *journalpb.ReplayStall {
+	blocked := map[uint64]bool{}
+	for _, s := range stalls {
+		blocked[s.Cell] = true
+	}
+	rank := func(s *journalpb.ReplayStall) []uint64 {
+		var blame uint64
+		if !s.Sent {
+			blame++
+			if blocked[s.Source] {
+				blame++
+			}
+		}
+		return []uint64{blame, s.SentEpoch, s.Source, s.Seq, s.Cell}
+	}
+	return slices.MinFunc(stalls, func(a, b *journalpb.ReplayStall) int { return slices.Compare(rank(a), rank(b)) })
+}

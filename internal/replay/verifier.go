@@ -1,0 +1,136 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/record"
+)
+
+// verifier chains the derived digests, behind execution, and compares each
+// epoch's hash with the saved one. At the first that differs it stops, and so
+// everything else comes to rest.
+type verifier struct {
+	run     *gridRun
+	station *station
+	// verified is the last epoch that matched, and hash is its hash.
+	verified atomic.Uint64
+	hash     model.Hash
+	// open holds the epochs after it that the grid has sealed.
+	open     []openEpoch
+	complete []model.Epoch // by worker
+	// differing is the derived hash of the first open epoch, once that is known to be wrong.
+	differing *model.Hash
+
+	// What the workers said when asked to explain that epoch.
+	blocks []block
+	stalls []*journalpb.ReplayStall
+}
+
+type openEpoch struct {
+	saved       model.Hash
+	gridRecords []byte
+	// lanes holds the digests of each lane, from the control lane.
+	lanes [][]model.CellDigest
+}
+
+func newVerifier(run *gridRun, hash model.Hash, workers int) *verifier {
+	v := &verifier{run: run, hash: hash, complete: make([]model.Epoch, workers)}
+	v.verified.Store(uint64(run.reader.from))
+	v.station = run.scheduler.add(v.step)
+	return v
+}
+
+func (v *verifier) next() model.Epoch { return model.Epoch(v.verified.Load()) + 1 }
+
+// expect opens an epoch. It must be called before any worker hears of that epoch.
+func (v *verifier) expect(seal model.Seal, saved model.Hash, gridRecords []byte) {
+	v.station.post(func() {
+		e := openEpoch{saved: saved, gridRecords: gridRecords, lanes: make([][]model.CellDigest, 1+seal.Lanes)}
+		if len(gridRecords) > 0 {
+			e.lanes[model.ControlLane] = []model.CellDigest{gridBlock(seal.Epoch, gridRecords).digest}
+		}
+		v.open = append(v.open, e)
+	})
+}
+
+func (v *verifier) take(worker int, result *journalpb.ReplayResult) {
+	digests, err := model.ReadDigests(result.Digests)
+	if err != nil {
+		v.run.scheduler.fail(fmt.Errorf("the digests of worker %d: %w", worker, err))
+	}
+	first := v.next()
+	for _, d := range digests {
+		lanes := v.open[d.Epoch-first].lanes
+		lanes[d.Cell.Lane()] = append(lanes[d.Cell.Lane()], d)
+	}
+	v.complete[worker] = max(v.complete[worker], model.Epoch(result.Complete))
+	for _, b := range result.Blocks {
+		v.blocks = append(v.blocks, block{model.CellDigest{Epoch: first, Cell: model.CellID(b.Cell), Digest: record.Digest(b.Records)}, b.Records})
+	}
+	v.stalls = append(v.stalls, result.Stalls...)
+}
+
+func (v *verifier) step() (more bool) {
+	first, complete := v.next(), slices.Min(v.complete)
+	for v.differing == nil && v.next() <= complete {
+		e := v.open[0]
+		lanes := make([]model.Hash, len(e.lanes))
+		for i, digests := range e.lanes {
+			slices.SortFunc(digests, func(a, b model.CellDigest) int { return cmp.Compare(a.Cell, b.Cell) })
+			lanes[i] = model.LaneDigest(digests)
+		}
+		if hash := model.EpochHash(v.hash, v.next(), lanes); hash != e.saved {
+			v.differing = &hash
+			break
+		}
+		v.hash, v.open = e.saved, slices.Delete(v.open, 0, 1)
+		v.verified.Add(1)
+	}
+	if v.next() > first {
+		v.run.advance(v.next() - 1)
+	}
+	return false
+}
+
+// explain says what is wrong with the epoch at which the replay came to rest.
+// The workers have sent their blocks of it, and no station is running.
+func (v *verifier) explain(ctx context.Context, gridStalls []*journalpb.ReplayStall) (*reprisev1.Divergence, error) {
+	epoch, src := v.next(), v.run.reader.src
+	if len(v.open) == 0 {
+		return explainStall(epoch, rootStall(gridStalls)), nil
+	}
+	e := v.open[0]
+	var saved []model.CellDigest
+	for lane := range e.lanes {
+		err := src.LaneDigests(ctx, model.LaneID(lane), epoch, epoch, func(digests []model.CellDigest) error {
+			saved = append(saved, digests...)
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("epoch %d differs, and its saved digests cannot be read: %w", epoch, err)
+		}
+	}
+	derived := v.blocks
+	if len(e.gridRecords) > 0 {
+		derived = append(derived, gridBlock(epoch, e.gridRecords))
+	}
+	slices.SortFunc(saved, model.CompareDigests)
+	slices.SortFunc(derived, func(a, b block) int { return model.CompareDigests(a.digest, b.digest) })
+	if m := firstMismatch(saved, derived, v.differing != nil); m != nil {
+		return m.explain(ctx, src), nil
+	}
+	if v.differing == nil {
+		return explainStall(epoch, rootStall(v.stalls)), nil
+	}
+	d := divergenceAt(epoch, model.Grid)
+	d.Recorded = fmt.Sprintf("epoch hash %x", e.saved)
+	d.Replayed = fmt.Sprintf("epoch hash %x, from the same digests as were saved", *v.differing)
+	return d, nil
+}

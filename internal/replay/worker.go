@@ -1,0 +1,217 @@
+package replay
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/cell"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/shard"
+)
+
+// stepFuel is how long a worker runs one slice before it passes on crossings
+// and looks for new ones. Other workers may be waiting for them.
+const stepFuel = 100_000
+
+// slicing cuts each shard into that many slices, so that a replay can use more
+// workers than there are shards. Slices are numbered lane by lane.
+type slicing int
+
+func (s slicing) perLane() int { return int(s) * model.ShardsPerLane }
+
+func (s slicing) sliceOf(id model.CellID) int {
+	scattered := uint64(id) * 0xd1342543de82ef95 >> 40
+	return (int(id.Lane())-1)*s.perLane() + id.Shard()*int(s) + int(scattered%uint64(s))
+}
+
+func (s slicing) laneOf(slice int) int { return 1 + slice/s.perLane() }
+
+// worker runs some slices. It is the same on a goroutine and in a process of its own.
+type worker struct {
+	programs *cell.Programs
+	send     func(*journalpb.ReplayResult)
+
+	slicing slicing
+	slices  []*workerSlice
+	byIndex map[int]*workerSlice
+	matcher *matcher
+	// epoch is the latest that has been ordered, and complete the latest that has been reported.
+	epoch, complete model.Epoch
+	orders          uint32
+	failed          bool
+
+	crossings, digests []byte
+	// kept are the blocks of unverified epochs, oldest first, in case one turns out to differ.
+	kept []keptEpoch
+	free []keptEpoch
+}
+
+type workerSlice struct {
+	lane int
+	set  *shard.Set
+	busy bool
+	// started says that the slice's lane has had a marker.
+	started bool
+}
+
+type keptEpoch struct {
+	epoch model.Epoch
+	cells []model.CellID
+	ends  []int
+	bytes []byte
+}
+
+func newWorker(programs *cell.Programs, send func(*journalpb.ReplayResult)) *worker {
+	w := &worker{programs: programs, send: send, byIndex: map[int]*workerSlice{}}
+	w.matcher = newMatcher(func(in *model.Input) {
+		s := w.sliceOf(in.Cell)
+		s.set.Supply(in.Source, in.Seq, in.Body)
+		s.busy = true
+	})
+	return w
+}
+
+func (w *worker) sliceOf(id model.CellID) *workerSlice { return w.byIndex[w.slicing.sliceOf(id)] }
+
+func (w *worker) take(order *journalpb.ReplayOrder) {
+	w.orders++
+	if w.failed {
+		return
+	}
+	if err := w.obey(order); err != nil {
+		w.failed = true
+		w.send(&journalpb.ReplayResult{Error: err.Error()})
+	}
+}
+
+func (w *worker) obey(order *journalpb.ReplayOrder) error {
+	if order.Setup != nil {
+		return w.setUp(order.Setup)
+	}
+	if order.Explain != 0 {
+		w.explain(model.Epoch(order.Explain))
+	}
+	for len(w.kept) > 0 && w.kept[0].epoch <= model.Epoch(order.Verified) {
+		w.free = append(w.free, w.kept[0])
+		w.kept = slices.Delete(w.kept, 0, 1)
+	}
+	w.matcher.addDerived(order.Crossings)
+	if len(order.Epoch) == 0 {
+		return nil
+	}
+	push := eachInput(w.push)
+	for _, inputs := range order.Epoch {
+		if err := push(inputs); err != nil {
+			return err
+		}
+	}
+	for _, s := range w.slices {
+		s.set.End()
+		s.busy = true
+	}
+	return nil
+}
+
+func (w *worker) setUp(setup *journalpb.ReplaySetup) error {
+	w.slicing, w.epoch, w.complete = slicing(setup.Split), model.Epoch(setup.From), model.Epoch(setup.From)
+	out := sink{crossing: func(in *model.Input) { w.crossings = in.Append(w.crossings) }, block: w.keep}
+	for _, saved := range setup.Slices {
+		set, err := loadSet(saved.State, w.programs, out)
+		if err != nil {
+			return err
+		}
+		s := &workerSlice{lane: w.slicing.laneOf(int(saved.Index)), set: set}
+		w.slices = append(w.slices, s)
+		w.byIndex[int(saved.Index)] = s
+	}
+	return nil
+}
+
+func (w *worker) push(in *model.Input, _ []byte) error {
+	if in.Kind == model.KindMarker {
+		return w.pushMarker(in)
+	}
+	if in.Kind == model.KindCrossing {
+		w.matcher.addStamp(in, w.epoch)
+	}
+	return w.sliceOf(in.Cell).set.Push(in)
+}
+
+func (w *worker) pushMarker(marker *model.Input) error {
+	seal, err := marker.Seal()
+	if err != nil {
+		return err
+	}
+	w.epoch = seal.Epoch
+	kept := keptEpoch{epoch: seal.Epoch}
+	if last := len(w.free) - 1; last >= 0 {
+		old := w.free[last]
+		w.free, kept.cells, kept.ends, kept.bytes = w.free[:last], old.cells[:0], old.ends[:0], old.bytes[:0]
+	}
+	w.kept = append(w.kept, kept)
+	for _, s := range w.slices {
+		if s.lane > seal.Lanes {
+			continue
+		}
+		s.started = true
+		if err := s.set.Push(marker); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) keep(digest model.CellDigest, records []byte) {
+	w.digests = model.AppendDigests(w.digests, digest)
+	kept := &w.kept[digest.Epoch-w.kept[0].epoch]
+	kept.bytes = append(kept.bytes, records...)
+	kept.cells, kept.ends = append(kept.cells, digest.Cell), append(kept.ends, len(kept.bytes))
+}
+
+func (w *worker) explain(epoch model.Epoch) {
+	result := &journalpb.ReplayResult{Stalls: w.matcher.stalls(epoch)}
+	for _, kept := range w.kept {
+		if kept.epoch != epoch {
+			continue
+		}
+		start := 0
+		for i, id := range kept.cells {
+			result.Blocks = append(result.Blocks, &journalpb.ReplayBlock{Cell: uint64(id), Records: slices.Clone(kept.bytes[start:kept.ends[i]])})
+			start = kept.ends[i]
+		}
+	}
+	w.send(result)
+}
+
+// step gives each busy slice a turn, and reports whether any has more to do.
+func (w *worker) step() (more bool) {
+	if w.failed {
+		return false
+	}
+	complete := w.epoch
+	for _, s := range w.slices {
+		if s.busy {
+			s.busy = s.set.Run(stepFuel)
+			more = more || s.busy
+		}
+		if len(w.crossings) > 0 {
+			w.send(&journalpb.ReplayResult{Crossings: w.crossings})
+			w.crossings = nil
+		}
+		if s.started {
+			complete = min(complete, s.set.Complete())
+		}
+	}
+	var result journalpb.ReplayResult
+	if complete > w.complete {
+		result.Complete, result.Digests = uint64(complete), w.digests
+		w.complete, w.digests = complete, make([]byte, 0, len(w.digests))
+	}
+	if !more {
+		result.Settled, w.orders = w.orders, 0
+	}
+	if result.Complete != 0 || result.Settled != 0 {
+		w.send(&result)
+	}
+	return more
+}

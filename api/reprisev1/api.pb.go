@@ -2250,6 +2250,157 @@ func (x *LaneStatus) GetCarriedBytes() uint64 {
 	return 0
 }
 
+type ListNodeUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodeUsageRequest) Reset() {
+	*x = ListNodeUsageRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodeUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodeUsageRequest) ProtoMessage() {}
+
+func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
+func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+}
+
+type ListNodeUsageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node that does not answer is left out.
+	Nodes         []*NodeUsage `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodeUsageResponse) Reset() {
+	*x = ListNodeUsageResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodeUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodeUsageResponse) ProtoMessage() {}
+
+func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
+func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type NodeUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// When the node's process started, and the processor time that it has used since.
+	StartedAt  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	CpuSeconds float64                `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	// 0 on systems other than Linux.
+	ResidentBytes uint64 `protobuf:"varint,4,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeUsage) Reset() {
+	*x = NodeUsage{}
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeUsage) ProtoMessage() {}
+
+func (x *NodeUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
+func (*NodeUsage) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *NodeUsage) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *NodeUsage) GetStartedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartedAt
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetCpuSeconds() float64 {
+	if x != nil {
+		return x.CpuSeconds
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetResidentBytes() uint64 {
+	if x != nil {
+		return x.ResidentBytes
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2262,7 +2413,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2425,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2438,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -2325,7 +2476,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2488,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2501,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2396,7 +2547,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2559,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2572,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 type WhoAmIResponse struct {
@@ -2434,7 +2585,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2597,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2610,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -2490,7 +2641,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2653,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2666,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -2566,7 +2717,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2729,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2742,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -2626,7 +2777,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2789,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2802,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -2676,7 +2827,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2839,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2852,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 type ListTokensResponse struct {
@@ -2713,7 +2864,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2876,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2889,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -2757,7 +2908,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2920,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2933,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -2800,7 +2951,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2963,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2976,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 // Device time that a project's members may book in each period.
@@ -2843,7 +2994,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3006,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3019,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Quota) GetProject() string {
@@ -2910,7 +3061,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3073,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3086,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -2960,7 +3111,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3123,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3136,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type Usage struct {
@@ -2999,7 +3150,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3162,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3175,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -3056,7 +3207,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3219,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3232,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type ListUsageResponse struct {
@@ -3093,7 +3244,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3256,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3269,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -3143,7 +3294,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3306,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3319,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -3207,7 +3358,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3370,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3383,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 var File_reprise_v1_api_proto protoreflect.FileDescriptor
@@ -3389,7 +3540,17 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\tcrossings\x18\t \x01(\x04R\tcrossings\x12\x14\n" +
 	"\x05bytes\x18\n" +
 	" \x01(\x04R\x05bytes\x12#\n" +
-	"\rcarried_bytes\x18\v \x01(\x04R\fcarriedBytes\"O\n" +
+	"\rcarried_bytes\x18\v \x01(\x04R\fcarriedBytes\"\x16\n" +
+	"\x14ListNodeUsageRequest\"D\n" +
+	"\x15ListNodeUsageResponse\x12+\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x15.reprise.v1.NodeUsageR\x05nodes\"\xa2\x01\n" +
+	"\tNodeUsage\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x129\n" +
+	"\n" +
+	"started_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12\x1f\n" +
+	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
+	"cpuSeconds\x12%\n" +
+	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\"O\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x10\n" +
@@ -3448,7 +3609,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x18\n" +
-	"\x16SetMaintenanceResponse2\xf3\r\n" +
+	"\x16SetMaintenanceResponse2\xc9\x0e\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -3469,7 +3630,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
 	"\n" +
-	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponse\x12?\n" +
+	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponse\x12T\n" +
+	"\rListNodeUsage\x12 .reprise.v1.ListNodeUsageRequest\x1a!.reprise.v1.ListNodeUsageResponse\x12?\n" +
 	"\x06WhoAmI\x12\x19.reprise.v1.WhoAmIRequest\x1a\x1a.reprise.v1.WhoAmIResponse\x12N\n" +
 	"\vCreateToken\x12\x1e.reprise.v1.CreateTokenRequest\x1a\x1f.reprise.v1.CreateTokenResponse\x12K\n" +
 	"\n" +
@@ -3491,7 +3653,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
@@ -3532,125 +3694,132 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*GetClusterRequest)(nil),        // 36: reprise.v1.GetClusterRequest
 	(*GetClusterResponse)(nil),       // 37: reprise.v1.GetClusterResponse
 	(*LaneStatus)(nil),               // 38: reprise.v1.LaneStatus
-	(*ReplicaStatus)(nil),            // 39: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 40: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 41: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 42: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 43: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 44: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 45: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 46: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 47: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 48: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 49: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 50: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 51: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 52: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 53: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 54: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 55: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 56: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 57: reprise.v1.SetMaintenanceResponse
-	nil,                              // 58: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 59: reprise.v1.JobSpec
-	(*Job)(nil),                      // 60: reprise.v1.Job
-	(*Payload)(nil),                  // 61: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 62: google.protobuf.Timestamp
-	(*Record)(nil),                   // 63: reprise.v1.Record
-	(*Device)(nil),                   // 64: reprise.v1.Device
-	(*Reservation)(nil),              // 65: reprise.v1.Reservation
-	(*Fault)(nil),                    // 66: reprise.v1.Fault
-	(*durationpb.Duration)(nil),      // 67: google.protobuf.Duration
+	(*ListNodeUsageRequest)(nil),     // 39: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 40: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 41: reprise.v1.NodeUsage
+	(*ReplicaStatus)(nil),            // 42: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 43: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 44: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 45: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 46: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 47: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 48: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 49: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 50: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 51: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 52: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 53: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 54: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 55: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 56: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 57: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 58: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 59: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 60: reprise.v1.SetMaintenanceResponse
+	nil,                              // 61: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 62: reprise.v1.JobSpec
+	(*Job)(nil),                      // 63: reprise.v1.Job
+	(*Payload)(nil),                  // 64: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 65: google.protobuf.Timestamp
+	(*Record)(nil),                   // 66: reprise.v1.Record
+	(*Device)(nil),                   // 67: reprise.v1.Device
+	(*Reservation)(nil),              // 68: reprise.v1.Reservation
+	(*Fault)(nil),                    // 69: reprise.v1.Fault
+	(*durationpb.Duration)(nil),      // 70: google.protobuf.Duration
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	59, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	60, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	60, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	60, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	60, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	60, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	60, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	60, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	61, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	62, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	63, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	63, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	63, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	63, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	63, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	63, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	63, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	64, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
 	14, // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	61, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	64, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
 	17, // 11: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	62, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	63, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	65, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	66, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
 	21, // 14: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	62, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	64, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	58, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	65, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	66, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	65, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	67, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	61, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	68, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	69, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
 	32, // 20: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
 	38, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	39, // 22: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	40, // 23: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	43, // 24: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	43, // 25: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	67, // 26: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	67, // 27: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	50, // 28: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	50, // 29: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	67, // 30: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	62, // 31: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	53, // 32: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	62, // 33: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	62, // 34: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	0,  // 35: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 36: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 37: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 38: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 39: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 40: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12, // 41: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15, // 42: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18, // 43: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20, // 44: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	23, // 45: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	25, // 46: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	27, // 47: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	29, // 48: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	31, // 49: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 50: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	36, // 51: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	41, // 52: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	44, // 53: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	46, // 54: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	48, // 55: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	51, // 56: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	54, // 57: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	56, // 58: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 59: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 60: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 61: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 62: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 63: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 64: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 65: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 66: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 67: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 68: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 69: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 70: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 71: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 72: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 73: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 74: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	37, // 75: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	42, // 76: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	45, // 77: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	47, // 78: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	49, // 79: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	52, // 80: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	55, // 81: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	57, // 82: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	59, // [59:83] is the sub-list for method output_type
-	35, // [35:59] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	42, // 22: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	43, // 23: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	41, // 24: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	65, // 25: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	46, // 26: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	46, // 27: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	70, // 28: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	70, // 29: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	53, // 30: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	53, // 31: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	70, // 32: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	65, // 33: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	56, // 34: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	65, // 35: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	65, // 36: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	0,  // 37: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,  // 38: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,  // 39: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,  // 40: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,  // 41: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 42: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12, // 43: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15, // 44: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18, // 45: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20, // 46: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	23, // 47: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	25, // 48: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	27, // 49: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	29, // 50: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	31, // 51: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	34, // 52: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	36, // 53: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	39, // 54: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	44, // 55: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	47, // 56: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	49, // 57: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	51, // 58: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	54, // 59: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	57, // 60: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	59, // 61: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 62: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 63: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 64: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 65: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 66: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 67: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 68: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 69: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 70: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 71: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 72: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 73: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 74: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 75: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 76: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 77: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	37, // 78: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	40, // 79: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	45, // 80: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	48, // 81: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	50, // 82: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	52, // 83: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	55, // 84: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	58, // 85: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	60, // 86: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	62, // [62:87] is the sub-list for method output_type
+	37, // [37:62] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3666,7 +3835,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,6 +19,8 @@ const (
 	PortGateway
 	// PortTelemetryDisk writes and reads the record blocks that have left memory.
 	PortTelemetryDisk
+	// PortUsage reports the processor time and memory of a node's process.
+	PortUsage
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31

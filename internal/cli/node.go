@@ -57,6 +57,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"vote although peers cannot show this disk to be current; confirmed inputs may be lost")
+	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
 	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes")
 	return command
 }

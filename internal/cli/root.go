@@ -38,6 +38,8 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newNodeCommand(),
 		newCircuitCommand(),
+		newBenchCommand(),
+		newReplayWorkerCommand(),
 	)
 	return root
 }

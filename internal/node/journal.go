@@ -41,6 +41,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs
 		return err
 	}
 	defer mesh.Close()
+	mesh.Spawn(actor.PortUsage, newMeter)
 	mesh.Spawn(actor.PortMain, journal.Start)
 
 	history, err := keeper.Start(keeper.Config{

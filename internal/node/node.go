@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/access"
@@ -32,6 +33,8 @@ type Options struct {
 	Dial map[model.NodeID]string
 	// AcceptLoss lets a journal node vote although its peers cannot show its disk to be current.
 	AcceptLoss bool
+	// SlowDiskFile, if set, names a file while whose existence the node's disk is slowed.
+	SlowDiskFile string
 	Log        *slog.Logger
 }
 
@@ -53,11 +56,18 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer release()
 
+	var fs disk.FS = dir
+	if o.SlowDiskFile != "" {
+		fs = disk.Slowed(dir, func() bool {
+			_, err := os.Stat(o.SlowDiskFile)
+			return err == nil
+		})
+	}
 	switch o.ID.Role() {
 	case model.Journal:
-		return runJournal(ctx, o, credentials, dir)
+		return runJournal(ctx, o, credentials, fs)
 	case model.Worker:
-		return runWorker(ctx, o, credentials, dir)
+		return runWorker(ctx, o, credentials, fs)
 	default:
 		return runAgent(ctx, o, credentials)
 	}
@@ -82,6 +92,7 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, fs 
 		return err
 	}
 	defer mesh.Close()
+	mesh.Spawn(actor.PortUsage, newMeter)
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 		return worker.New(env, worker.Config{Topology: o.Cluster.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20})
 	})

@@ -75,6 +75,9 @@ const (
 	// RepriseServiceGetClusterProcedure is the fully-qualified name of the RepriseService's GetCluster
 	// RPC.
 	RepriseServiceGetClusterProcedure = "/reprise.v1.RepriseService/GetCluster"
+	// RepriseServiceListNodeUsageProcedure is the fully-qualified name of the RepriseService's
+	// ListNodeUsage RPC.
+	RepriseServiceListNodeUsageProcedure = "/reprise.v1.RepriseService/ListNodeUsage"
 	// RepriseServiceWhoAmIProcedure is the fully-qualified name of the RepriseService's WhoAmI RPC.
 	RepriseServiceWhoAmIProcedure = "/reprise.v1.RepriseService/WhoAmI"
 	// RepriseServiceCreateTokenProcedure is the fully-qualified name of the RepriseService's
@@ -125,6 +128,8 @@ type RepriseServiceClient interface {
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
+	// Reports the processor time and memory of each journal node, and of each worker that runs a shard. Operators only.
+	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
 	WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error)
 	// Operators only, like the two after it.
@@ -253,6 +258,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("GetCluster")),
 			connect.WithClientOptions(opts...),
 		),
+		listNodeUsage: connect.NewClient[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse](
+			httpClient,
+			baseURL+RepriseServiceListNodeUsageProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ListNodeUsage")),
+			connect.WithClientOptions(opts...),
+		),
 		whoAmI: connect.NewClient[reprisev1.WhoAmIRequest, reprisev1.WhoAmIResponse](
 			httpClient,
 			baseURL+RepriseServiceWhoAmIProcedure,
@@ -317,6 +328,7 @@ type repriseServiceClient struct {
 	replayJob        *connect.Client[reprisev1.ReplayJobRequest, reprisev1.ReplayJobResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
+	listNodeUsage    *connect.Client[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse]
 	whoAmI           *connect.Client[reprisev1.WhoAmIRequest, reprisev1.WhoAmIResponse]
 	createToken      *connect.Client[reprisev1.CreateTokenRequest, reprisev1.CreateTokenResponse]
 	listTokens       *connect.Client[reprisev1.ListTokensRequest, reprisev1.ListTokensResponse]
@@ -411,6 +423,11 @@ func (c *repriseServiceClient) GetCluster(ctx context.Context, req *connect.Requ
 	return c.getCluster.CallUnary(ctx, req)
 }
 
+// ListNodeUsage calls reprise.v1.RepriseService.ListNodeUsage.
+func (c *repriseServiceClient) ListNodeUsage(ctx context.Context, req *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error) {
+	return c.listNodeUsage.CallUnary(ctx, req)
+}
+
 // WhoAmI calls reprise.v1.RepriseService.WhoAmI.
 func (c *repriseServiceClient) WhoAmI(ctx context.Context, req *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
 	return c.whoAmI.CallUnary(ctx, req)
@@ -475,6 +492,8 @@ type RepriseServiceHandler interface {
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
+	// Reports the processor time and memory of each journal node, and of each worker that runs a shard. Operators only.
+	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
 	WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error)
 	// Operators only, like the two after it.
@@ -599,6 +618,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("GetCluster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceListNodeUsageHandler := connect.NewUnaryHandler(
+		RepriseServiceListNodeUsageProcedure,
+		svc.ListNodeUsage,
+		connect.WithSchema(repriseServiceMethods.ByName("ListNodeUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceWhoAmIHandler := connect.NewUnaryHandler(
 		RepriseServiceWhoAmIProcedure,
 		svc.WhoAmI,
@@ -677,6 +702,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
 			repriseServiceGetClusterHandler.ServeHTTP(w, r)
+		case RepriseServiceListNodeUsageProcedure:
+			repriseServiceListNodeUsageHandler.ServeHTTP(w, r)
 		case RepriseServiceWhoAmIProcedure:
 			repriseServiceWhoAmIHandler.ServeHTTP(w, r)
 		case RepriseServiceCreateTokenProcedure:
@@ -766,6 +793,10 @@ func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.R
 
 func (UnimplementedRepriseServiceHandler) GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetCluster is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ListNodeUsage is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {

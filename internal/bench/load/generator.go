@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,4 +245,16 @@ func inParallel[T any](ctx context.Context, items []T, do func(T) error) error {
 		}
 	}
 	return group.Wait()
+}
+
+// Abandon cancels the jobs that a failed Run has left, as far as the cluster lets it in a short time.
+func (g *Generator) Abandon(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = inParallel(ctx, slices.Concat(g.roster.slots...), func(s *slot) (err error) {
+		if job := s.current.Load(); job != nil {
+			_, err = g.operator.Cancel(ctx, job.ID)
+		}
+		return err
+	})
 }

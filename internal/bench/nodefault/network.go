@@ -18,9 +18,9 @@ const (
 	Outside model.NodeID = 0
 )
 
-// Network is a TCP proxy on loopback for each node that dials and each address
+// network is a TCP proxy on loopback for each node that dials and each address
 // that it dials. Only journal nodes listen, so that is all the traffic there is.
-type Network struct {
+type network struct {
 	mu        sync.Mutex
 	changed   sync.Cond
 	slow      model.NodeID
@@ -34,15 +34,14 @@ type link struct {
 	address  string
 }
 
-// NewNetwork returns a healthy network.
-func NewNetwork() *Network {
-	n := &Network{listeners: map[link]net.Listener{}}
+func newNetwork() *network {
+	n := &network{listeners: map[link]net.Listener{}}
 	n.changed.L = &n.mu
 	return n
 }
 
-// Route returns the address that from should dial to reach to, which listens at address.
-func (n *Network) Route(from, to model.NodeID, address string) (string, error) {
+// route returns the address that from should dial to reach to, which listens at address.
+func (n *network) route(from, to model.NodeID, address string) (string, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l := link{from, to, address}
@@ -61,14 +60,14 @@ func (n *Network) Route(from, to model.NodeID, address string) (string, error) {
 	return n.listeners[l].Addr().String(), nil
 }
 
-// Slow delays all that a node sends, until the returned function is called.
-func (n *Network) Slow(node model.NodeID) (heal func()) { return n.set(&n.slow, node) }
+// slowDown delays all that a node sends, until the returned function is called.
+func (n *network) slowDown(node model.NodeID) (heal func()) { return n.set(&n.slow, node) }
 
-// Isolate holds up all that a node sends and receives, as if its packets were
+// isolate holds up all that a node sends and receives, as if its packets were
 // lost, until the returned function is called.
-func (n *Network) Isolate(node model.NodeID) (heal func()) { return n.set(&n.isolated, node) }
+func (n *network) isolate(node model.NodeID) (heal func()) { return n.set(&n.isolated, node) }
 
-func (n *Network) set(condition *model.NodeID, node model.NodeID) func() {
+func (n *network) set(condition *model.NodeID, node model.NodeID) func() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	*condition = node
@@ -76,8 +75,8 @@ func (n *Network) set(condition *model.NodeID, node model.NodeID) func() {
 	return func() { n.set(condition, Outside) }
 }
 
-// Close stops listening. Connections end when either side closes them.
-func (n *Network) Close() {
+// close stops listening. Connections end when either side closes them.
+func (n *network) close() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.closed = true
@@ -88,7 +87,7 @@ func (n *Network) Close() {
 }
 
 // admit waits until a link is whole, and returns the delay of what a node sends on it.
-func (n *Network) admit(from, to model.NodeID) time.Duration {
+func (n *network) admit(from, to model.NodeID) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for !n.closed && n.isolated != Outside && (n.isolated == from || n.isolated == to) {
@@ -100,7 +99,7 @@ func (n *Network) admit(from, to model.NodeID) time.Duration {
 	return 0
 }
 
-func (n *Network) connect(l link, dialer net.Conn) {
+func (n *network) connect(l link, dialer net.Conn) {
 	n.admit(l.from, l.to)
 	listener, err := net.Dial("tcp", l.address)
 	if err != nil {
@@ -112,7 +111,7 @@ func (n *Network) connect(l link, dialer net.Conn) {
 }
 
 // pipe copies one direction. Undelayed bytes are written at once, so that a healthy link costs little.
-func (n *Network) pipe(from, to model.NodeID, source, sink net.Conn) {
+func (n *network) pipe(from, to model.NodeID, source, sink net.Conn) {
 	defer sink.Close()
 	var late *delayLine
 	buf := make([]byte, chunkBytes)

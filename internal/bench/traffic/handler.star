@@ -44,38 +44,41 @@ def logged(tally):
 def process(settings, p):
     shape, processes, group, fanout, work, size, slots, records, sampled, link, servers = settings
     role, half, positions, last = role_of(shape, p), processes // 2, sampled - 1, 2 + 2 * fanout
-    state = mix(word.counter(slots, p << 32))
+    step = 1 if shape == "loop" else fanout  # from a message to the one that follows it
+    state = word.stream(slots, p << 32)
     count, chain, inputs, proof, timeouts, told, crossed = 0, 0, 0, 0, 0, 0, [0]
     locate = locator(group, crossed) if parts() > 1 else None  # in one part, process p is pid p + 1
+    direct = role == END and not link
     answers = {}
 
     def tally(digest):
         return logged(words([count, digest, chain, inputs, proof, timeouts, told, crossed[0]]))
 
-    def terminated():
+    def terminated(records = records):
         emit_each("fault", word.counter(records))
         tally(0)
 
     at_exit(terminated)
     while True:
         m = recv()
-        kind, tag, origin = m.kind, m.tag, m.origin
+        tag = m.tag
+        origin = m.origin
         at = tag & positions
-        if at and (kind == "message" or kind == "call" or kind == "answer"):
+        if at:
             s = m.value.sum()
-        elif kind == "result" or kind == "client" or kind == "message":
+        elif tag and m.value:
             s = words(m.value).sum()
             inputs += 1
             proof = word.add(proof, s)
-        elif kind == "finish":
+        elif m.kind == "finish":
             send(pid(part(), 0), tally(mix(state).sum()))
             return
+        elif m.kind == "timeout":
+            timeouts += 1
+            continue
         else:
-            if kind == "timeout":
-                timeouts += 1
-            else:
-                told += 1
-                emit_each("fault", word.counter(records))
+            told += 1
+            emit_each("fault", word.counter(records))
             continue
 
         x = mix(s, work)
@@ -83,34 +86,35 @@ def process(settings, p):
         state.add_at(word.mod(x, slots), x)
         chain = mix(chain ^ x)
         if records:
-            emit_each("t", mix(word.counter(records, x)))
+            emit_each("t", word.stream(records, x))
 
         if not at:
             if tag & sampled:
                 reply(origin, None, tag)
 
             # main marks the noisy results that it forwards with a key.
-            if m.noisy or (locate and kind == "message" and m.key):
-                reply(origin, None, tag + 1)
+            if m.noisy or direct or (locate and m.kind == "message" and m.key):
+                if origin:
+                    reply(origin, None, tag + 1)
                 continue
             if link:
-                request(link, mix(word.counter(size, word.add(x, 1 << 32))), word.mod(x, servers), tag + 1, origin)
+                request(link, word.stream(size, word.add(x, 0x100000000)), word.mod(x, servers), tag + 1, origin)
                 continue
             tag, at = tag + 2, 2
         elif at == 1:
             if role == SERVE:
-                reply(origin, mix(word.counter(size, word.add(x, 1 << 32))))
+                reply(origin, word.stream(size, word.add(x, 0x100000000)))
                 continue
             tag, at = tag + 1, 2  # an answer comes with its call's tag
 
-        if role == END or at == last and role != SWEEP_HEAD:
+        if at == last and role != SWEEP_HEAD:
             if origin:
                 reply(origin, None, tag)
             continue
         if role == ANSWER:
-            to, tag = 0, tag + (1 if shape == "loop" else fanout)
+            to, tag = 0, tag + step
         elif role == SCATTER:
-            to, tag = 2 * word.mod(x, half), tag + fanout
+            to, tag = 2 * word.mod(x, half), tag + step
         elif role == STAGE:
             to, tag = p + 1, tag + 1
         elif role == LOOP_HEAD:
@@ -121,8 +125,8 @@ def process(settings, p):
                 for j in range(fanout):
                     to = 2 * ((first + j) % half) + 1
                     tag += 1
-                    x = word.add(x, 1 << 32)
-                    send(locate(to) if locate else to + 1, mix(word.counter(size, x)), tag, 0, origin)
+                    x = word.add(x, 0x100000000)
+                    send(locate(to) if locate else to + 1, word.stream(size, x), tag, 0, origin)
             elif origin:
                 left = 0 if role == WIDE_HEAD else answers.pop(tag - at, fanout) - 1
                 if left:
@@ -130,7 +134,7 @@ def process(settings, p):
                 else:
                     reply(origin, None, tag)
             continue
-        send(locate(to) if locate else to + 1, mix(word.counter(size, word.add(x, 1 << 32))), tag, 0, origin)
+        send(locate(to) if locate else to + 1, word.stream(size, word.add(x, 0x100000000)), tag, 0, origin)
 
 def main(args):
     shape, processes, group, domains = args["shape"], args["processes"], args["group"], args["domains"]

@@ -1,0 +1,253 @@
+// Package bench runs a workload of workloads/FORMAT.md against a cluster, checks
+// the run and reports on it. It uses the cluster only as researchers, device
+// providers and an operator do.
+//
+// Package workload reads the file, traffic defines the job and its inputs, load
+// offers them, nodefault fails nodes meanwhile, and check judges the result with
+// the answers of oracle.
+package bench
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"os"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/bench/check"
+	"github.com/reprise-grid/reprise/internal/bench/load"
+	"github.com/reprise-grid/reprise/internal/bench/traffic"
+	"github.com/reprise-grid/reprise/internal/bench/workload"
+	history "github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/local"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+// Options say what to run, and where.
+type Options struct {
+	Workload *workload.Workload
+	// Binary is the reprise executable, and ReplayWorker the arguments that make it a replay worker.
+	Binary       string
+	ReplayWorker []string
+
+	// Cluster is the folder of a running cluster's configuration. Without it, one of that Shape is started.
+	Cluster string
+	Shape   local.Shape
+	// Dir keeps the started cluster's files. Without it, they are temporary.
+	Dir string
+
+	// NodeFaults injects the workload's node faults into a started cluster.
+	NodeFaults bool
+	// OutsideFaults says that something else is making nodes fail.
+	OutsideFaults bool
+	// ReplayWorkers is how many processes replay the grid. 0 picks a number that suits this machine.
+	ReplayWorkers int
+	// Progress takes a line for each stage.
+	Progress io.Writer
+}
+
+// run is one benchmark in progress.
+type run struct {
+	*Options
+	cluster  *cluster
+	meter    *meter
+	evidence check.Evidence
+
+	injected      []string
+	replayWorkers int
+	replaySpeedup float64
+}
+
+// Run runs a benchmark. A failed check is in the report, and is no error.
+func Run(ctx context.Context, o Options) (report *Report, err error) {
+	if o.Cluster != "" && o.NodeFaults {
+		return nil, errors.New("node faults can be injected only into a cluster that the benchmark starts; inject them yourself, and pass --outside-faults")
+	}
+	dir := o.Dir
+	if o.Cluster == "" && dir == "" {
+		if dir, err = os.MkdirTemp("", "reprise-bench-"); err != nil {
+			return nil, err
+		}
+		defer func() {
+			failed := ctx.Err() == nil && (err != nil || report.ChecksFailed > 0)
+			if failed {
+				fmt.Fprintf(o.Progress, "the nodes' logs are kept in %s\n", dir)
+			}
+			err = errors.Join(err, discard(dir, failed))
+		}()
+	}
+	r := &run{Options: &o}
+	if r.cluster, err = openCluster(ctx, &o, dir); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cluster.close()) }()
+	if err := r.offer(ctx); err != nil {
+		return nil, errors.Join(err, r.cluster.casualties())
+	}
+	report, err = r.judge(ctx)
+	return report, errors.Join(err, r.cluster.casualties())
+}
+
+func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }
+
+// offer runs the load, and leaves the evidence of it.
+func (r *run) offer(ctx context.Context) (err error) {
+	api := r.cluster.api
+	plan := traffic.NewPlan(r.Workload, "bench-"+strings.ToLower(rand.Text()[:6]))
+	generator := load.New(plan, api)
+	log := slog.New(slog.NewTextHandler(r.Progress, &slog.HandlerOptions{Level: slog.LevelError}))
+	for provider := range plan.Providers {
+		if err := r.cluster.addAgent(plan.ProviderName(provider), generator.Driver(provider), log); err != nil {
+			return err
+		}
+	}
+	r.meter = &meter{api: api, nodes: map[string]*metered{}}
+	r.evidence = check.Evidence{Plan: plan, NodeFaults: r.NodeFaults || r.OutsideFaults, Logs: api.Logs}
+	r.say("submitting the first jobs")
+	r.evidence.Outcome, err = generator.Run(ctx, load.Hooks{Ready: r.checkpoint, Running: r.accompany})
+	if err != nil && !r.cluster.owned {
+		r.say("cancelling the jobs that are left")
+		generator.Abandon(context.WithoutCancel(ctx))
+	}
+	return err
+}
+
+// checkpoint takes the checkpoint that the sixth check replays from.
+func (r *run) checkpoint(ctx context.Context) error {
+	taken, err := client.CallSlow(ctx, r.cluster.api, statusWait, client.API.Checkpoint, &reprisev1.CheckpointRequest{})
+	if err != nil {
+		return fmt.Errorf("taking a checkpoint: %w", err)
+	}
+	r.evidence.Grid.From = taken.Epoch
+	_, err = awaitStatus(ctx, r.cluster.api, "a checkpoint", func(status *reprisev1.GetClusterResponse) bool {
+		for _, lane := range status.Lanes {
+			if lane.CheckpointEpoch < taken.Epoch {
+				return false
+			}
+		}
+		return true
+	})
+	return err
+}
+
+// accompany meters the cluster and injects the node faults while the clock runs.
+func (r *run) accompany(ctx context.Context, zero time.Time) error {
+	w := r.Workload
+	r.say("offering %.0f messages/s from %.0f inputs/s for %g s", w.MessagesPerS(), w.InputsPerS(), w.DurationS)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.meter.run(ctx, zero.Add(w.WarmUp()), zero.Add(w.Duration())) })
+	if r.NodeFaults {
+		group.Go(func() error { return r.injectFaults(ctx, zero) })
+	}
+	defer r.say("finishing the jobs")
+	return group.Wait()
+}
+
+func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
+	random := mathrand.New(mathrand.NewPCG(r.Workload.Seed, 0))
+	for _, f := range r.Workload.NodeFaults {
+		if err := sleep(ctx, time.Until(zero.Add(f.Start()))); err != nil {
+			return err
+		}
+		id, err := r.victim(ctx, f.Target, random)
+		if err != nil {
+			return err
+		}
+		r.injected = append(r.injected, fmt.Sprintf("%s of %s (%s) at %.1f s for %.1f s", f.Kind, id, f.Target, time.Since(zero).Seconds(), f.ForS))
+		r.say("%s", r.injected[len(r.injected)-1])
+		during, cancel := context.WithTimeout(ctx, workload.Seconds(f.ForS))
+		err = r.cluster.faults.Inject(during, f.Kind, id)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) victim(ctx context.Context, target string, random *mathrand.Rand) (model.NodeID, error) {
+	switch target {
+	case workload.RandomNode:
+		nodes := r.cluster.Nodes()
+		return nodes[random.IntN(len(nodes))], nil
+	case workload.BusiestNode:
+		if id, err := model.ParseNode(r.meter.busiest()); err == nil {
+			return id, nil
+		}
+	default:
+		status, err := awaitStatus(ctx, r.cluster.api, "its status", func(*reprisev1.GetClusterResponse) bool { return true })
+		if err != nil {
+			return 0, err
+		}
+		if id, err := model.ParseNode(status.Lanes[model.ControlLane].Leader); err == nil {
+			return id, nil
+		}
+	}
+	return r.cluster.Nodes()[0], nil
+}
+
+// judge completes the evidence, and checks it.
+func (r *run) judge(ctx context.Context) (*Report, error) {
+	began := time.Now()
+	last, err := awaitStatus(ctx, r.cluster.api, "every lane to have a leader", allLed)
+	if err != nil {
+		return nil, err
+	}
+	r.evidence.Through = last.Epoch
+	verified := func(status *reprisev1.GetClusterResponse) bool { return status.VerifiedEpoch >= last.Epoch }
+	if _, err := awaitStatus(ctx, r.cluster.api, "the last epoch to be verified", verified); err != nil {
+		return nil, err
+	}
+	r.replayGrid(ctx, last)
+	r.say("checking the logs")
+	verdict, err := check.Run(ctx, &r.evidence)
+	if err != nil {
+		return nil, err
+	}
+	report := newReport(&r.evidence, verdict)
+	report.Usage, report.NodeFaults, report.ReplaySpeedup = r.meter.usage, r.injected, round(r.replaySpeedup, 1)
+	report.Covered.ReplayWorkers, report.Covered.CheckingS = r.replayWorkers, round(time.Since(began).Seconds(), 1)
+	return report, nil
+}
+
+func (r *run) replayGrid(ctx context.Context, status *reprisev1.GetClusterResponse) {
+	liveWorkers := map[string]bool{}
+	for _, lane := range status.Lanes[1:] {
+		for _, shard := range lane.Shards {
+			for _, worker := range shard.Workers {
+				liveWorkers[worker] = true
+			}
+		}
+	}
+	if r.replayWorkers = r.ReplayWorkers; r.replayWorkers == 0 {
+		r.replayWorkers = min(max(2, runtime.GOMAXPROCS(0)/4), maxReplayWorkers)
+	}
+	if r.replayWorkers == len(liveWorkers) {
+		r.replayWorkers++
+	}
+	grid, api, began := &r.evidence.Grid, r.cluster.api, time.Now()
+	r.say("replaying epochs %d to %d on %d workers", grid.From+1, r.evidence.Through, r.replayWorkers)
+	result, err := replay.Grid(ctx, history.Dial(api.HTTP(), api.Endpoints()), replay.Options{
+		From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through),
+		Workers: r.replayWorkers, Command: append([]string{r.Binary}, r.ReplayWorker...),
+	})
+	if grid.Err = err; err == nil {
+		grid.EpochsVerified, grid.Divergence = result.EpochsVerified, result.Divergence
+		// The quiet time before and after the load would flatter the figure.
+		r.replaySpeedup = min(result.LogicalTime, r.Workload.Duration()).Seconds() / time.Since(began).Seconds()
+	}
+}
+
+// maxReplayWorkers is enough for one machine, since each worker uses several cores.
+const maxReplayWorkers = 8

@@ -1,0 +1,85 @@
+// Package nodefault makes the nodes of a local cluster fail, from outside them.
+package nodefault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/local"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Injector fails the nodes of one cluster.
+type Injector struct {
+	cluster *local.Cluster
+	network *network
+
+	mu sync.Mutex
+	// broken is the first failure to start a proxy.
+	broken error
+}
+
+// Attach prepares a cluster that has not started: its nodes will dial through
+// proxies, and watch a file that slows their disks. Close the injector after the cluster.
+func Attach(cluster *local.Cluster) *Injector {
+	in := &Injector{cluster: cluster, network: newNetwork()}
+	cluster.Dial = in.Route
+	cluster.Flags = func(id model.NodeID) []string { return []string{"--slow-disk-while", in.slowDiskFile(id)} }
+	return in
+}
+
+// Close stops the proxies.
+func (in *Injector) Close() { in.network.close() }
+
+// Route returns the address that from should dial to reach to, which listens at address.
+func (in *Injector) Route(from, to model.NodeID, address string) string {
+	proxy, err := in.network.route(from, to, address)
+	if err != nil {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.broken = fmt.Errorf("%s reaches %s without a proxy: %w", from, to, err)
+		return address
+	}
+	return proxy
+}
+
+func (in *Injector) slowDiskFile(id model.NodeID) string {
+	return in.cluster.Resolve(id.String() + ".slow-disk")
+}
+
+// Inject keeps a node failed in one way until the context ends, and then restores it.
+func (in *Injector) Inject(ctx context.Context, kind string, id model.NodeID) error {
+	in.mu.Lock()
+	err := in.broken
+	in.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	var restore func() error
+	switch kind {
+	case workload.Kill:
+		err, restore = in.cluster.Kill(id), func() error { return in.cluster.StartNode(id) }
+	case workload.Pause:
+		err, restore = in.cluster.Signal(id, syscall.SIGSTOP), func() error { return in.cluster.Signal(id, syscall.SIGCONT) }
+	case workload.SlowDisk:
+		err, restore = os.WriteFile(in.slowDiskFile(id), nil, 0o600), func() error { return os.Remove(in.slowDiskFile(id)) }
+	case workload.Isolate:
+		defer in.network.isolate(id)()
+	case workload.Slow:
+		defer in.network.slowDown(id)()
+	default:
+		return fmt.Errorf("%q is no kind of node fault", kind)
+	}
+	if err == nil {
+		<-ctx.Done()
+	}
+	if restore != nil {
+		err = errors.Join(err, restore())
+	}
+	return err
+}

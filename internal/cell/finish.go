@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -158,4 +159,7 @@ func (c *Cell) runAtExit(p *process, e *ending) {
 	}
 	c.step.process = nil
 	e.exitFuel += c.spent() - before
+	if failure, ok := errors.AsType[*vm.Error](err); ok && failure.Code == vm.CodeMemory {
+		e.exitFuel = maxTotalExitFuel // each further function would count all the memory again, and fail
+	}
 }

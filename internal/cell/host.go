@@ -284,6 +284,9 @@ func (c *Cell) intendCall(a *arguments, kind effectKind, origin int64) error {
 		return a.err
 	}
 	data, err := c.encode(a.at(1))
+	if err == nil {
+		err = c.m.Charge(int64(len(c.links)) * fuelVisit)
+	}
 	if err != nil {
 		return err
 	}

@@ -183,7 +183,7 @@ func encodingOf(flags model.Flags) encoding {
 }
 
 // fill gives a message from outside the cell its value, or says why it cannot have one.
-// Such messages may fill half of the cell's memory, so that no sender can make it fail.
+// Such messages may fill half of the cell's memory, which leaves the other half to the program.
 func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reason {
 	if err := c.m.Alloc(messageBytes); err != nil {
 		// The job's own data is over the limit. If it lived on, every later

@@ -214,7 +214,7 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 	}
 	switch w := &r.want; {
 	case r.state == claiming:
-		if c.heir && !missed && refusal.Reason != reprisev1.Reason_REASON_NO_SUCH_DEVICE {
+		if c.heir && refusal.Reason == reprisev1.Reason_REASON_NO_SPARE_TIME {
 			c.creditFor(w.target()).refused = true
 		}
 		c.askAgain(r, false)

@@ -53,7 +53,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	case *journalpb.Topology:
 		if from.Node.Role() == model.Journal && m.Version > s.Topology().Version {
 			s.adopt(m)
-			if err := disk.WriteChecked(s.cfg.Disk, topologyFile, model.Marshal(m)); err != nil {
+			if err := SaveTopology(s.cfg.Disk, m); err != nil {
 				s.env.Log().Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
 			}
 		}
@@ -96,6 +96,11 @@ func (s *supervisor) startLane(id model.LaneID, topology *journalpb.Topology) {
 		s.env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return gridhost.New(env, store) })
 	}
 	s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
+}
+
+// SaveTopology gives a node's disk the topology that it starts with, unless it is configured with a later one.
+func SaveTopology(fs disk.FS, topology *journalpb.Topology) error {
+	return disk.WriteChecked(fs, topologyFile, model.Marshal(topology))
 }
 
 // loadTopology returns nil if the file is missing or damaged: peers have it too.

@@ -94,8 +94,8 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 		if _, err := lane.Await(ctx, (*historypb.Position).GetIndex, first-1); err != nil {
 			return false, err
 		}
-		gone, err := lane.Find((*historypb.Position).GetIndex, first)
-		if err == nil && gone > a.released {
+		oldest, err := lane.Find((*historypb.Position).GetIndex, first)
+		if gone := oldest.GetNumber(); err == nil && gone > a.released {
 			err = lane.Evict(gone)
 			a.archived, a.released = max(a.archived, gone), gone
 		}

@@ -179,6 +179,15 @@ func (l *Lane) sealsFrom(ctx context.Context, epoch model.Epoch) ([][]byte, []ui
 	return t.Seals[skip:], t.SealEntries[skip:], nil
 }
 
+// EntryOf returns the index of the entry with an epoch's seal or marker.
+func (l *Lane) EntryOf(ctx context.Context, epoch model.Epoch) (uint64, error) {
+	_, entries, err := l.sealsFrom(ctx, epoch)
+	if err != nil {
+		return 0, err
+	}
+	return entries[0], nil
+}
+
 // tapeSpan reads only the entries that hold inputs for the filter's cell.
 func (l *Lane) tapeSpan(f *filter) span {
 	return func(ctx context.Context, from, through model.Epoch, out *answer) (model.Epoch, error) {

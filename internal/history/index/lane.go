@@ -70,6 +70,8 @@ type Lane struct {
 	// rebuildFrom is the first segment that a reader found damaged, or none.
 	rebuildFrom uint64
 	interrupt   context.CancelFunc
+	// failure is why the indexer last stopped, until it gets on again.
+	failure error
 }
 
 const none = ^uint64(0)
@@ -89,7 +91,6 @@ func New(config Config) *Lane {
 // Run follows the lane until the context ends. It retries after any failure,
 // and meanwhile the replica is behind.
 func (l *Lane) Run(ctx context.Context) {
-	var reported string
 	for ctx.Err() == nil {
 		attempt, interrupt := context.WithCancel(ctx)
 		l.mu.Lock()
@@ -100,8 +101,7 @@ func (l *Lane) Run(ctx context.Context) {
 		for err == nil {
 			err = l.advance(attempt)
 		}
-		if attempt.Err() == nil && err.Error() != reported {
-			reported = err.Error()
+		if attempt.Err() == nil && l.fail(err) {
 			l.Log.Warn("indexing has stopped and will be retried; other replicas answer meanwhile", "lane", l.Lane, "error", err)
 		}
 		history.Sleep(attempt, retryAfter)
@@ -109,6 +109,34 @@ func (l *Lane) Run(ctx context.Context) {
 	}
 	if l.rows != nil {
 		l.rows.Close()
+	}
+}
+
+// fail records why the indexer stopped, and reports whether that is news.
+func (l *Lane) fail(err error) (news bool) {
+	l.update(func() {
+		news = l.failure == nil || l.failure.Error() != err.Error()
+		l.failure = err
+	})
+	return news
+}
+
+// Problem returns why the index is not following its lane, or nil.
+func (l *Lane) Problem() error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.failure
+}
+
+// Reach waits until the index holds an entry, or the indexer fails.
+func (l *Lane) Reach(ctx context.Context, index uint64) error {
+	for {
+		if _, err := l.Await(ctx, (*historypb.Position).GetIndex, index); !errors.Is(err, history.ErrBehind) {
+			return err
+		}
+		if err := l.Problem(); err != nil {
+			return err
+		}
 	}
 }
 
@@ -199,6 +227,9 @@ func (l *Lane) advance(ctx context.Context) error {
 		}
 	}
 	if caughtUp {
+		l.mu.Lock()
+		l.failure = nil
+		l.mu.Unlock()
 		history.Sleep(ctx, pace)
 	}
 	return ctx.Err()
@@ -282,7 +313,7 @@ func (l *Lane) status() (*historypb.Status, <-chan struct{}) {
 
 // Await returns the status once reach is at least want, or history.ErrBehind if
 // that takes too long.
-func (l *Lane) Await(ctx context.Context, reach Reach, want uint64) (*historypb.Status, error) {
+func (l *Lane) Await(ctx context.Context, reach Measure, want uint64) (*historypb.Status, error) {
 	var giveUp <-chan time.Time
 	for {
 		status, changed := l.status()
@@ -302,5 +333,5 @@ func (l *Lane) Await(ctx context.Context, reach Reach, want uint64) (*historypb.
 	}
 }
 
-// Reach is one measure of how far a position is, such as (*historypb.Position).GetEpoch.
-type Reach func(*historypb.Position) uint64
+// Measure is one measure of how far a position is, such as (*historypb.Position).GetEpoch.
+type Measure func(*historypb.Position) uint64

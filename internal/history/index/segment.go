@@ -97,8 +97,7 @@ func (l *Lane) readRow(number uint64) (*historypb.Summary, error) {
 	return ReadSummary(row, l.Lane, number)
 }
 
-// find returns the first segment that ends with reach at want or beyond, or else the open one.
-func (l *Lane) find(reach Reach, want uint64) (segment, error) {
+func (l *Lane) find(reach Measure, want uint64) (segment, error) {
 	closed := l.Closed()
 	last, err := l.segment(closed)
 	if err != nil || reach(last.Start) < want {
@@ -117,15 +116,14 @@ func (l *Lane) find(reach Reach, want uint64) (segment, error) {
 	return l.segment(uint64(number))
 }
 
-// Find returns the number of the first segment that ends with reach at want or
-// beyond, or else of the open one.
-func (l *Lane) Find(reach Reach, want uint64) (uint64, error) {
+// Find describes the first segment that ends with reach at want or beyond, or else the open one.
+func (l *Lane) Find(reach Measure, want uint64) (*historypb.Summary, error) {
 	s, err := l.find(reach, want)
-	return s.GetNumber(), err
+	return s.Summary, err
 }
 
 // holding returns the segment in which reach gets to want, and waits for that if need be.
-func (l *Lane) holding(ctx context.Context, reach Reach, want uint64) (segment, error) {
+func (l *Lane) holding(ctx context.Context, reach Measure, want uint64) (segment, error) {
 	if _, err := l.Await(ctx, reach, want); err != nil {
 		return segment{}, err
 	}

@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/grid"
+)
+
+func (v view) answer(query *journalpb.Query, answer *journalpb.Answer) {
+	viewer := query.GetViewer()
+	switch kind := query.GetKind().(type) {
+	case *journalpb.Query_Job:
+		if job := v.job(kind.Job); job != nil && grid.Visible(job, viewer) {
+			answer.Jobs = append(answer.Jobs, job)
+		}
+	case *journalpb.Query_Jobs:
+		answer.Jobs = v.listJobs(viewer, kind.Jobs)
+	case *journalpb.Query_Faults:
+		answer.Faults = v.listFaults(viewer, kind.Faults)
+	}
+}
+
+func (v view) listJobs(viewer string, request *reprisev1.ListJobsRequest) (jobs []*reprisev1.Job) {
+	owner := request.GetOwner()
+	bucket, prefix := jobsBucket, []byte(nil)
+	if reader := cmp.Or(viewer, owner); reader != "" {
+		bucket, prefix = readersBucket, readerPrefix(reader)
+	}
+	for id := range v.descending(bucket, prefix, maps.Keys(v.jobs), request.GetBefore()) {
+		job := v.job(id)
+		live := job.State < reprisev1.JobState_JOB_STATE_SUCCEEDED
+		if grid.Visible(job, viewer) && (owner == "" || owner == job.Owner) && (live || !request.GetLiveOnly()) {
+			if jobs = append(jobs, job); len(jobs) == grid.ListLimit(request.GetLimit()) {
+				break
+			}
+		}
+	}
+	return jobs
+}
+
+func (v view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {
+	visible := func(id uint64) bool {
+		job := v.job(id)
+		return job != nil && grid.Visible(job, viewer)
+	}
+	ids := v.descending(faultsBucket, nil, maps.Keys(v.faults), request.GetBefore())
+	if request.GetFault() != 0 {
+		ids = slices.Values([]uint64{request.GetFault()})
+	}
+	job := request.GetJob()
+	if job != 0 && !visible(job) {
+		return nil
+	}
+	for id := range ids {
+		fault := v.fault(id)
+		if fault == nil || (job != 0 && !inScope(fault, job)) {
+			continue
+		}
+		if viewer != "" {
+			fault = grid.RedactFault(fault, visible)
+		}
+		if fault != nil {
+			if faults = append(faults, fault); len(faults) == grid.ListLimit(request.GetLimit()) {
+				break
+			}
+		}
+	}
+	return faults
+}
+
+func inScope(fault *reprisev1.Fault, job uint64) bool {
+	return slices.Contains(fault.Joined, job) || slices.Contains(fault.Heirs, job) ||
+		slices.ContainsFunc(fault.Affected, func(a *reprisev1.Affected) bool { return a.Job == job })
+}

@@ -1,0 +1,206 @@
+// Package keeper runs the history of one journal node: an index for each lane
+// that it replicates, the catalog beside the control lane, and the archiving of both.
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/archive"
+	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/lane"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// watchLanesEvery is how often the keeper looks for lanes that the node has gained or lost.
+const watchLanesEvery = 100 * time.Millisecond
+
+// Config connects a keeper to its node.
+type Config struct {
+	Self model.NodeID
+	// Dir is a folder of the keeper's own. All in it can be built again.
+	Dir     string
+	Journal history.Journal
+	Mesh    Mesh
+	// Client reaches the API ports of the other journal nodes, as this node.
+	Client connect.HTTPClient
+	// Archive is the folder or URL of the cluster's archive, or empty if it has none.
+	Archive string
+	// KeepLocal is how long the log keeps what is archived. 0 means archive.DefaultKeepLocal.
+	KeepLocal time.Duration
+	Log       *slog.Logger
+}
+
+// Keeper is the history of one journal node.
+type Keeper struct {
+	config Config
+	// end is set for an archive that is read by itself: nothing is said to be verified beyond it.
+	end    model.Epoch
+	dir    *disk.Dir
+	source *cluster.Source
+	caches caches
+	// archive is nil if the cluster has none.
+	archive  *archive.Archive
+	carriers *rederive.Carriers
+	stop     context.CancelFunc
+	done     chan struct{}
+
+	mu       sync.RWMutex
+	replicas map[model.LaneID]*replica
+}
+
+// replica is what runs for one of the node's lanes.
+type replica struct {
+	index *index.Lane
+	// catalog is set for the control lane.
+	catalog *catalog.Catalog
+	// archiver is set if there is an archive.
+	archiver *archive.Archiver
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+}
+
+// Start begins following the node's lanes.
+func Start(config Config) (*Keeper, error) { return start(config, 0) }
+
+func start(config Config, end model.Epoch) (*Keeper, error) {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	var kept *archive.Archive
+	if config.Archive != "" {
+		var err error
+		if kept, err = archive.Open(config.Archive); err != nil {
+			return nil, err
+		}
+	}
+	dir, err := disk.OpenDir(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	k := &Keeper{
+		config: config, end: end, dir: dir, archive: kept, stop: stop, done: make(chan struct{}),
+		caches:   caches{mesh: config.Mesh, silent: map[actor.Addr]time.Time{}},
+		replicas: map[model.LaneID]*replica{},
+	}
+	k.source = cluster.OnNode(config.Self, config.Journal, k, config.Client)
+	k.carriers = rederive.NewCarriers(k.source)
+	k.follow(ctx, config.Journal.Lanes())
+	go func() {
+		defer close(k.done)
+		for history.Sleep(ctx, watchLanesEvery); ctx.Err() == nil; history.Sleep(ctx, watchLanesEvery) {
+			k.follow(ctx, config.Journal.Lanes())
+		}
+		k.follow(ctx, nil)
+	}()
+	return k, nil
+}
+
+// Source returns the history of the whole cluster.
+func (k *Keeper) Source() *cluster.Source { return k.source }
+
+// Handler returns the HistoryService. It checks no credentials: mount it where
+// only operators and journal nodes can reach it.
+func (k *Keeper) Handler() (path string, handler http.Handler) { return cluster.NewHandler(k) }
+
+// Close stops the keeper. Call it before closing the journal.
+func (k *Keeper) Close() error {
+	k.stop()
+	<-k.done
+	if k.archive != nil {
+		return errors.Join(k.archive.Close(), k.dir.Close())
+	}
+	return k.dir.Close()
+}
+
+// Problems lists what an operator should look into.
+func (k *Keeper) Problems() []string {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	var problems []string
+	for id, r := range k.replicas {
+		if err := r.index.Problem(); err != nil {
+			problems = append(problems, fmt.Sprintf("%s: lane %d is not being indexed: %v", k.config.Self, id, err))
+		}
+		if r.archiver != nil {
+			if err := r.archiver.Problem(); err != nil {
+				problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
+			}
+		}
+	}
+	slices.Sort(problems)
+	return problems
+}
+
+func (k *Keeper) replica(lane model.LaneID) *replica {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return k.replicas[lane]
+}
+
+// follow runs replicas for exactly those lanes.
+func (k *Keeper) follow(ctx context.Context, lanes []model.LaneID) {
+	var dropped []*replica
+	k.mu.Lock()
+	for lane, r := range k.replicas {
+		if !slices.Contains(lanes, lane) {
+			r.stop()
+			dropped = append(dropped, r)
+			delete(k.replicas, lane)
+		}
+	}
+	for _, lane := range lanes {
+		if k.replicas[lane] == nil {
+			k.replicas[lane] = k.startReplica(ctx, lane)
+		}
+	}
+	k.mu.Unlock()
+	for _, r := range dropped {
+		r.running.Wait()
+	}
+}
+
+func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
+	ctx, stop := context.WithCancel(ctx)
+	config := index.Config{Lane: id, Journal: k.config.Journal, FS: k.dir, Log: k.config.Log}
+	if k.archive != nil {
+		config.Archive, config.NewCarrier = k.archive, k.carriers.For
+	}
+	r := &replica{index: index.New(config), stop: stop}
+	r.running.Go(func() { r.index.Run(ctx) })
+	if k.end != 0 {
+		return r
+	}
+	if id == model.ControlLane {
+		r.catalog = catalog.New(filepath.Join(k.config.Dir, "catalog.db"), k.source, k.config.Log)
+		r.running.Go(func() { r.catalog.Run(ctx) })
+	}
+	if k.archive != nil {
+		r.archiver = &archive.Archiver{
+			Archive: k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await,
+			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal),
+			Compact: func(index uint64, state []byte) {
+				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Compact{Index: index, State: state})
+			},
+		}
+		r.running.Go(func() { r.archiver.Run(ctx) })
+	}
+	return r
+}

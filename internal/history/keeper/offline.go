@@ -1,0 +1,129 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/archive"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Archived is the history that an archive holds by itself, with no cluster running.
+type Archived struct {
+	*Keeper
+	// End is the last epoch for which the archive has every input and the hash.
+	End model.Epoch
+	// Topology is the latest in the archive.
+	Topology *journalpb.Topology
+}
+
+// OpenArchive reads an archive, and never writes to it. dir is a folder for the indexes.
+func OpenArchive(ctx context.Context, location, dir string) (*Archived, error) {
+	kept, err := archive.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	defer kept.Close()
+	control, err := lastSegment(ctx, kept, model.ControlLane)
+	if err != nil {
+		return nil, err
+	}
+	if control.GetEnd().GetChainedEpoch() == 0 {
+		return nil, errNothingArchived(kept)
+	}
+	state, err := kept.State(ctx, model.ControlLane, control.Number)
+	if err != nil {
+		return nil, err
+	}
+	books, err := ledger.Load(model.ControlLane, state)
+	if err != nil {
+		return nil, err
+	}
+	// An epoch is known to be whole only once the next has begun.
+	end, journal := min(control.End.ChainedEpoch, control.End.Epoch-1), &emptyJournal{ends: []uint64{control.End.Index}}
+	for lane := 1; lane < len(books.Topology.GetLanes()); lane++ {
+		last, err := lastSegment(ctx, kept, model.LaneID(lane))
+		if err != nil {
+			return nil, err
+		}
+		whole := min(last.GetEnd().GetVerifiedEpoch(), max(last.GetEnd().GetEpoch(), 1)-1)
+		end, journal.ends = min(end, max(whole, books.Topology.Lanes[lane].AfterEpoch)), append(journal.ends, last.GetEnd().GetIndex())
+	}
+	if end == 0 || books.Topology == nil {
+		return nil, errNothingArchived(kept)
+	}
+	// Without nodes, no read can stray to the cluster that wrote the archive.
+	journal.topology = proto.CloneOf(books.Topology)
+	journal.topology.Nodes = nil
+	journal.topology.Lanes = slices.DeleteFunc(journal.topology.Lanes, func(l *journalpb.LaneConfig) bool { return l.AfterEpoch >= end })
+	k, err := start(Config{Dir: dir, Journal: journal, Archive: location}, model.Epoch(end))
+	if err != nil {
+		return nil, err
+	}
+	// Reading now reports a gap in the archive, which a running index would only retry.
+	for _, lane := range journal.Lanes() {
+		if err := k.replica(lane).index.Reach(ctx, journal.ends[lane]); err != nil {
+			return nil, errors.Join(err, k.Close())
+		}
+	}
+	return &Archived{Keeper: k, End: model.Epoch(end), Topology: books.Topology}, nil
+}
+
+func errNothingArchived(kept *archive.Archive) error {
+	return fmt.Errorf("archive %s holds no verified epoch; check its location", kept.Location())
+}
+
+// lastSegment returns nil if the lane has none.
+func lastSegment(ctx context.Context, kept *archive.Archive, lane model.LaneID) (*historypb.Summary, error) {
+	count, err := kept.Count(ctx, lane)
+	if err != nil || count == 0 {
+		return nil, err
+	}
+	return kept.Summary(ctx, lane, count-1)
+}
+
+// Index returns the index of a lane that began before End.
+func (a *Archived) Index(lane model.LaneID) *index.Lane { return a.replica(lane).index }
+
+// Archive returns the open archive.
+func (a *Archived) Archive() *archive.Archive { return a.archive }
+
+// emptyJournal is a journal whose logs have let every entry go.
+type emptyJournal struct {
+	topology *journalpb.Topology
+	// ends holds each lane's last index.
+	ends []uint64
+}
+
+func (j *emptyJournal) Lanes() (lanes []model.LaneID) {
+	for lane := range j.topology.Lanes {
+		lanes = append(lanes, model.LaneID(lane))
+	}
+	return lanes
+}
+
+func (j *emptyJournal) Await(ctx context.Context, lane model.LaneID, index uint64) (uint64, error) {
+	if index > j.ends[lane] {
+		<-ctx.Done()
+	}
+	return j.ends[lane], ctx.Err()
+}
+
+func (j *emptyJournal) First(lane model.LaneID) uint64 { return j.ends[lane] + 1 }
+
+func (*emptyJournal) Entries(model.LaneID, uint64, uint64, int) ([][]byte, error) {
+	return nil, errors.New("the entry is past the end of the archive")
+}
+
+func (j *emptyJournal) Topology() *journalpb.Topology { return j.topology }
+
+func (*emptyJournal) Copies(model.LaneID, int) []actor.Addr { return nil }

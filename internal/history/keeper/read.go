@@ -1,0 +1,107 @@
+package keeper
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Read implements cluster.Node.
+func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit cluster.Emit) error {
+	if err := validate(request); err != nil {
+		return fmt.Errorf("%w: %s", cluster.ErrBadRequest, err.Error())
+	}
+	lane := model.LaneID(request.Lane)
+	r := k.replica(lane)
+	if r == nil {
+		return fmt.Errorf("%s does not replicate lane %d", k.config.Self, lane)
+	}
+	var (
+		answer proto.Message
+		err    error
+	)
+	switch through := model.Epoch(request.ThroughEpoch); request.Topic {
+	case historypb.Topic_TOPIC_STATUS, historypb.Topic_TOPIC_CHECKPOINTS:
+		answer, err = k.status(ctx, r.index, request)
+	case historypb.Topic_TOPIC_BLOCKS:
+		answer, err = k.blocks(ctx, request)
+	case historypb.Topic_TOPIC_CATALOG:
+		if r.catalog == nil {
+			return fmt.Errorf("%w: an archive has no catalog", cluster.ErrBadRequest)
+		}
+		answer, err = r.catalog.Query(ctx, request.Query, through)
+	case historypb.Topic_TOPIC_CHECKPOINT:
+		if _, err := r.index.Await(ctx, (*historypb.Position).GetIndex, max(request.MinIndex, 1)); err != nil {
+			return err
+		}
+		return r.index.Checkpoint(ctx, int(request.Shard), through, emit)
+	default:
+		return r.index.Stream(ctx, request, emit)
+	}
+	if err != nil {
+		return err
+	}
+	return emit(model.Marshal(answer), 0)
+}
+
+func validate(request *historypb.ReadRequest) error {
+	lane := model.LaneID(request.Lane)
+	if request.Lane > model.MaxLanes || int(request.Shard) >= lane.Shards() {
+		return fmt.Errorf("there is no shard %d of lane %d", request.Shard, request.Lane)
+	}
+	switch topic := request.Topic; topic {
+	case historypb.Topic_TOPIC_HASHES, historypb.Topic_TOPIC_TIMES, historypb.Topic_TOPIC_CATALOG:
+		if lane != model.ControlLane {
+			return fmt.Errorf("%s is only for lane 0", topic)
+		}
+	case historypb.Topic_TOPIC_TAPE, historypb.Topic_TOPIC_CELL_DIGESTS:
+		if cell := model.CellID(request.Cell); cell.Lane() != lane {
+			return fmt.Errorf("%s is not in lane %d", cell, lane)
+		}
+	default:
+		if _, known := historypb.Topic_name[int32(topic)]; !known || topic == historypb.Topic_TOPIC_UNSPECIFIED {
+			return fmt.Errorf("unknown topic %d", topic)
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historypb.ReadRequest) (*historypb.Status, error) {
+	reach := (*historypb.Position).GetVerifiedEpoch
+	if lane.Lane == model.ControlLane {
+		reach = (*historypb.Position).GetChainedEpoch
+	}
+	status, err := lane.Await(ctx, reach, request.ThroughEpoch)
+	if err != nil {
+		return nil, err
+	}
+	if k.end != 0 {
+		status.Position.ChainedEpoch = min(status.Position.ChainedEpoch, uint64(k.end))
+	}
+	if own := k.config.Journal.Topology(); own.GetVersion() >= status.Topology.GetVersion() {
+		status.Topology = own
+	}
+	if request.Topic == historypb.Topic_TOPIC_CHECKPOINTS {
+		status.Checkpoints, err = lane.Checkpoints()
+		// The list may reach further than the position that was read before it.
+		status.Position.Index = max(status.Position.Index, lane.Status().Position.Index)
+	}
+	return status, err
+}
+
+func (k *Keeper) blocks(ctx context.Context, request *historypb.ReadRequest) (*meshpb.Blocks, error) {
+	digests, err := model.ReadDigests(request.Digests)
+	if err != nil || len(digests) == 0 {
+		return nil, fmt.Errorf("%w: it names no digests", cluster.ErrBadRequest)
+	}
+	copies := k.config.Journal.Copies(model.LaneID(request.Lane), int(request.Shard))
+	blocks, err := k.caches.fetch(ctx, copies, digests, request.MaxBytes)
+	return &meshpb.Blocks{Blocks: blocks}, err
+}

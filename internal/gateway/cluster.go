@@ -46,5 +46,8 @@ func (g *Gateway) GetCluster(ctx context.Context, _ *connect.Request[reprisev1.G
 		}
 	}
 	response.Problems = append(response.Problems, sealed.GetProblems()...)
+	if g.problems != nil {
+		response.Problems = append(response.Problems, g.problems()...)
+	}
 	return respond(response, ctx.Err())
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -108,8 +107,7 @@ func (d *door) release(caller access.Caller, l load, n int) {
 }
 
 // spend charges a researcher for n of a flow and for its bytes, or for neither. Operators pay nothing.
-func (d *door) spend(ctx context.Context, f flow, n, bytes int) error {
-	caller := access.CallerOf(ctx)
+func (d *door) spend(caller access.Caller, f flow, n, bytes int) error {
 	if caller.Operator {
 		return nil
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	// Bootstrap is the hash of the first operator's token, or zero for none.
 	Bootstrap pki.TokenHash
 	History   logs.Source
+	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
+	Problems func() []string
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }
@@ -42,6 +44,7 @@ type Config struct {
 type Gateway struct {
 	node     *live.Node
 	history  logs.Source
+	problems func() []string
 	uplink   *uplink.Uplink
 	tokens   *access.Tokens
 	door     *door
@@ -57,7 +60,8 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Gateway{
-		node: config.Node, history: config.History, door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
+		node: config.Node, history: config.History, problems: config.Problems,
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
 		records: newRecords(config.History), mux: http.NewServeMux(), stop: stop,
 	}
 	g.tokens = access.NewTokens(config.Bootstrap, func(ctx context.Context) ([]*journalpb.Token, error) {

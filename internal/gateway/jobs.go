@@ -104,7 +104,7 @@ func (g *Gateway) change(ctx context.Context, id uint64, control *journalpb.Cont
 // Cancel stops a job.
 func (g *Gateway) Cancel(ctx context.Context, r *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error) {
 	// Cancelling has its own allowance, so that it works for a researcher who has used up the rest.
-	if err := g.door.spend(ctx, cancels, 1, 0); err != nil {
+	if err := g.door.spend(access.CallerOf(ctx), cancels, 1, 0); err != nil {
 		return nil, err
 	}
 	job, err := g.change(ctx, r.Msg.Job, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: r.Msg.Job}})
@@ -113,7 +113,7 @@ func (g *Gateway) Cancel(ctx context.Context, r *connect.Request[reprisev1.Cance
 
 // Finish lets a job drain and end.
 func (g *Gateway) Finish(ctx context.Context, r *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
-	if err := g.door.spend(ctx, controls, 1, 0); err != nil {
+	if err := g.door.spend(access.CallerOf(ctx), controls, 1, 0); err != nil {
 		return nil, err
 	}
 	job, err := g.change(ctx, r.Msg.Job, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: r.Msg.Job}})
@@ -129,7 +129,7 @@ func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareR
 	if err := firstInvalid(checkNames("with", req.With, access.CheckUser)); err != nil {
 		return nil, err
 	}
-	if err := g.door.spend(ctx, controls, len(req.With), 0); err != nil {
+	if err := g.door.spend(access.CallerOf(ctx), controls, len(req.With), 0); err != nil {
 		return nil, err
 	}
 	job, err := g.job(ctx, req.Job)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/access"
+	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -21,8 +22,6 @@ const (
 	maxFilenameBytes = 4096
 	maxNames         = 1024
 	maxMessages      = 1 << 16
-	maxMillicores    = 1000
-	maxMemoryMiB     = 16_384
 
 	defaultPage, maxPage = 100, 10_000
 	maxJobWait           = 10 * time.Minute
@@ -67,7 +66,7 @@ func checkSubmission(req *reprisev1.SubmitRequest) error {
 		checkNames("allow", spec.Allow, access.CheckName), checkNames("links", spec.Links, access.CheckName),
 		checkNames("shared_with", spec.SharedWith, access.CheckUser),
 		atMost("parts", spec.Parts, model.MaxParts),
-		atMost("millicores", spec.Millicores, maxMillicores), atMost("memory_mib", spec.MemoryMib, maxMemoryMiB),
+		atMost("millicores", spec.Millicores, cell.MaxMillicores), atMost("memory_mib", spec.MemoryMib, cell.MaxMemoryMiB),
 		checkArgs(spec.ArgsJson),
 	)
 }

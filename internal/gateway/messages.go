@@ -44,7 +44,7 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	for _, m := range req.Messages {
 		size += len(m.Payload.GetRaw()) + len(m.Payload.GetJson())
 	}
-	if err := g.door.spend(ctx, messages, len(req.Messages), size); err != nil {
+	if err := g.door.spend(access.CallerOf(ctx), messages, len(req.Messages), size); err != nil {
 		return nil, err
 	}
 	if req.AfterEpoch > g.uplink.Jobs.Epoch()+epochSlack {

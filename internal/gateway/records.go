@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/access"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/logs"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
@@ -93,10 +94,13 @@ func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.Re
 				return err
 			}
 		case err := <-done:
-			if err != nil {
+			if err == nil {
+				return stream.Send(verdict(report))
+			} else if errors.Is(err, cluster.ErrUnavailable) {
 				return err
 			}
-			return stream.Send(verdict(report))
+			// A client would otherwise start the same failing replay again at node after node.
+			return refuse(connect.CodeInternal, "job %d cannot be replayed: %w", job.Id, err)
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 	if err := checkSubmission(req); err != nil {
 		return nil, err
 	}
-	if err := g.door.spend(ctx, controls, 1, proto.Size(req)); err != nil {
+	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)); err != nil {
 		return nil, err
 	}
 	p, err := g.programs.compile(ctx, req.Filename, req.Source)

@@ -58,7 +58,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
 	api := gateway.Start(gateway.Config{
-		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, History: history.Source(), Log: o.Log,
+		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, History: history.Source(),
+		Problems: history.Problems, Log: o.Log,
 	})
 	defer api.Close()
 	api.MountInternal(history.Handler())

@@ -124,11 +124,19 @@ func (a *Archive) connect(ctx context.Context) error {
 	return nil
 }
 
+// create makes the archive's folder if it is missing. Readers never do.
+func (a *Archive) create() error {
+	if a.folder == "" {
+		return nil
+	}
+	return os.MkdirAll(a.folder, 0o700)
+}
+
 func (a *Archive) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	if a.folder == "" {
 		return blob.OpenBucket(ctx, a.location)
 	}
-	return fileblob.OpenBucket(a.folder, &fileblob.Options{CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+	return fileblob.OpenBucket(a.folder, &fileblob.Options{DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 }
 
 // holder returns the archive that a segment belongs in: this one, or one that the cluster was restored from.
@@ -152,6 +160,9 @@ func (a *Archive) Origin(ctx context.Context) (*historypb.Origin, error) {
 
 // SetOrigin makes an empty archive continue another. Nothing else may be using it.
 func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error {
+	if err := a.create(); err != nil {
+		return err
+	}
 	if err := a.connect(ctx); err != nil {
 		return err
 	}

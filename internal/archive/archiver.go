@@ -121,6 +121,12 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	if err != nil {
 		return err
 	}
+	// A folder that has held segments and is gone is more likely unmounted than new.
+	if number == 0 {
+		if err := a.Archive.create(); err != nil {
+			return err
+		}
+	}
 	for turn := a.turnAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
 		if err := a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) {
 			return err

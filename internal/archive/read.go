@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/model"
 )
@@ -144,9 +145,9 @@ func (a *Archive) Summary(ctx context.Context, lane model.LaneID, segment uint64
 	return index.ReadSummary(receipt.Row, lane, segment)
 }
 
-// Count returns how many segments of a lane the archive holds. They are archived
-// in order, so it needs only a few requests.
-func (a *Archive) Count(ctx context.Context, lane model.LaneID) (uint64, error) {
+// Last describes a lane's latest segment, or returns nil if it has none. Segments
+// are archived in order, so it needs only a few requests.
+func (a *Archive) Last(ctx context.Context, lane model.LaneID) (*historypb.Summary, error) {
 	var failure error
 	missing := func(number int) bool {
 		_, _, err := a.receipt(ctx, segmentID{lane, uint64(number)})
@@ -160,5 +161,26 @@ func (a *Archive) Count(ctx context.Context, lane model.LaneID) (uint64, error) 
 		limit = 2*limit + 1
 	}
 	count := sort.Search(limit, missing)
-	return uint64(count), failure
+	if failure != nil || count == 0 {
+		return nil, failure
+	}
+	return a.Summary(ctx, lane, uint64(count-1))
+}
+
+// Topology returns the latest one in the archive, and the control lane's latest segment.
+func (a *Archive) Topology(ctx context.Context) (*journalpb.Topology, *historypb.Summary, error) {
+	control, err := a.Last(ctx, model.ControlLane)
+	if err != nil {
+		return nil, nil, err
+	}
+	if control != nil {
+		books, err := a.ledgerBefore(ctx, segmentID{model.ControlLane, control.Number + 1})
+		if err != nil {
+			return nil, nil, err
+		}
+		if books.Topology != nil {
+			return books.Topology, control, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("archive %s holds no journal; check its location", a.location)
 }

@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newUpCommand(),
 		newDownCommand(),
 		newInitCommand(),
+		newRestoreCommand(),
 		newNodeCommand(),
 		newCircuitCommand(),
 		newBenchCommand(),

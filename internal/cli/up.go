@@ -28,7 +28,7 @@ func shapeFlags(shape *local.Shape) *pflag.FlagSet {
 	flags.StringSliceVar(&shape.Providers, "providers", local.DefaultProviders, "providers of simulated devices")
 	flags.DurationVar(&shape.Epoch, "epoch", 0, "the length of an epoch (default 10ms)")
 	flags.DurationVar(&shape.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 30s)")
-	flags.StringVar(&shape.Archive, "archive", "", "a folder or s3:// URL to archive the journal to")
+	flags.StringVar(&shape.Archive, "archive", "", "an s3:// URL or a folder, relative to --dir, to archive the journal to")
 	return flags
 }
 

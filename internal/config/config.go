@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -37,6 +38,8 @@ type Cluster struct {
 	TelemetryMiB int64 `toml:"telemetry_mib,omitempty"`
 	// Archive is a folder or a URL. Without one, the journal stays on the nodes' disks.
 	Archive string `toml:"archive,omitempty"`
+	// KeepLocal is how long journal nodes keep what is archived; 0 means the default.
+	KeepLocal Duration `toml:"keep_local,omitempty"`
 
 	OperatorTokenHash string `toml:"operator_token_hash" comment:"The SHA-256 of the first operator's token."`
 
@@ -128,8 +131,8 @@ func (c *Cluster) validate() error {
 		return fmt.Errorf("workers is %d; every cell runs on two, so at least 2 are needed", c.Workers)
 	case c.Epoch != 0 && (c.Epoch < Duration(time.Millisecond) || c.Epoch > Duration(250*time.Millisecond)):
 		return errors.New("epoch must be from 1ms to 250ms")
-	case c.CheckpointEvery < 0 || c.TelemetryMiB < 0:
-		return errors.New("checkpoint_every and telemetry_mib cannot be negative")
+	case c.CheckpointEvery < 0 || c.TelemetryMiB < 0 || c.KeepLocal < 0:
+		return errors.New("checkpoint_every, telemetry_mib and keep_local cannot be negative")
 	}
 	seen := map[string]bool{}
 	named := func(name string, role model.Role) error {
@@ -157,6 +160,14 @@ func (c *Cluster) Resolve(path string) string {
 		return path
 	}
 	return filepath.Join(c.dir, path)
+}
+
+// ArchiveLocation returns the archive's URL, or a path of its folder that the process can open.
+func (c *Cluster) ArchiveLocation() string {
+	if c.Archive == "" || strings.Contains(c.Archive, "://") {
+		return c.Archive
+	}
+	return c.Resolve(c.Archive)
 }
 
 // DataDir returns a node's own folder.

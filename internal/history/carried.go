@@ -14,7 +14,7 @@ func Derivable(in *model.Input, divergences []*journalpb.Divergence) bool {
 	source := model.CellID(in.Source)
 	for _, d := range divergences {
 		if uint64(in.Epoch) >= d.FromEpoch && uint64(in.Epoch) <= d.ThroughEpoch &&
-			model.LaneID(d.Lane) == source.Lane() && int(d.Shard) == source.Shard() {
+			(d.Unbalanced || model.LaneID(d.Lane) == source.Lane() && int(d.Shard) == source.Shard()) {
 			return false
 		}
 	}

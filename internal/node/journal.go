@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/live"
@@ -45,7 +46,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs
 	mesh.Spawn(actor.PortMain, journal.Start)
 
 	history, err := keeper.Start(keeper.Config{
-		Self: o.ID, Dir: filepath.Join(o.DataDir, "history"), Journal: journal, Mesh: mesh, Archive: o.Cluster.Archive, Log: o.Log,
+		Self: o.ID, Dir: filepath.Join(o.DataDir, "history"), Journal: journal, Mesh: mesh, Log: o.Log,
+		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal),
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	})
 	if err != nil {

@@ -100,6 +100,17 @@ func Node(ctx context.Context, o Options) (End, error) {
 	return end, dir.SyncDir(".")
 }
 
+// Lanes returns how many data lanes the cluster that wrote an archive had.
+func Lanes(ctx context.Context, location string) (int, error) {
+	old, err := archive.Open(location)
+	if err != nil {
+		return 0, err
+	}
+	defer old.Close()
+	topology, _, err := old.Topology(ctx)
+	return len(topology.GetLanes()) - 1, err
+}
+
 type restorer struct {
 	Options
 	old      *keeper.Archived

@@ -10,10 +10,8 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/archive"
-	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/index"
-	"github.com/reprise-grid/reprise/internal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -33,36 +31,25 @@ func OpenArchive(ctx context.Context, location, dir string) (*Archived, error) {
 		return nil, err
 	}
 	defer kept.Close()
-	control, err := lastSegment(ctx, kept, model.ControlLane)
-	if err != nil {
-		return nil, err
-	}
-	if control.GetEnd().GetChainedEpoch() == 0 {
-		return nil, errNothingArchived(kept)
-	}
-	state, err := kept.State(ctx, model.ControlLane, control.Number)
-	if err != nil {
-		return nil, err
-	}
-	books, err := ledger.Load(model.ControlLane, state)
+	topology, control, err := kept.Topology(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// An epoch is known to be whole only once the next has begun.
 	end, journal := min(control.End.ChainedEpoch, control.End.Epoch-1), &emptyJournal{ends: []uint64{control.End.Index}}
-	for lane := 1; lane < len(books.Topology.GetLanes()); lane++ {
-		last, err := lastSegment(ctx, kept, model.LaneID(lane))
+	for lane := 1; lane < len(topology.GetLanes()); lane++ {
+		last, err := kept.Last(ctx, model.LaneID(lane))
 		if err != nil {
 			return nil, err
 		}
 		whole := min(last.GetEnd().GetVerifiedEpoch(), max(last.GetEnd().GetEpoch(), 1)-1)
-		end, journal.ends = min(end, max(whole, books.Topology.Lanes[lane].AfterEpoch)), append(journal.ends, last.GetEnd().GetIndex())
+		end, journal.ends = min(end, max(whole, topology.Lanes[lane].AfterEpoch)), append(journal.ends, last.GetEnd().GetIndex())
 	}
-	if end == 0 || books.Topology == nil {
-		return nil, errNothingArchived(kept)
+	if end == 0 {
+		return nil, fmt.Errorf("archive %s holds no verified epoch yet", kept.Location())
 	}
 	// Without nodes, no read can stray to the cluster that wrote the archive.
-	journal.topology = proto.CloneOf(books.Topology)
+	journal.topology = proto.CloneOf(topology)
 	journal.topology.Nodes = nil
 	journal.topology.Lanes = slices.DeleteFunc(journal.topology.Lanes, func(l *journalpb.LaneConfig) bool { return l.AfterEpoch >= end })
 	k, err := start(Config{Dir: dir, Journal: journal, Archive: location}, model.Epoch(end))
@@ -75,20 +62,7 @@ func OpenArchive(ctx context.Context, location, dir string) (*Archived, error) {
 			return nil, errors.Join(err, k.Close())
 		}
 	}
-	return &Archived{Keeper: k, End: model.Epoch(end), Topology: books.Topology}, nil
-}
-
-func errNothingArchived(kept *archive.Archive) error {
-	return fmt.Errorf("archive %s holds no verified epoch; check its location", kept.Location())
-}
-
-// lastSegment returns nil if the lane has none.
-func lastSegment(ctx context.Context, kept *archive.Archive, lane model.LaneID) (*historypb.Summary, error) {
-	count, err := kept.Count(ctx, lane)
-	if err != nil || count == 0 {
-		return nil, err
-	}
-	return kept.Summary(ctx, lane, count-1)
+	return &Archived{Keeper: k, End: model.Epoch(end), Topology: topology}, nil
 }
 
 // Index returns the index of a lane that began before End.

@@ -1,0 +1,128 @@
+// Package nodetest runs a real cluster inside a test's process: the same nodes,
+// disks and sockets as in production, each node on goroutines of its own.
+package nodetest
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/config"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/local"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/node"
+)
+
+// Cluster is a cluster that stops when its test ends.
+type Cluster struct {
+	*config.Cluster
+	// Client is an operator's.
+	Client *client.Client
+
+	t     testing.TB
+	stops map[model.NodeID]func()
+}
+
+// New founds a cluster and starts nothing, so its settings can still be changed.
+func New(t testing.TB, shape local.Shape) *Cluster {
+	t.Helper()
+	created, err := local.Create(t.TempDir(), shape)
+	if err != nil {
+		t.Fatal(err)
+	}
+	api, err := created.Client()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{Cluster: created.Cluster, Client: api.RetryingFor(time.Minute), t: t, stops: map[model.NodeID]func(){}}
+	t.Cleanup(func() {
+		api.Close()
+		c.Stop(c.Nodes()...)
+	})
+	return c
+}
+
+// Start starts those nodes.
+func (c *Cluster) Start(ids ...model.NodeID) {
+	for _, id := range ids {
+		ctx, cancel := context.WithCancel(context.Background())
+		log := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", id.String())
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			if err := node.Run(ctx, node.Options{Cluster: c.Cluster, ID: id, Log: log}); err != nil {
+				c.t.Errorf("%s failed: %v", id, err)
+			}
+		}()
+		c.stops[id] = func() {
+			cancel()
+			<-done
+		}
+	}
+}
+
+// Stop stops those of the nodes that are running.
+func (c *Cluster) Stop(ids ...model.NodeID) {
+	for _, id := range ids {
+		if stop := c.stops[id]; stop != nil {
+			delete(c.stops, id)
+			stop()
+		}
+	}
+}
+
+// History returns the cluster's history, as an operator reads it.
+func (c *Cluster) History() *cluster.Source {
+	return cluster.Dial(c.Client.HTTP(), c.Client.Endpoints())
+}
+
+// Submit starts a job.
+func (c *Cluster) Submit(source string, spec *reprisev1.JobSpec) *reprisev1.Job {
+	c.t.Helper()
+	job, err := c.Client.Submit(c.t.Context(), &reprisev1.SubmitRequest{Filename: "job.star", Source: source, Spec: spec})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return job
+}
+
+// Wait returns a job once it has succeeded.
+func (c *Cluster) Wait(job *reprisev1.Job) *reprisev1.Job {
+	c.t.Helper()
+	job, err := c.Client.Wait(c.t.Context(), job.Id)
+	if err != nil || job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		c.t.Fatalf("got job %v, error %v", job, err)
+	}
+	return job
+}
+
+// Logs returns the whole answer to a query.
+func (c *Cluster) Logs(request *reprisev1.LogsRequest) (blocks []*reprisev1.Block) {
+	c.t.Helper()
+	err := c.Client.Logs(c.t.Context(), request, func(response *reprisev1.LogsResponse) error {
+		blocks = append(blocks, response.Blocks...)
+		return nil
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return blocks
+}
+
+// Relay is a program whose parts pass a number around a ring. Each part emits every
+// number that it holds as "n", so the job's telemetry is 0 to args["hops"]-1, in order.
+const Relay = `
+def main(args):
+    n = 0 if part() == 0 else recv().value
+    while n < args["hops"]:
+        emit("n", n)
+        sleep(0.005)
+        send(pid((part() + 1) % parts(), 0), n + 1)
+        n = recv().value
+    send(pid(0, 0), n)
+    return n
+`

@@ -28,7 +28,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/bench/load"
 	"github.com/reprise-grid/reprise/internal/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/bench/workload"
-	history "github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history"
+	remote "github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/local"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -209,7 +210,8 @@ func (r *run) judge(ctx context.Context) (*Report, error) {
 	if _, err := awaitStatus(ctx, r.cluster.api, "the last epoch to be verified", verified); err != nil {
 		return nil, err
 	}
-	r.replayGrid(ctx, last)
+	r.countReplayWorkers(last)
+	r.replayGrid(ctx, remote.Dial(r.cluster.api.HTTP(), r.cluster.api.Endpoints()))
 	r.say("checking the logs")
 	verdict, err := check.Run(ctx, &r.evidence)
 	if err != nil {
@@ -221,7 +223,8 @@ func (r *run) judge(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
-func (r *run) replayGrid(ctx context.Context, status *reprisev1.GetClusterResponse) {
+// countReplayWorkers picks a number that differs from the live one.
+func (r *run) countReplayWorkers(status *reprisev1.GetClusterResponse) {
 	liveWorkers := map[string]bool{}
 	for _, lane := range status.Lanes[1:] {
 		for _, shard := range lane.Shards {
@@ -236,9 +239,12 @@ func (r *run) replayGrid(ctx context.Context, status *reprisev1.GetClusterRespon
 	if r.replayWorkers == len(liveWorkers) {
 		r.replayWorkers++
 	}
-	grid, api, began := &r.evidence.Grid, r.cluster.api, time.Now()
+}
+
+func (r *run) replayGrid(ctx context.Context, source history.Source) {
+	grid, began := &r.evidence.Grid, time.Now()
 	r.say("replaying epochs %d to %d on %d workers", grid.From+1, r.evidence.Through, r.replayWorkers)
-	result, err := replay.Grid(ctx, history.Dial(api.HTTP(), api.Endpoints()), replay.Options{
+	result, err := replay.Grid(ctx, source, replay.Options{
 		From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through),
 		Workers: r.replayWorkers, Command: append([]string{r.Binary}, r.ReplayWorker...),
 	})

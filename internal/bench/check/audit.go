@@ -14,7 +14,7 @@ import (
 
 const (
 	// sampleSize is how many finished jobs of each class are audited, and how many terminated ones.
-	sampleSize = 8
+	sampleSize = 32
 	// auditMessagesPerS is about how fast one job's log is read and its work done
 	// again. It sets how much of a huge job can be audited in the time that the run took.
 	auditMessagesPerS = 100_000

@@ -1,0 +1,60 @@
+# The gateway
+
+## Problem
+
+Any journal node must take any request, refuse promptly when it is cut off, and carry a burst of 50,000 submissions and
+tens of thousands of messages a second without slowing the journal beside it.
+
+## One offer for each request
+
+Workers and agents share one ordered stream for each lane. The gateway cannot: one client's gap in its numbers would then
+hold up all the others. So each request is its own offer to each lane, and lives only as long as the request. A refused
+request is never sent later, which keeps every repeat far inside the lanes' ten-minute memory of streams.
+
+## Slow is not cut off
+
+A flat one-second timeout would turn a burst into a storm of retries, since the control lane admits 512 requests an epoch and
+queues the rest. So a request fails after a second of *silence*: a second in which its lane saved nothing for this gateway
+(and after ten seconds in any case). For the same reason an offer is repeated only if the lane has gone quiet, has a new
+leader, or has saved a later offer, which shows that this one was lost.
+
+## Submissions
+
+A submission is answered from the grid's pushed updates, with no question to the grid. A retry changes nothing and so is
+pushed nothing; after 50 ms it asks by request id.
+
+The first submission of a program carries it, and the rest of a burst waits for that one and sends only the hash. A wrong guess
+leaves a refused job behind, so the gateway trusts the grid to hold a program for one minute of the ten that it does, and
+stops guessing for a program that the grid had no room for.
+
+## Tokens
+
+| Option | Fault |
+|---|---|
+| Ask the grid on every call | A round to a majority for each message, and no messages during a control election |
+| Keep a table, updated by pushes | A cut-off node honours a revoked token for ever |
+| Poll | Wakes an idle cluster |
+| Reload on a push or on use, and trust for 3 s (chosen) | One extra round for the first call after a pause |
+
+Control inputs from gateways have no numbers, so a delayed repeat of a grant could follow its revocation. The grid therefore
+keeps revoked tokens and never grants an id twice. That also gives the bootstrap token, which lives in a file, a way to be
+revoked: grant and revoke it in one offer.
+
+`GetCluster` goes by the last known table, because the error of every other call tells the user to run it.
+
+## Measured
+
+`go test ./internal/gateway -run '^$' -bench Submit -benchtime 50000x`, and `-bench Send -benchtime 1000000x`, with
+GOMAXPROCS=4 on a busy shared EPYC. The client, three journal nodes, two workers and an agent share those four cores, over
+TLS, with disks in memory. Two runs each.
+
+| Work | Rate |
+|---|---|
+| 64-byte messages from one session to 100 jobs, saved | 458,000–462,000/s |
+| 50,000 submissions, 2,000 open, with the client hedging after a fixed 60 ms | 2,800–3,500/s |
+| The same, with the client's hedge following the submissions' own latency | 5,100–6,300/s |
+
+We first looked for the cost of submissions in the gateway. Its profile was flat, with the handler under 8% and most of the
+rest in HTTP/2 and the collector. The cause was that under load nearly every submission was slow enough to be hedged.
+
+The door's limits are set from the design load (one researcher with a fifth of 50,000 jobs), not from a measured breaking point.

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newNodeCommand(),
 		newCircuitCommand(),
+		newSimCommand(),
 		newBenchCommand(),
 		newReplayWorkerCommand(),
 	)

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -9,9 +10,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
-// StateCell stands in a report for the shard's checkpoint, so that copies agree
-// on their whole state too. It is never journaled.
-const StateCell model.CellID = math.MaxUint64
+// These stand in a report where a cell would, so that copies agree on more than their records.
+const (
+	// SentCell's digest begins with the sum of the marks of the epoch's crossings.
+	SentCell model.CellID = math.MaxUint64 - iota
+	// StateCell's digest is that of the shard's checkpoint.
+	StateCell
+)
+
+// IsCell reports whether a digest is that of a real cell's records, or the grid's.
+func IsCell(id model.CellID) bool { return id < StateCell }
 
 const (
 	// reportGap batches epochs into reports. It adds to the lag of hashes and
@@ -26,6 +34,7 @@ const (
 // reporter keeps a copy's digests until a leader has seen them and they are journaled.
 type reporter struct {
 	open    []model.CellDigest // after through, in any order
+	marks   []uint64           // for each epoch after through
 	digests []model.CellDigest // oldest < epoch <= through, in order
 
 	oldest, through model.Epoch
@@ -39,6 +48,16 @@ func (r *reporter) start(epoch model.Epoch) {
 
 // AddDigest notes the digest of a block.
 func (f *Follower) AddDigest(d model.CellDigest) { f.reporter.open = append(f.reporter.open, d) }
+
+// AddCrossing notes a crossing that a cell has sent.
+func (f *Follower) AddCrossing(in *model.Input) {
+	r := &f.reporter
+	if in.Epoch > r.through {
+		at := int(in.Epoch - r.through - 1)
+		r.marks = append(r.marks, make([]uint64, max(0, at+1-len(r.marks)))...)
+		r.marks[at] += in.Mark()
+	}
+}
 
 // Status is what a copy says about itself with each report.
 type Status struct {
@@ -80,6 +99,15 @@ func (r *reporter) close(through model.Epoch) {
 	if through <= r.through {
 		return
 	}
+	closed := min(int(through-r.through), len(r.marks))
+	for i, marks := range r.marks[:closed] {
+		if marks != 0 {
+			sent := model.CellDigest{Epoch: r.through + 1 + model.Epoch(i), Cell: SentCell}
+			binary.LittleEndian.PutUint64(sent.Digest[:], marks)
+			r.open = append(r.open, sent)
+		}
+	}
+	r.marks = slices.Delete(r.marks, 0, closed)
 	slices.SortFunc(r.open, model.CompareDigests)
 	n := model.DigestsThrough(r.open, through)
 	r.digests = append(r.digests, r.open[:n]...)

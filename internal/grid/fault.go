@@ -70,8 +70,11 @@ func (g *Grid) divergence(id uint64, d *journalpb.Divergence) {
 	if id == g.omitted {
 		return
 	}
-	f := g.newFault(id, reprisev1.Reason_REASON_DIVERGENCE, fmt.Sprintf("%s was outvoted on lane %d shard %d, epochs %d to %d",
-		model.NodeID(d.Worker), d.Lane, d.Shard, d.FromEpoch, d.ThroughEpoch))
+	what := fmt.Sprintf("%s was outvoted on lane %d shard %d", model.NodeID(d.Worker), d.Lane, d.Shard)
+	if d.Unbalanced {
+		what = "a copy sent wrong crossings before it could be compared"
+	}
+	f := g.newFault(id, reprisev1.Reason_REASON_DIVERGENCE, fmt.Sprintf("%s, epochs %d to %d", what, d.FromEpoch, d.ThroughEpoch))
 	if j := g.job(model.CellID(d.Cell).Job()); j != nil {
 		f.info.Affected = []*reprisev1.Affected{{Job: j.info.Id}}
 		g.enterScope(f, j)

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -23,13 +24,14 @@ type laneReport struct {
 }
 
 func (l *Lane) noteReport(m *meshpb.LaneReport) {
-	if m.Lane > model.MaxLanes {
+	if m.Lane > model.MaxLanes || len(m.Digests) != len(m.Balances)*sha256.Size {
 		return
 	}
 	for int(m.Lane) >= len(l.reports) {
 		l.reports = append(l.reports, nil)
 	}
 	l.reports[m.Lane] = &laneReport{m, l.env.Uptime()}
+	l.chainNews = true
 }
 
 func (l *Lane) report(lane int) *meshpb.LaneReport {
@@ -45,6 +47,8 @@ type chain struct {
 	hash        model.Hash
 	divergences []*journalpb.Divergence
 	nextAt      time.Duration
+	// seen is the entry at which the chain was last found to go no further.
+	seen uint64
 }
 
 // settled returns the epoch through which every lane's crossings are stamped.
@@ -56,34 +60,39 @@ func (c *controlDuties) settled() model.Epoch {
 	return model.Epoch(settled)
 }
 
-// laneDigests returns every lane's digest of an epoch, or nil if one is missing.
-func (c *controlDuties) laneDigests(epoch model.Epoch) []model.Hash {
-	if epoch > c.ledger.Verified {
-		return nil
+// final returns every lane's digest of an epoch and the sum of their balances,
+// or nil if a lane's are not final yet.
+func (c *controlDuties) final(epoch model.Epoch) (digests []model.Hash, balance uint64) {
+	if epoch > min(c.ledger.Verified, c.ledger.Seal.Settled) {
+		return nil, 0
 	}
-	for lane := 1; lane < len(c.topology.Lanes) && c.topology.Lanes[lane].AfterEpoch < uint64(epoch); lane++ {
-		if r := c.report(lane); uint64(epoch)-r.GetFirst() >= uint64(len(r.GetDigests())/sha256.Size) {
-			return nil
-		}
-	}
-	digests := []model.Hash{c.ledger.Unchained[epoch-c.ledger.FirstUnchained()]}
+	digests, balance = append(digests, c.ledger.Unchained[epoch-c.ledger.FirstUnchained()]), c.ledger.Balance(epoch)
 	for lane := 1; lane < len(c.topology.Lanes) && c.topology.Lanes[lane].AfterEpoch < uint64(epoch); lane++ {
 		r := c.report(lane)
-		digests = append(digests, model.Hash(r.Digests[(uint64(epoch)-r.First)*sha256.Size:]))
+		at := uint64(epoch) - r.GetFirst()
+		if at >= uint64(len(r.GetBalances())) {
+			return nil, 0
+		}
+		digests, balance = append(digests, model.Hash(r.Digests[at*sha256.Size:])), balance+r.Balances[at]
 	}
-	return digests
+	return digests, balance
 }
 
 func (c *controlDuties) extendChain() {
-	if c.env.Uptime() < c.chain.nextAt {
+	if !c.chainNews && c.chain.seen == c.ledger.Index || c.env.Uptime() < c.chain.nextAt {
 		return
 	}
+	c.chainNews, c.chain.seen = false, c.ledger.Index
 	first := c.chain.epoch + 1
 	var hashes []model.Hash
-	for digests := c.laneDigests(first); digests != nil; digests = c.laneDigests(c.chain.epoch + 1) {
+	unbalanced := &journalpb.Divergence{Unbalanced: true}
+	for digests, balance := c.final(first); digests != nil; digests, balance = c.final(c.chain.epoch + 1) {
 		c.chain.epoch++
 		c.chain.hash = model.EpochHash(c.chain.hash, c.chain.epoch, digests)
 		hashes = append(hashes, c.chain.hash)
+		if balance != 0 {
+			unbalanced.FromEpoch, unbalanced.ThroughEpoch = cmp.Or(unbalanced.FromEpoch, uint64(c.chain.epoch)), uint64(c.chain.epoch)
+		}
 	}
 	if len(hashes) == 0 {
 		return
@@ -91,14 +100,21 @@ func (c *controlDuties) extendChain() {
 	// Replay needs to know of a divergence before it meets the epochs that it touched.
 	for lane := range c.reports {
 		for _, d := range c.report(lane).GetDivergences() {
-			if !slices.ContainsFunc(c.chain.divergences, func(known *journalpb.Divergence) bool { return proto.Equal(d, known) }) {
-				c.record(model.KindEviction, d)
-				c.outvoted(d)
-			}
+			c.recordDivergence(d)
 		}
+	}
+	if unbalanced.FromEpoch != 0 {
+		c.recordDivergence(unbalanced)
 	}
 	c.record(model.KindHashes, &journalpb.Hashes{FromEpoch: uint64(first), Hashes: model.JoinHashes(hashes)})
 	c.chain.nextAt = c.env.Uptime() + chainGap
+}
+
+func (c *controlDuties) recordDivergence(d *journalpb.Divergence) {
+	if !slices.ContainsFunc(c.chain.divergences, func(known *journalpb.Divergence) bool { return proto.Equal(d, known) }) {
+		c.record(model.KindEviction, d)
+		c.outvoted(d)
+	}
 }
 
 // outvoted makes a divergence a fault of the grid.

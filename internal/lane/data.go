@@ -19,7 +19,8 @@ const (
 	deadTicks = 10
 	// A copy within caughtUpEpochs of the lane can take over from another.
 	caughtUpEpochs = 30
-	// reportTicks is the longest gap between reports to the control lane.
+	// Reports to the control lane are between reportGap and reportTicks apart.
+	reportGap   = 20 * time.Millisecond
 	reportTicks = 5
 	// maxReportDigests bounds one.
 	maxReportDigests = 1024
@@ -34,9 +35,16 @@ type dataDuties struct {
 	settled [model.ShardsPerLane]model.Epoch
 	ticks   int
 
-	wakeSoon         bool
-	reportedBusy     bool
-	reportedVerified model.Epoch
+	wakeSoon bool
+	reported progress
+	reportAt time.Duration
+}
+
+// progress is what the control lane waits to hear about.
+type progress struct {
+	busy bool
+	// settled is the lane's own, and final is the epoch through which its digests and balances are.
+	settled, final model.Epoch
 }
 
 func newDataDuties(l *leader) *dataDuties {
@@ -101,19 +109,26 @@ func (d *dataDuties) describe(shard int) placement.Shard {
 func (d *dataDuties) busy() bool { return d.wakeSoon || d.env.Uptime() < d.busyUntil }
 
 func (d *dataDuties) flush() {
-	if d.ledger.Verified != d.reportedVerified || d.busy() != d.reportedBusy {
+	if now := d.progress(); now.busy != d.reported.busy || now != d.reported && d.env.Uptime() >= d.reportAt {
 		d.report()
 	}
 }
 
+func (d *dataDuties) progress() progress {
+	return progress{d.busy(), min(d.ledger.Verified, slices.Min(d.settled[:])), min(d.ledger.Verified, d.ledger.Seal.Settled)}
+}
+
 func (d *dataDuties) report() {
-	d.reportedVerified, d.reportedBusy = d.ledger.Verified, d.busy()
-	d.toControlReplicas(actor.LanePort(model.ControlLane), &meshpb.LaneReport{
-		Lane: uint32(d.ID), First: uint64(d.ledger.FirstUnchained()),
-		Digests: model.JoinHashes(d.ledger.Unchained[:min(len(d.ledger.Unchained), maxReportDigests)]),
-		Settled: uint64(min(d.ledger.Verified, slices.Min(d.settled[:]))),
-		Busy:    d.reportedBusy, Divergences: d.ledger.Divergences,
-	})
+	d.reported, d.reportAt = d.progress(), d.env.Uptime()+reportGap
+	first := d.ledger.FirstUnchained()
+	report := &meshpb.LaneReport{
+		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
+	}
+	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
+		report.Balances = append(report.Balances, d.ledger.Balance(epoch))
+	}
+	report.Digests = model.JoinHashes(d.ledger.Unchained[:len(report.Balances)])
+	d.toControlReplicas(actor.LanePort(model.ControlLane), report)
 }
 
 func (d *dataDuties) outvoted(divergence *journalpb.Divergence) {
@@ -144,7 +159,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		if at > 0 && len(followers) > 0 {
 			a.Replica = uint32(followers[(from.Node.Number()+at)%len(followers)])
 		}
-		if disputed := d.verifier.shards[shard].Disputed; disputed != nil && disputed.Cell != follower.StateCell {
+		if disputed := d.verifier.shards[shard].Disputed; disputed != nil && follower.IsCell(disputed.Cell) {
 			a.Quarantined = uint64(disputed.Cell)
 		}
 		reply.Shards = append(reply.Shards, a)

@@ -53,6 +53,8 @@ type Lane struct {
 	// What the control lane's replicas hear from others, so that any can take over at once.
 	clocks  clocks
 	reports []*laneReport
+	// chainNews says that a report has come since the leader last tried to extend the hash chain.
+	chainNews bool
 }
 
 type slowTick struct{}

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ func (l *leader) evict(shard int, loss agreement.Loss) {
 		Lane: uint32(l.ID), Shard: uint32(shard), Worker: uint32(loss.Node),
 		FromEpoch: uint64(loss.Epoch), ThroughEpoch: uint64(max(l.epoch, loss.Epoch)),
 	}
-	if loss.Cell != follower.StateCell {
+	if follower.IsCell(loss.Cell) {
 		divergence.Cell = uint64(loss.Cell)
 	}
 	l.env.Log().Error("a copy diverged and was outvoted", "lane", l.ID, "shard", shard,
@@ -100,10 +101,16 @@ func (l *leader) journalDigests() {
 	for _, s := range v.shards {
 		cells = append(cells, s.Between(v.journaled, through)...)
 	}
-	cells = slices.DeleteFunc(cells, func(d model.CellDigest) bool { return d.Cell == follower.StateCell })
+	sent := make([]uint64, through-v.journaled)
+	cells = slices.DeleteFunc(cells, func(d model.CellDigest) bool {
+		if d.Cell == follower.SentCell {
+			sent[d.Epoch-v.journaled-1] += binary.LittleEndian.Uint64(d.Digest[:])
+		}
+		return !follower.IsCell(d.Cell)
+	})
 	slices.SortFunc(cells, model.CompareDigests)
 	l.record(model.KindDigests, &journalpb.Digests{
-		FromEpoch: uint64(v.journaled + 1), ThroughEpoch: uint64(through), Cells: model.AppendDigests(nil, cells...),
+		FromEpoch: uint64(v.journaled + 1), ThroughEpoch: uint64(through), Cells: model.AppendDigests(nil, cells...), Sent: sent,
 	})
 	v.journaled, v.nextAt = through, l.env.Uptime()+digestsGap
 }

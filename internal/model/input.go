@@ -82,6 +82,16 @@ type Input struct {
 // Checksum is the hash in an arrival stamp.
 func Checksum(body []byte) uint64 { return xxhash.Sum64(body) }
 
+// Mark identifies a crossing with its content. The marks of the crossings sent
+// in an epoch and those of the stamps that name it have the same sum.
+func (in *Input) Mark() uint64 {
+	var buf [32]byte
+	for i, v := range [...]uint64{in.Source, uint64(in.Cell), in.Seq, in.Check} {
+		binary.LittleEndian.PutUint64(buf[8*i:], v)
+	}
+	return xxhash.Sum64(buf[:])
+}
+
 // Append packs the input onto buf.
 func (in *Input) Append(buf []byte) []byte {
 	buf = append(buf, byte(in.Kind))

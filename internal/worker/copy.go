@@ -183,6 +183,7 @@ func (c *shardCopy) destination(from model.CellID) *sent {
 
 func (c *shardCopy) Crossing(in *model.Input, last bool) {
 	c.outbox.sent = append(c.outbox.sent, *in)
+	c.follower.AddCrossing(in)
 	if in.Epoch > c.follower.News.Settled {
 		to := c.destination(model.CellID(in.Source))
 		to.crossings = append(to.crossings, crossing{*in, last})

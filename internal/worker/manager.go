@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	helloEvery  = 200 * time.Millisecond
-	enlistEvery = 2 * time.Second
+	helloEvery = 200 * time.Millisecond
+	// While crossings settle, hellos come more often, since epoch hashes wait for that news.
+	eagerHelloEvery = 50 * time.Millisecond
+	enlistEvery     = 2 * time.Second
 )
 
 // Config describes a worker.
@@ -42,6 +44,8 @@ type Manager struct {
 	enlistAt time.Duration
 	// enlisted says that the last Enlist was answered.
 	enlisted bool
+	// news says that a copy has moved on since the last hello.
+	news bool
 }
 
 // servedLane is a lane that the worker serves, or is leaving.
@@ -80,9 +84,15 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case *crossings:
 		msg.of.sent.add(m.producer, msg)
+		m.news = true
 	case helloTick:
 		m.tick()
-		m.env.After(helloEvery, helloTick{})
+		if m.news {
+			m.env.After(eagerHelloEvery, helloTick{})
+		} else {
+			m.env.After(helloEvery, helloTick{})
+		}
+		m.news = false
 	case *meshpb.Roster:
 		if from.Node.Role() == model.Journal {
 			m.serve(msg)
@@ -117,7 +127,7 @@ func (m *Manager) lane(id model.LaneID) *servedLane {
 
 func (m *Manager) tick() {
 	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted {
-		if !m.enlisted {
+		if !m.enlisted && m.enlistAt > 0 {
 			m.producer.Suspect(model.ControlLane)
 			m.producer.Refresh()
 		}

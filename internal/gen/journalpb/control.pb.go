@@ -623,7 +623,10 @@ type Divergence struct {
 	FromEpoch    uint64                 `protobuf:"varint,4,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
 	ThroughEpoch uint64                 `protobuf:"varint,5,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
 	// The first cell that differed; 0 if only the checkpoint did.
-	Cell          uint64 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint64 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The stamps of these epochs are not the crossings that the agreed copies sent: some copy went
+	// wrong, and may have died before it was compared. It covers every shard, and names none.
+	Unbalanced    bool `protobuf:"varint,7,opt,name=unbalanced,proto3" json:"unbalanced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +701,13 @@ func (x *Divergence) GetCell() uint64 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *Divergence) GetUnbalanced() bool {
+	if x != nil {
+		return x.Unbalanced
+	}
+	return false
 }
 
 // The journal holds a token's SHA-256, never the token.
@@ -963,7 +973,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\"%\n" +
 	"\tDevicesUp\x12\x18\n" +
-	"\adevices\x18\x01 \x03(\tR\adevices\"\xa6\x01\n" +
+	"\adevices\x18\x01 \x03(\tR\adevices\"\xc6\x01\n" +
 	"\n" +
 	"Divergence\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -972,7 +982,10 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch\x12#\n" +
 	"\rthrough_epoch\x18\x05 \x01(\x04R\fthroughEpoch\x12\x12\n" +
-	"\x04cell\x18\x06 \x01(\x04R\x04cell\"u\n" +
+	"\x04cell\x18\x06 \x01(\x04R\x04cell\x12\x1e\n" +
+	"\n" +
+	"unbalanced\x18\a \x01(\bR\n" +
+	"unbalanced\"u\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +

@@ -229,7 +229,9 @@ type Digests struct {
 	FromEpoch    uint64                 `protobuf:"varint,1,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
 	ThroughEpoch uint64                 `protobuf:"varint,2,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
 	// Packed model.CellDigest values, by epoch and then by cell.
-	Cells         []byte `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
+	Cells []byte `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
+	// For each epoch, the sum of the marks of the crossings that the lane's cells sent.
+	Sent          []uint64 `protobuf:"fixed64,4,rep,packed,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Digests) GetThroughEpoch() uint64 {
 func (x *Digests) GetCells() []byte {
 	if x != nil {
 		return x.Cells
+	}
+	return nil
+}
+
+func (x *Digests) GetSent() []uint64 {
+	if x != nil {
+		return x.Sent
 	}
 	return nil
 }
@@ -579,8 +588,10 @@ type LaneState struct {
 	ChainedEpoch   uint64    `protobuf:"varint,14,opt,name=chained_epoch,json=chainedEpoch,proto3" json:"chained_epoch,omitempty"`
 	Hash           []byte    `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
 	CheckpointTime int64     `protobuf:"varint,16,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each epoch after the seal's chained one: marks sent from the lane, less marks stamped in it.
+	Balances      []uint64 `protobuf:"fixed64,17,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -725,6 +736,13 @@ func (x *LaneState) GetCheckpointTime() int64 {
 	return 0
 }
 
+func (x *LaneState) GetBalances() []uint64 {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
 // How far a producer's numbered inputs have come.
 type Stream struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -824,12 +842,13 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +
 	"\bfounders\x18\x02 \x03(\rR\bfounders\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
-	"afterEpoch\"c\n" +
+	"afterEpoch\"w\n" +
 	"\aDigests\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +
 	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\x12\x14\n" +
-	"\x05cells\x18\x03 \x01(\fR\x05cells\"?\n" +
+	"\x05cells\x18\x03 \x01(\fR\x05cells\x12\x12\n" +
+	"\x04sent\x18\x04 \x03(\x06R\x04sent\"?\n" +
 	"\x06Hashes\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12\x16\n" +
@@ -849,7 +868,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\x04R\x06source\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
-	"\aindexes\x18\x06 \x03(\x04R\aindexes\"\x86\x05\n" +
+	"\aindexes\x18\x06 \x03(\x04R\aindexes\"\xa2\x05\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -867,7 +886,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\btopology\x18\r \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12#\n" +
 	"\rchained_epoch\x18\x0e \x01(\x04R\fchainedEpoch\x12\x12\n" +
 	"\x04hash\x18\x0f \x01(\fR\x04hash\x12'\n" +
-	"\x0fcheckpoint_time\x18\x10 \x01(\x03R\x0echeckpointTime\"t\n" +
+	"\x0fcheckpoint_time\x18\x10 \x01(\x03R\x0echeckpointTime\x12\x1a\n" +
+	"\bbalances\x18\x11 \x03(\x06R\bbalances\"t\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x12\n" +

@@ -1082,8 +1082,10 @@ type LaneReport struct {
 	Digests []byte `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
 	Settled uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The lane wants seals at the full rate.
-	Busy          bool                    `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
-	Divergences   []*journalpb.Divergence `protobuf:"bytes,6,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	Busy        bool                    `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	Divergences []*journalpb.Divergence `protobuf:"bytes,6,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	// The lane's balance of crossings for each of those epochs.
+	Balances      []uint64 `protobuf:"fixed64,7,rep,packed,name=balances,proto3" json:"balances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1158,13 @@ func (x *LaneReport) GetBusy() bool {
 func (x *LaneReport) GetDivergences() []*journalpb.Divergence {
 	if x != nil {
 		return x.Divergences
+	}
+	return nil
+}
+
+func (x *LaneReport) GetBalances() []uint64 {
+	if x != nil {
+		return x.Balances
 	}
 	return nil
 }
@@ -1287,7 +1296,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06rewind\x18\x03 \x01(\bR\x06rewind\"9\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries\"\xc0\x01\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"\xdc\x01\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1295,7 +1304,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12@\n" +
-	"\vdivergences\x18\x06 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\"\x1f\n" +
+	"\vdivergences\x18\x06 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12\x1a\n" +
+	"\bbalances\x18\a \x03(\x06R\bbalances\"\x1f\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03nowB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 

@@ -25,6 +25,8 @@ type Ledger struct {
 	Verified model.Epoch
 	// Unchained holds the lane digests of the last epochs through Verified.
 	Unchained []model.Hash
+	// balances are for the epochs after Seal.Chained.
+	balances []uint64
 	// Checkpoints holds each shard's latest complete checkpoint, or nil.
 	Checkpoints []*journalpb.CheckpointRef
 	uploads     []*journalpb.CheckpointRef
@@ -77,6 +79,7 @@ func (l *Ledger) apply(in *model.Input) error {
 		return l.applySeal(in)
 	case model.KindCrossing:
 		l.Crossings++
+		l.addBalance(in.Epoch, -in.Mark())
 	case model.KindResults, model.KindClient, model.KindControl:
 		l.Inputs++
 	case model.KindDigests:
@@ -128,10 +131,30 @@ func (l *Ledger) applySeal(in *model.Input) error {
 	if seal.Checkpoint || l.Seal.Epoch == 0 {
 		l.CheckpointTime = seal.Time
 	}
+	l.balances = l.balances[min(int(seal.Chained-l.Seal.Chained), len(l.balances)):]
 	l.Seal = seal
 	l.Streams.Advance(seal)
 	l.dropChained(seal.Chained)
 	return nil
+}
+
+// Balance returns the marks of the crossings sent from the lane in an unchained
+// epoch, less those stamped in it. It is final once the epoch is settled, and
+// then sums to zero over all lanes unless a copy sent something wrong.
+func (l *Ledger) Balance(epoch model.Epoch) uint64 {
+	if at := epoch - l.Seal.Chained - 1; at < model.Epoch(len(l.balances)) {
+		return l.balances[at]
+	}
+	return 0
+}
+
+func (l *Ledger) addBalance(epoch model.Epoch, marks uint64) {
+	if epoch <= l.Seal.Chained || marks == 0 {
+		return
+	}
+	at := int(epoch - l.Seal.Chained - 1)
+	l.balances = append(l.balances, make([]uint64, max(0, at+1-len(l.balances)))...)
+	l.balances[at] += marks
 }
 
 // FirstUnchained returns the epoch of Unchained[0].
@@ -150,6 +173,9 @@ func (l *Ledger) applyDigests(d *journalpb.Digests) error {
 	}
 	if model.Epoch(d.FromEpoch) != l.Verified+1 {
 		return fmt.Errorf("digests from epoch %d follow those through %d", d.FromEpoch, l.Verified)
+	}
+	for i, marks := range d.Sent {
+		l.addBalance(model.Epoch(d.FromEpoch)+model.Epoch(i), marks)
 	}
 	for l.Verified < model.Epoch(d.ThroughEpoch) {
 		l.Verified++

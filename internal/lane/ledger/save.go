@@ -13,7 +13,7 @@ import (
 func (l *Ledger) Save() []byte {
 	state := &journalpb.LaneState{
 		Index: l.Index, Streams: l.Streams.save(), VerifiedEpoch: uint64(l.Verified),
-		LaneDigests: model.JoinHashes(l.Unchained), Uploads: l.uploads, Divergences: l.Divergences,
+		LaneDigests: model.JoinHashes(l.Unchained), Balances: l.balances, Uploads: l.uploads, Divergences: l.Divergences,
 		Inputs: l.Inputs, Crossings: l.Crossings, Bytes: l.Bytes, CarriedBytes: l.CarriedBytes,
 		Topology: l.Topology, ChainedEpoch: uint64(l.Chained), Hash: l.Hash[:], CheckpointTime: int64(l.CheckpointTime),
 	}
@@ -50,7 +50,7 @@ func Load(lane model.LaneID, saved []byte) (*Ledger, error) {
 	}
 	l.Index, l.Streams = state.Index, loadStreams(state.Streams, l.Seal)
 	l.Verified, l.Unchained = model.Epoch(state.VerifiedEpoch), model.SplitHashes(state.LaneDigests)
-	l.uploads, l.Divergences = state.Uploads, state.Divergences
+	l.balances, l.uploads, l.Divergences = state.Balances, state.Uploads, state.Divergences
 	l.Inputs, l.Crossings, l.Bytes, l.CarriedBytes = state.Inputs, state.Crossings, state.Bytes, state.CarriedBytes
 	l.Topology, l.Chained, l.CheckpointTime = state.Topology, model.Epoch(state.ChainedEpoch), model.Time(state.CheckpointTime)
 	copy(l.Hash[:], state.Hash)

@@ -1,0 +1,121 @@
+// Package sim runs the production journal, grid, worker and agent on one thread,
+// through a fake clock, network and disk. A seed chooses the cluster, the load
+// and the faults. The run then heals, must make progress, and is checked
+// against the five promises.
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"time"
+)
+
+const (
+	// faultsFor is how long load and faults go on.
+	faultsFor = 4 * time.Second
+	// healedWithin is how long a healed cluster may take to finish every job and verify it.
+	healedWithin = 90 * time.Second
+)
+
+// Promise names what a violation breaks.
+type Promise string
+
+// The five promises, and what every run owes besides.
+const (
+	Saved       Promise = "saved"
+	Replay      Promise = "replay"
+	Delivery    Promise = "delivery"
+	Containment Promise = "containment"
+	Telemetry   Promise = "telemetry"
+	Progress    Promise = "progress"
+)
+
+// Violation is one broken promise.
+type Violation struct {
+	Seed    uint64  `json:"seed"`
+	Promise Promise `json:"promise"`
+	Detail  string  `json:"detail"`
+}
+
+// Result is the outcome of one seed.
+type Result struct {
+	Violations []Violation
+	// Checksum covers every message of the run, so equal seeds give equal sums.
+	Checksum uint64
+	Coverage Coverage
+}
+
+// Coverage counts what a run exercised, so that nobody passes on nothing.
+type Coverage struct {
+	Faults       int `json:"node_faults"`
+	Jobs         int `json:"jobs"`
+	Inputs       int `json:"inputs_checked"`
+	Epochs       int `json:"epochs_replayed"`
+	DeviceFaults int `json:"faults_deleted"`
+	Outsiders    int `json:"outsiders_compared"`
+	Blocks       int `json:"blocks_queried"`
+	Divergences  int `json:"divergences_recorded"`
+}
+
+// Add sums the coverage of runs.
+func (c *Coverage) Add(other Coverage) {
+	c.Faults += other.Faults
+	c.Jobs += other.Jobs
+	c.Inputs += other.Inputs
+	c.Epochs += other.Epochs
+	c.DeviceFaults += other.DeviceFaults
+	c.Outsiders += other.Outsiders
+	c.Blocks += other.Blocks
+	c.Divergences += other.Divergences
+}
+
+// Run runs one seed. log, if not nil, receives the faults and the nodes' logs.
+func Run(seed uint64, log *slog.Logger) Result { return newWorld(seed, log).run() }
+
+func (w *world) run() (result Result) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.violated(Progress, "panic: %v\n%s", cause, debug.Stack())
+		}
+		result = w.result
+	}()
+	w.start()
+	w.scheduleFaults()
+	w.net.Run(faultsFor)
+	w.heal()
+	if w.settle() {
+		w.result.Checksum = w.net.Checksum()
+		w.check()
+	}
+	return result
+}
+
+// settle waits for every job to end, and for that to be verified.
+func (w *world) settle() bool {
+	w.client.finish()
+	deadline := w.net.Now() + healedWithin
+	for len(w.result.Violations) == 0 {
+		w.net.Run(100 * time.Millisecond)
+		if w.client.done() && w.drained() {
+			return true
+		}
+		if w.net.Now() > deadline {
+			w.violated(Progress, "not finished %v after healing: %s; %s", healedWithin, w.client.describe(), w.journal.describe())
+		}
+	}
+	return false
+}
+
+// drained reports whether the hash chain has passed every input.
+func (w *world) drained() bool {
+	return w.journal.ledgers[0].Chained > w.journal.lastActive && w.journal.ledgers[0].Seal.Settled > w.journal.lastActive
+}
+
+func (w *world) violated(promise Promise, format string, args ...any) {
+	// The first of each kind says enough.
+	if !slices.ContainsFunc(w.result.Violations, func(v Violation) bool { return v.Promise == promise }) {
+		w.result.Violations = append(w.result.Violations, Violation{w.seed, promise, fmt.Sprintf(format, args...)})
+	}
+}

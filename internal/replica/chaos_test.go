@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -33,6 +34,12 @@ func TestChaos(t *testing.T) {
 	})
 }
 
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{148, 1204, 1346, 1376, 2367} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runChaos(t, seed) })
+	}
+}
+
 func TestOneSeedGivesOneRun(t *testing.T) {
 	first := runChaos(t, 1)
 	if again := runChaos(t, 1); again != first {
@@ -51,6 +58,7 @@ func runChaos(t *testing.T, seed uint64) (checksum uint64) {
 		c.config = func(config *Config) { config.Preferred = c.founders[int(config.Lane)%replicas] }
 	})
 	c.random = c.sim.Rand()
+	c.stale = slices.Clone(c.founders) // a disk that has never held an entry looks like a wiped one
 	if replicas > 1 && seed%2 == 0 {
 		c.rotting = c.pick()
 	}
@@ -99,7 +107,7 @@ func (c *chaos) cure(n *simnet.Node) {
 func (c *chaos) mayGoStale(id model.NodeID) bool {
 	c.stale = slices.DeleteFunc(c.stale, func(id model.NodeID) bool {
 		for lane := range c.lanes {
-			if h := c.host(id, lane); h == nil || !h.Current() || c.logs[id].State(model.LaneID(lane)).Damaged {
+			if h := c.host(id, lane); h == nil || !h.Current() || h.index == 0 || c.logs[id].State(model.LaneID(lane)).Damaged {
 				return false
 			}
 		}
@@ -145,7 +153,7 @@ func (c *chaos) inject() {
 			c.backups[id] = n.Disk().Clone()
 		}
 	case 6, 7:
-		for i := 0; c.rotting != 0 && i < 3; i++ {
+		for i := 0; c.rotting != 0 && i < 3 && c.mayGoStale(c.rotting); i++ {
 			c.sim.Node(c.rotting).Disk().FlipBit(wal.Dir)
 		}
 	case 8:

@@ -41,6 +41,7 @@ func (b *backoff) stretch(wait, now, memory time.Duration) time.Duration {
 type election struct {
 	at            time.Duration
 	stagger       time.Duration
+	leaderDue     time.Duration // its next heartbeat; 0 until this term's first
 	leaderOverdue time.Duration // from when it will vote for another
 	invitedUntil  time.Duration // the leader has asked it to take over
 	standingSince time.Duration
@@ -52,7 +53,7 @@ type election struct {
 func (g *Group) grace() time.Duration { return g.vote.recent.stretch(baseGrace, g.now, electionMemory) }
 
 func (g *Group) noteElection(term uint64) {
-	g.vote.invitedUntil, g.vote.standingSince = 0, g.now
+	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince = 0, 0, g.now
 	if term != g.vote.deliberate {
 		g.vote.recent.note(g.now, electionMemory)
 	}
@@ -61,7 +62,16 @@ func (g *Group) noteElection(term uint64) {
 // noteLateness gives peers time to be heard after this process was paused or starved.
 func (g *Group) noteLateness(late time.Duration) {
 	if late > stallThreshold {
-		g.vote.stalledUntil = g.env.Uptime() + stallThreshold
+		g.vote.stalledUntil = g.now + stallThreshold
+		g.noteNearMiss(late)
+	}
+}
+
+// noteNearMiss counts a delay that used up most of the grace as an election. Otherwise
+// the grace of a starved machine would shrink back until elections began again.
+func (g *Group) noteNearMiss(late time.Duration) {
+	if late > max(g.grace()/3, baseGrace*2/3) {
+		g.vote.recent.note(g.now, electionMemory)
 	}
 }
 
@@ -90,7 +100,11 @@ func (g *Group) stagger() time.Duration {
 }
 
 func (g *Group) heardLeader(beat time.Duration) {
-	g.vote.leaderOverdue = g.now + min(beat, quietBeat) + g.grace()
+	if g.vote.leaderDue != 0 {
+		g.noteNearMiss(g.now - g.vote.leaderDue)
+	}
+	g.vote.leaderDue = g.now + min(beat, quietBeat)
+	g.vote.leaderOverdue = g.vote.leaderDue + g.grace()
 	g.vote.at = g.vote.leaderOverdue + g.vote.stagger
 }
 
@@ -135,7 +149,7 @@ func (g *Group) forgetLeader() {
 
 // canCampaign also requires all committed entries to be applied, or Raft would read them back to look for changes of members.
 func (g *Group) canCampaign() bool {
-	return g.guard.proven && g.applied == g.commit && isVoter(g.members, g.self) && !g.repair.blocksLeading(g.commit)
+	return g.guard.proven && g.applied == g.commit && isVoter(g.members, g.self) && !g.lostSuffix()
 }
 
 func (g *Group) checkElection() {

@@ -166,8 +166,8 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 		g.fetched(msg)
 	case alarm:
 		if msg.run == g.run && msg.at == g.alarm {
-			g.alarm = never
-			g.noteLateness(g.env.Uptime() - msg.at)
+			g.now, g.alarm = g.env.Uptime(), never
+			g.noteLateness(g.now - msg.at)
 		}
 	default:
 		return false

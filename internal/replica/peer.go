@@ -69,7 +69,7 @@ func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) {
 }
 
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
-	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven
+	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(max(g.lead.beatAt-g.now, 0))
@@ -116,7 +116,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	}
 	if m.GetToRun() == g.run {
 		p.roundTrip = max(g.now-time.Duration(m.GetEcho()), 0)
-	} else if m.GetProbe() == nil {
+	} else if !suitsAnyRun(m) {
 		if m.GetBody() != nil {
 			g.send(p, new(meshpb.ReplicaMessage))
 		}
@@ -139,6 +139,12 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		g.env.Fail(fmt.Errorf("lane %d went on without entries that this node holds as committed, up to index %d, after a majority "+
 			"of its disks lost data; keep a copy of this node's data folder, then start the node with an empty one", g.config.Lane, g.committed.index))
 	}
+}
+
+// suitsAnyRun reports whether a message assumes nothing about its receiver.
+func suitsAnyRun(m *meshpb.ReplicaMessage) bool {
+	kind := raftpb.MessageType(m.GetRaft().GetType())
+	return kind == raftpb.MsgPreVote || kind == raftpb.MsgVote || m.GetProbe() != nil || m.GetRepairRequest() != nil
 }
 
 func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
@@ -203,9 +209,13 @@ func (g *Group) probe(p *peer) {
 }
 
 func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
+	last := g.last
+	if g.lostSuffix() {
+		last = g.durable(g.repair.index - 1)
+	}
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
-		ProbeStamp: probeStamp, LastTerm: g.last.term, LastIndex: g.last.index, Members: g.membersAt(g.committed.index),
-		Damaged: g.writes.state.Damaged, Leader: g.role == raft.StateLeader, LeaderSlow: g.speed.slow,
+		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
+		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.speed.slow,
 	}}}
 	g.describe(m)
 	return m

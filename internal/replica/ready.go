@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -21,7 +22,7 @@ const (
 type writes struct {
 	state  wal.State // the newest, whose commit index is saved only along with other changes
 	queue  []pendingWrite
-	recent [2]time.Duration // what the last two took
+	recent [4]time.Duration // what the last few took, newest first
 }
 
 type pendingWrite struct {
@@ -103,7 +104,8 @@ func (g *Group) written(w *wal.Write) {
 	done := queue[0]
 	queue[0] = pendingWrite{}
 	g.writes.queue = queue[1:]
-	g.writes.recent = [2]time.Duration{g.writes.recent[1], g.now - done.since}
+	copy(g.writes.recent[1:], g.writes.recent[:])
+	g.writes.recent[0] = g.now - done.since
 	g.respond(done.responses)
 	if s := w.Snapshot; s != nil {
 		g.store.first = max(g.store.first, s.Index+1)
@@ -144,6 +146,7 @@ func (g *Group) apply(m *raftpb.Message) {
 		g.advance(position{e.Term, e.Index})
 		if e.Members != nil {
 			g.adopt(e.Members)
+			g.write(new(wal.Write), nil) // saves the commit index, or a restart would wait for a replica that has left
 		}
 		g.lead.applied(e.Index)
 		if e.Index > g.delivered {
@@ -164,9 +167,13 @@ func (g *Group) advance(applied position) {
 	}
 }
 
-// diskDelay is how long a write takes on this node. One slow write counts only while it lasts.
+// diskDelay is how long a write takes on this node. A leader is judged by its better
+// writes and any other replica by its worst, so that noise alone does not move the lead.
 func (g *Group) diskDelay() time.Duration {
-	delay := min(g.writes.recent[0], g.writes.recent[1])
+	delay := slices.Max(g.writes.recent[:])
+	if g.role == raft.StateLeader {
+		delay = slices.Min(g.writes.recent[:2])
+	}
 	if len(g.writes.queue) > 0 {
 		delay = max(delay, g.now-g.writes.queue[0].since)
 	}

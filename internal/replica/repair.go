@@ -28,9 +28,10 @@ type repair struct {
 	snapshot *wal.Snapshot // from a peer that has compacted the entry
 }
 
-// blocksLeading reports whether the entry is one that only this replica has, and so can never commit.
-func (r *repair) blocksLeading(commit uint64) bool {
-	return r.index > commit && r.attempts >= repairAttempts
+// lostSuffix reports whether an uncommitted entry is unreadable and no peer supplies it. The replica then
+// counts as stale and its log as ending there: otherwise peers would wait for ever to be given that entry.
+func (g *Group) lostSuffix() bool {
+	return g.repair.index > g.commit && g.repair.attempts >= repairAttempts
 }
 
 // checkDamage must follow a drain, so that a snapshot is written after every entry that it covers.
@@ -62,7 +63,7 @@ func (g *Group) checkDamage() {
 		r.askAt = g.now + slowProbeInterval
 	}
 	g.wakeBy(r.askAt)
-	if g.role == raft.StateLeader && r.blocksLeading(g.commit) {
+	if g.role == raft.StateLeader && g.lostSuffix() {
 		g.stepDown("it cannot read an entry that followers need")
 	}
 }

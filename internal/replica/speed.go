@@ -15,7 +15,7 @@ import (
 
 const (
 	slowLeader = 50 * time.Millisecond
-	// slowFor is how long the leader must stay slow. It doubles while takeovers are frequent.
+	// slowFor is how long the leader must stay slow. It doubles while takeovers or elections are frequent.
 	slowFor = 100 * time.Millisecond
 	// speedup is how much faster a follower must be, so that a load that slows every node moves nothing.
 	speedup        = 3
@@ -29,6 +29,7 @@ const (
 type speed struct {
 	slow                bool
 	slowSince, surveyAt time.Duration
+	noBetterAt          time.Duration // when this replica last had no clear advantage
 	takeoverTerm        uint64
 	recent              backoff
 }
@@ -96,13 +97,16 @@ func (g *Group) checkSpeed() {
 		s.surveyAt = g.now + interval
 		g.wakeBy(s.surveyAt)
 	}
-	if !g.reached(s.slowSince+s.recent.stretch(slowFor, g.now, takeoverMemory)+g.vote.stagger) || !g.canCampaign() {
-		return
-	}
 	ownCost := g.commitCost(func(p *peer) bool {
 		return p.node != g.leader && p.reportedSince(g.now-2*interval).GetReport().GetLeaderSlow()
 	})
-	if ownCost < leaderCost/speedup {
+	if ownCost >= leaderCost/speedup {
+		s.noBetterAt = g.now
+		return
+	}
+	// The advantage must outlast a few of this replica's own commits, or it may be one unlucky write.
+	patience := max(s.recent.stretch(slowFor, g.now, takeoverMemory), g.vote.recent.stretch(slowFor, g.now, electionMemory))
+	if g.reached(max(s.slowSince+patience+g.vote.stagger, s.noBetterAt+speedup*ownCost)) && g.canCampaign() {
 		g.logger.Warn("taking over from a slow leader", "leader", g.leader, "its_delay", leaderCost, "own_delay", ownCost)
 		s.recent.note(g.now, takeoverMemory)
 		s.takeoverTerm = g.term + 1

@@ -3,8 +3,8 @@
 // Raft's storage, and the long-term history too.
 //
 // One actor writes (see [Start]); any goroutine may read. A write becomes visible
-// to readers, and is confirmed, only after it is synced. Whatever a record refers
-// to (a segment's directory, a snapshot file) is synced before that record.
+// to readers, and is confirmed, only after it is synced. A snapshot file is
+// synced before the record that refers to it.
 //
 // No file is written again once it is left: every open, and every failed write,
 // starts a new segment. A record that fails its checksum is never returned. At

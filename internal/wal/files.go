@@ -47,27 +47,14 @@ func readRecord(fs disk.FS, name string, segment uint64) (record, bool) {
 	return r, ok
 }
 
-// createFile returns a new file that holds data. On an error it leaves none behind.
-func createFile(fs disk.FS, name string, data []byte, durable bool) (disk.File, error) {
+// createFile returns a new file that holds data, not yet synced. On an error it leaves none behind.
+func createFile(fs disk.FS, name string, data []byte) (disk.File, error) {
 	file, err := fs.Create(name)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil && durable {
-		if err = file.Sync(); err == nil {
-			err = fs.SyncDir(Dir)
-		}
-	}
-	if err != nil {
+	if _, err = file.WriteAt(data, 0); err != nil {
 		return nil, errors.Join(err, file.Close(), fs.Remove(name))
 	}
 	return file, nil
-}
-
-func writeFile(fs disk.FS, name string, data []byte, durable bool) error {
-	file, err := createFile(fs, name, data, durable)
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }

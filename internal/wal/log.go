@@ -84,10 +84,10 @@ type Log struct {
 	segment uint64                  // the newest segment that counts
 	slots   *journalpb.SegmentIndex // its index
 
-	file        disk.File // that segment, or nil if the next write must start another
-	size        int
-	nextSegment uint64
-	buffer      []byte
+	file         disk.File // that segment, or nil if the next write must start another
+	size, synced int
+	nextSegment  uint64
+	buffer       []byte
 }
 
 // peek returns a lane for reading, empty if the log has never seen it.

@@ -124,6 +124,10 @@ func entryRecord(lane model.LaneID, e Entry) record {
 	return r
 }
 
+func voteRecord(lane model.LaneID, state State) record {
+	return record{kind: kindVote, lane: lane, body: model.Marshal(state.encoded())}
+}
+
 func (r record) isEntry() bool { return r.kind == kindEntry || r.kind == kindMembers }
 
 func (r record) entry() (Entry, bool) {

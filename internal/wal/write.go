@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/model"
 )
@@ -36,31 +37,53 @@ type Patch struct {
 // commit makes writes durable with one sync, and then visible. After an error none
 // of them is visible, and all must be tried again.
 func (l *Log) commit(writes []*Write) error {
+	batch, err := l.prepare(writes)
+	if err != nil {
+		return err
+	}
 	if l.file == nil || l.size >= l.options.SegmentBytes || countSlots(l.slots) >= maxSegmentEntries {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
 	}
-	batch, err := l.prepare(writes)
-	if err != nil {
+	if err := l.append(batch); err != nil {
 		return err
 	}
-	l.buffer = l.buffer[:0]
-	for _, r := range batch {
-		r.synced = uint32(l.size)
-		l.buffer = r.appendTo(l.buffer, place{l.segment, l.size + len(l.buffer)})
-	}
-	if _, err = l.file.WriteAt(l.buffer, int64(l.size)); err == nil {
-		err = l.file.Sync()
-	}
-	if err != nil {
-		// After a failed sync the kernel may call pages clean that never reached the disk, so leave the file.
-		return errors.Join(err, l.file.Truncate(int64(l.size)), l.Close())
-	}
 	if l.publish(batch, writes) {
+		// Damage to the last batch passes for a torn write, so follow this one with another before relying on it to delete files.
+		lane := writes[0].Lane
+		if witness := []record{voteRecord(lane, l.peek(lane).state)}; l.append(witness) == nil {
+			l.publish(witness, nil)
+		}
 		l.removeUnused()
 	}
 	return nil
+}
+
+// append writes and syncs a batch at the end of the open segment.
+func (l *Log) append(batch []record) error {
+	l.buffer = l.buffer[:0]
+	for _, r := range batch {
+		r.synced = uint32(l.synced)
+		l.buffer = r.appendTo(l.buffer, place{l.segment, l.size + len(l.buffer)})
+	}
+	_, err := l.file.WriteAt(l.buffer, int64(l.size))
+	if err == nil {
+		err = l.file.Sync()
+	}
+	if err == nil && l.synced == 0 {
+		err = l.fs.SyncDir(Dir)
+	}
+	// After a failed sync the kernel may call pages clean that never reached the disk, so a failure leaves the file.
+	switch {
+	case err == nil:
+		l.synced = l.size + len(l.buffer)
+		return nil
+	case l.synced == 0:
+		return errors.Join(err, l.Close(), l.fs.Remove(fileName(segmentPattern, l.segment)))
+	default:
+		return errors.Join(err, l.file.Truncate(int64(l.size)), l.Close())
+	}
 }
 
 // prepare turns writes into records, and saves the snapshot files that these refer to.
@@ -70,7 +93,7 @@ func (l *Log) prepare(writes []*Write) (batch []record, err error) {
 		if s := w.Snapshot; s != nil && s.Index > max(l.peek(w.Lane).base, bases[w.Lane]) {
 			bases[w.Lane] = s.Index
 			r := record{kind: kindSnapshot, lane: w.Lane, index: s.Index, term: s.Term, body: s.Data}
-			if err := writeFile(l.fs, fileName(snapshotPattern, w.Lane, s.Index), r.appendTo(nil, place{}), true); err != nil {
+			if err := disk.WriteFile(l.fs, fileName(snapshotPattern, w.Lane, s.Index), r.appendTo(nil, place{})); err != nil {
 				return nil, err
 			}
 			r.kind, r.body = kindBase, model.Marshal(s.Members)
@@ -81,7 +104,7 @@ func (l *Log) prepare(writes []*Write) (batch []record, err error) {
 		}
 		// The state comes last, so that a torn batch never leaves a commit index over entries that it was to replace.
 		if w.State != nil {
-			batch = append(batch, record{kind: kindVote, lane: w.Lane, body: model.Marshal(w.State.encoded())})
+			batch = append(batch, voteRecord(w.Lane, *w.State))
 		}
 	}
 	return batch, nil
@@ -109,7 +132,7 @@ func (l *Log) publish(batch []record, writes []*Write) (rebased bool) {
 	return rebased
 }
 
-// startSegment leaves the newest segment for a new one that begins with the directory.
+// startSegment leaves the newest segment for a new one that begins with the directory, which the first batch syncs.
 func (l *Log) startSegment() error {
 	directory := new(journalpb.LogDirectory)
 	for _, id := range l.laneIDs {
@@ -120,21 +143,21 @@ func (l *Log) startSegment() error {
 	if err := l.Close(); err != nil {
 		return err
 	}
-	file, err := createFile(l.fs, fileName(segmentPattern, l.nextSegment), first.appendTo(nil, place{segment: l.nextSegment}), true)
+	file, err := createFile(l.fs, fileName(segmentPattern, l.nextSegment), first.appendTo(nil, place{segment: l.nextSegment}))
 	if err != nil {
 		return err
 	}
 	if countSlots(l.slots) > 0 {
 		index := record{kind: kindIndex, body: model.Marshal(l.slots)}.appendTo(nil, place{segment: l.segment})
-		_ = writeFile(l.fs, fileName(indexPattern, l.segment), index, false) // readers can do without it
+		// Readers can do without the index file, so it is worth neither a sync nor a failure.
+		if file, err := createFile(l.fs, fileName(indexPattern, l.segment), index); err == nil {
+			_ = file.Close()
+		}
 		l.indexes.Add(l.segment, l.slots)
-	} else if l.segment != 0 && l.size > 0 {
-		// Retries on a failing disk would otherwise pile up segments that hold no entry.
-		_ = l.fs.Remove(fileName(segmentPattern, l.segment))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.file, l.size = file, first.size()
+	l.file, l.size, l.synced = file, first.size(), 0
 	l.segment, l.slots = l.nextSegment, new(journalpb.SegmentIndex)
 	l.nextSegment++
 	return nil
@@ -157,7 +180,7 @@ func (l *Log) patch(p *Patch) error {
 	for _, e := range entries {
 		data = entryRecord(p.Lane, e).appendTo(data, place{offset: len(data)})
 	}
-	if err := writeFile(l.fs, file.name(), data, true); err != nil {
+	if err := disk.WriteFile(l.fs, file.name(), data); err != nil {
 		return err
 	}
 	l.mu.Lock()
@@ -185,7 +208,8 @@ func (l *Log) removeUnused() {
 		var segment, index uint64
 		var p patchFile
 		switch {
-		case matches(name, segmentPattern, &segment) && !used[segment],
+		case path.Ext(name) == ".tmp",
+			matches(name, segmentPattern, &segment) && !used[segment],
 			matches(name, indexPattern, &segment) && !used[segment],
 			matches(name, snapshotPattern, &p.lane, &index) && index != l.peek(p.lane).base,
 			matches(name, patchPattern, &p.lane, &p.first, &p.last) && !slices.Contains(l.patches, p):

@@ -67,3 +67,26 @@ func TestGeneratedProgramsAgreeWithStarlarkGo(t *testing.T) {
 		t.Error("the generator no longer gives a useful mix of programs")
 	}
 }
+
+// BenchmarkAgainstStarlarkGo compiles and runs the same programs on both engines.
+func BenchmarkAgainstStarlarkGo(b *testing.B) {
+	for _, c := range []struct{ name, source string }{
+		{"ints", "def main():\n  x = 0\n  for i in range(200000): x = (x + i * 3) % 1000"},
+		{"floats", "def main():\n  x = 1.0\n  for i in range(200000): x = x * 0.5 + 1.0 / x"},
+		{"calls", "def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)\ndef main(): fib(24)"},
+		{"dicts", "def main():\n  d = {}\n  for i in range(50000):\n    k = 'k%d' % (i % 500)\n    d[k] = d.get(k, 0) + 1"},
+	} {
+		b.Run(c.name+"/vm", func(b *testing.B) {
+			for b.Loop() {
+				if r := runSource(b, c.source); r.err != nil {
+					b.Fatal(r.err)
+				}
+			}
+		})
+		b.Run(c.name+"/starlark-go", func(b *testing.B) {
+			for b.Loop() {
+				must(runReference(c.source))
+			}
+		})
+	}
+}

@@ -110,6 +110,33 @@ func TestWhatTheHostKeepsCountsAgainstTheLimit(t *testing.T) {
 	}
 }
 
+func TestValuesMadeByTheHost(t *testing.T) {
+	r := runSource(t, "x = 1")
+	m, fields := r.m, strings.Fields("r q p o n m l k j i h g f e d c b a")
+	values := make([]Value, len(fields))
+	values[0] = Int(5)
+	v := m.Tuple(m.String("s"), m.Bytes([]byte("b")), m.Ints([]int64{-1}), m.Floats([]float64{0.5}), m.Words([]uint64{16}), Value{})
+	if got := v.String(); got != `("s", b"b", ints([-1]), floats([0.5]), words([0x10]), None)` {
+		t.Errorf("got %s", got)
+	}
+	elems, _ := v.AsSlice()
+	wide := m.Struct(NewShape(fields...), values...)
+	data, _ := elems[1].AsBytes()
+	bits, _ := elems[4].AsArray()
+	five, _ := wide.Field("r").AsInt()
+	if _, isInt := elems[0].AsInt(); isInt || data != "b" || bits[0] != 16 || five != 5 || wide.Field("a") != None || !wide.Field("z").IsAbsent() {
+		t.Error("an accessor is wrong")
+	}
+	fuel, memory := m.Fuel(), m.Memory()
+	if m.Charge(7) != nil || m.Alloc(9) != nil || codeOf(m.Charge(MaxOpFuel+1)) != CodeCost ||
+		codeOf(m.Alloc(DefaultMemoryLimit+1)) != CodeMemory || m.Fuel() != fuel+7 || m.Memory() != memory+9 {
+		t.Error("the accounts are wrong")
+	}
+	if !m.Frozen() || !m.Program().Defines("x") || m.Program().Defines("main") {
+		t.Error("the globals are wrong")
+	}
+}
+
 const everyKind = `x = [None, True, -5, 1.5, "é" * 40, b"\xff", range(3), range(1, 9, 2), (1, ()), {"b": [], 1: 2},
 	set([3]), struct(b = 1, a = {}), ints([-1]), floats([math.nan]), words(2)]`
 

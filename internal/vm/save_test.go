@@ -138,7 +138,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		for r.step(2000) {
 			digest.Write(r.save())
 		}
-		fmt.Fprint(digest, r.notes, r.thread.Status(), r.save())
+		fmt.Fprintf(digest, "%v %v %v", r.notes, r.thread.Status(), r.save())
 	}
 	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "6d715f5e8b6fc03bcdd6a0a714af732f840e06003913947bae6db288c0055ff2" {
 		t.Errorf("digest %s", got)

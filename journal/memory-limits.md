@@ -1,0 +1,74 @@
+# Memory limits that survive a restore
+
+## The problem
+
+A cell has a memory limit, and reaching it is a logged fault. So two copies must reach it at the same
+instruction, even if one was restored from a checkpoint a moment ago. In early trials 7 of 19 runaway
+programs took starlark-go out of memory, and 3 still did with guards around it. The limit must also count
+live data: a handler makes about 400 bytes of garbage for each message, for days.
+
+## Options
+
+None of the losers was built.
+
+| Option | Why not |
+|---|---|
+| Go's own heap statistics | Differ between runs, and are shared by all cells |
+| Total allocation | Ends every long-lived job |
+| Reference counts | A cost on every register write, and cycles leak |
+| Measuring a process when it blocks | Work in proportion to its state, for every message |
+| **An allocation counter and a rare census** | Chosen |
+
+Each allocation adds its logical size to a counter, before it happens. When the counter passes a
+threshold, a census walks the globals and the host's roots, and the counter becomes the live size. Only
+that is held against the limit. The next threshold is the limit, or the live size plus half the limit if
+that is more; otherwise a cell just under its limit would be walked at every allocation. The census is
+charged as fuel. The counter and the threshold are saved.
+
+A census runs only between operations. In the middle of one, a half-built result is reachable only from Go
+variables; a census would miss it and reset the counter, and `json.decode` could then grow without
+bound. So one operation may allocate up to the limit on top of the threshold, and fails beyond that. Counted
+memory is thus at most 1.5 times the limit between operations, and 2.5 times inside one.
+
+## What a restore would have changed
+
+| Hazard | Answer |
+|---|---|
+| Equal strings may or may not share memory | Up to 64 bytes, a string has no identity and counts at each reference. A longer one is an object, and saving keeps its identity. |
+| Counting all strings by reference | Rejected: a list of 10,000 references to one circuit would count, and be saved, 10,000 times. |
+| Counting strings by content | Rejected: many equal copies would count as one. |
+| Long constants are shared by machines on other goroutines | Never marked, cost nothing, saved as an index |
+| A substring keeps its parent alive | Always copied |
+| Spare capacity of a list | Never counted; a census trims a list that is less than half full |
+| Stale registers above the top frame | Cleared on call and on return |
+| Fuel for each probe depends on a dict's layout | The layout is a function of the entries: linear probing, deletion by shifting back, size from the number of entries |
+| Structs may or may not share a shape | Names count for each struct, and are saved once by content |
+
+Tombstones in a dict's index were the first design. Adding and removing one key repeatedly would pile them
+into one run, and trip the limit on colliding keys in an honest program.
+
+Traversals number objects in an 8-byte header, not in a map. The numbers only grow, so nothing is ever
+cleared, and they affect no result.
+
+## Measured
+
+Nineteen programs each hoard one kind of value until a 512 KiB limit stops them. The Go heap that they
+keep is 0.77 to 1.94 times the limit. The worst are small structs made by `struct()` (1.94), short strings
+(1.78) and small sets (1.56). The first version of this test sampled the heap every 8,192 values and
+reported 0.00 for one program that never got that far; it now measures at the fault, and has a lower bound too.
+
+Garbage not yet collected comes on top, as Go's collector settings allow.
+
+With limits of 1,500 to 3,400 bytes, 133 of 337 test programs ran out of memory, each at the same
+instruction and with the same fuel whether it ran straight through or was restored after every instruction.
+
+A program that makes garbage beside a million shuffled small lists runs at 1.7 ns for each unit of fuel,
+censuses included.
+
+## Weak points
+
+- The error goes to whichever process is running when the census finds the excess, which need not be the
+  one that holds the memory.
+- While live data stays above the limit, every operation takes a census and fails. The host has to free
+  memory, or end the cell, before it does more.
+- A census cannot be paused. Near the default limit of 256 MiB it can cost several hundred million fuel.

@@ -114,6 +114,14 @@ func (l *lane) end() {
 	l.run()
 }
 
+// restore ends the epoch, and goes on from its checkpoint.
+func (l *lane) restore() {
+	l.end()
+	var err error
+	l.set, err = shard.Load(l.checkpoints[l.epoch], programs, &l.collector)
+	must(l.t, err)
+}
+
 func runAll(set *shard.Set) {
 	for more := true; more; {
 		more = set.Run(1 << 40)

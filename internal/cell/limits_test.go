@@ -76,10 +76,47 @@ func TestRunawaysEndAsTheSameFault(t *testing.T) {
 					t.Fatalf("ended as %v with %v, want a limit: %s", ended, failure, c.want)
 				}
 			}
-			if !slices.EqualFunc(runs[0].blocks, runs[1].blocks, func(a, b block) bool { return a.CellDigest == b.CellDigest }) {
+			if !sameBlocks(runs[0], runs[1]) {
 				t.Fatal("slicing changed the records")
 			}
 		})
+	}
+}
+
+func sameBlocks(a, b *lane) bool {
+	return slices.EqualFunc(a.blocks, b.blocks, func(a, b block) bool { return a.CellDigest == b.CellDigest })
+}
+
+// Random runs seldom pause at these points.
+func TestPausesIgnoreSlicing(t *testing.T) {
+	for name, c := range map[string]struct {
+		source     string
+		millicores uint32
+	}{
+		"fuel ends among host calls": {"def main(args):\n    for i in range(100000):\n        emit('i', i)", 1},
+		"a delivery fills the epoch": {`
+def main(args):
+    for _ in range(4):
+        emit_each("a", words(524200))
+    began, early = now(), 0
+    for i in range(1000):
+        send(0, i)
+        recv()
+        mix(i, 10)
+        early += int(now() == began)
+    return early
+`, 0},
+	} {
+		var runs [2]*lane
+		for i, slice := range []int64{1 << 40, 1} {
+			runs[i] = started(t, c.source, &reprisev1.JobSpec{Millicores: c.millicores})
+			if ended, _ := runs[i].outcome(slice); ended.State != reprisev1.JobState_JOB_STATE_SUCCEEDED || len(runs[i].blocks) < 2 {
+				t.Fatalf("%s: ended as %v after %d epochs", name, ended.State, len(runs[i].blocks))
+			}
+		}
+		if !sameBlocks(runs[0], runs[1]) {
+			t.Errorf("%s: slicing changed the records", name)
+		}
 	}
 }
 
@@ -158,8 +195,13 @@ func TestAFullEpochPausesTheCell(t *testing.T) {
 
 func TestAFloodIsRejectedAndTheJobLives(t *testing.T) {
 	l := started(t, "def main(args):\n    sleep(1)\n    n = 0\n    while recv(timeout=0):\n        n += 1\n    return n", &reprisev1.JobSpec{MemoryMib: 1})
-	for range 100 {
-		l.client(job1, model.Item{Payload: make([]byte, 50_000)})
+	l.checkpoint = true
+	for range 20 { // what the mailboxes hold must count after a restore, too
+		l.mark(1)
+		for range 5 {
+			l.client(job1, model.Item{Payload: make([]byte, 50_000)})
+		}
+		l.restore()
 	}
 	ended, _ := l.outcome(1 << 40)
 	if got := ended.GetResult().GetJson(); got != "10" || l.count(record.KindRejection) != 90 {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/shard"
 )
 
 var update = flag.Bool("update", false, "rewrite the expected output of the scenarios")
@@ -90,9 +89,7 @@ func play(t *testing.T, text string, restore bool) string {
 		case strings.HasPrefix(line, ">"):
 			s.playEpoch(strings.TrimSpace(line[1:]))
 			if restore {
-				var err error
-				s.set, err = shard.Load(s.checkpoints[s.epoch], programs, &s.collector)
-				must(t, err)
+				s.restore()
 			}
 		}
 	}

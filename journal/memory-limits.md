@@ -44,7 +44,7 @@ memory is thus at most 1.5 times the limit between operations, and 2.5 times ins
 | Fuel for each probe depends on a dict's layout | The layout is a function of the entries: linear probing, deletion by shifting back, size from the number of entries |
 | Structs may or may not share a shape | Names count for each struct, and are saved once by content |
 
-Tombstones in a dict's index were the first design. Adding and removing one key repeatedly would pile them
+Tombstones in a dict's index were the first plan, dropped before any code. Adding and removing one key repeatedly would pile them
 into one run, and trip the limit on colliding keys in an honest program.
 
 Traversals number objects in an 8-byte header, not in a map. The numbers only grow, so nothing is ever

@@ -8,6 +8,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
@@ -117,8 +119,11 @@ func (a *Archive) connect(ctx context.Context) error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err != nil || a.bucket != nil {
-		return errors.Join(err, bucket.Close())
+	if err != nil {
+		return errors.Join(fmt.Errorf("archive %s: %w", a.location, err), bucket.Close())
+	}
+	if a.bucket != nil {
+		return bucket.Close()
 	}
 	a.bucket, a.origin, a.parent = bucket, origin, parent
 	return nil
@@ -187,18 +192,29 @@ func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error
 	return nil
 }
 
+// reading stops the S3 library from logging every read that comes without a
+// checksum of the store's. All that is read has one of ours.
+var reading = &blob.ReaderOptions{BeforeRead: func(as func(any) bool) error {
+	var options *[]func(*s3.Options)
+	if as(&options) {
+		*options = append(*options, func(o *s3.Options) { o.DisableLogOutputChecksumValidationSkipped = true })
+	}
+	return nil
+}}
+
 // readMessage reads a small object, which is a message and its checksum.
 func readMessage(ctx context.Context, bucket *blob.Bucket, key string, into proto.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	data, err := bucket.ReadAll(ctx, key)
+	var object bytes.Buffer
+	err := bucket.Download(ctx, key, &object, reading)
 	if gcerrors.Code(err) == gcerrors.NotFound {
 		return fmt.Errorf("%s is %w", key, ErrMissing)
 	}
 	if err != nil {
 		return err
 	}
-	size := len(data) - 4
+	data, size := object.Bytes(), object.Len()-4
 	if size <= 0 || index.Checksum(data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
 		return damaged(key)
 	}

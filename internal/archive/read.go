@@ -52,7 +52,7 @@ func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt
 func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	reader, err := a.bucket.NewRangeReader(ctx, key, int64(offset), int64(size), nil)
+	reader, err := a.bucket.NewRangeReader(ctx, key, int64(offset), int64(size), reading)
 	if err != nil {
 		return nil, fmt.Errorf("archive %s: %w", a.location, err)
 	}

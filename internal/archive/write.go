@@ -121,7 +121,7 @@ func (a *Archive) verify(ctx context.Context, receipt *historypb.Receipt) error 
 		return err
 	}
 	sum := sha256.New()
-	if err := a.bucket.Download(ctx, receipt.Object, sum, nil); err != nil {
+	if err := a.bucket.Download(ctx, receipt.Object, sum, reading); err != nil {
 		return err
 	}
 	if !bytes.Equal(sum.Sum(nil), receipt.Sha256) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"sort"
 
@@ -91,7 +92,9 @@ func (l *Lane) segment(number uint64) (segment, error) {
 
 func (l *Lane) readRow(number uint64) (*historypb.Summary, error) {
 	row := make([]byte, RowBytes)
-	if _, err := l.rows.ReadAt(row, int64(number)*RowBytes); err != nil {
+	if _, err := l.rows.ReadAt(row, int64(number)*RowBytes); errors.Is(err, fs.ErrClosed) {
+		return nil, fmt.Errorf("%w: it has stopped", history.ErrBehind)
+	} else if err != nil {
 		return nil, errDamaged
 	}
 	return ReadSummary(row, l.Lane, number)

@@ -1,0 +1,135 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+)
+
+// startSeaweed runs SeaweedFS on loopback, and returns the address of its S3 API.
+func startSeaweed(t *testing.T) string {
+	binary, err := exec.LookPath("weed")
+	if err != nil {
+		t.Skip("SeaweedFS is not installed: put weed on the PATH")
+	}
+	dir := t.TempDir()
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": filepath.Join(dir, "none"), "AWS_SHARED_CREDENTIALS_FILE": filepath.Join(dir, "none"),
+	} {
+		t.Setenv(name, value)
+	}
+	args := []string{
+		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
+		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3.port.iceberg=0", "-master.electionTimeout=1s",
+		"-filer.localSocket=" + filepath.Join(dir, "filer"), "-s3.localSocket=" + filepath.Join(dir, "s3"),
+	}
+	var (
+		address   string
+		listeners []net.Listener
+	)
+	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		address, listeners = listener.Addr().String(), append(listeners, listener)
+		args = append(args, "-"+flag+"="+strings.TrimPrefix(address, "127.0.0.1:"))
+	}
+	for _, listener := range listeners {
+		listener.Close()
+	}
+	var output bytes.Buffer
+	server := exec.Command(binary, args...)
+	server.Dir, server.Stdout, server.Stderr = dir, &output, &output
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = server.Process.Kill()
+		if _ = server.Wait(); t.Failed() {
+			t.Log(output.String())
+		}
+	})
+	return address
+}
+
+func bucketURL(bucket, address string) string {
+	return "s3://" + bucket + "?region=us-east-1&use_path_style=true&endpoint=http://" + address
+}
+
+func createBucket(t *testing.T, name, address string) string {
+	a, err := Open(bucketURL(name, address))
+	if err != nil {
+		t.Fatal(err)
+	}
+	bucket, err := a.openBucket(t.Context())
+	var client *s3.Client
+	if err != nil || !bucket.As(&client) {
+		t.Fatal(err)
+	}
+	defer bucket.Close()
+	historytest.Eventually(t, "SeaweedFS to start", func() bool {
+		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name}, func(o *s3.Options) { o.RetryMaxAttempts = 1 })
+		return err == nil
+	})
+	return a.Location()
+}
+
+func TestSeaweedFS(t *testing.T) {
+	address := startSeaweed(t)
+	t.Run("round trip", func(t *testing.T) { checkRoundTrip(t, createBucket(t, "sound", address)) })
+
+	t.Run("objects of many parts", func(t *testing.T) {
+		script := historytest.NewScript(1, 1, 0, 30, 300<<10)
+		r := startReplica(t, createBucket(t, "large", address), script, replicaOptions{})
+		historytest.Eventually(t, "the log to shrink", func() bool { return r.first() > 1 })
+		if receipt, _, err := r.Archive.receipt(t.Context(), segmentID{1, 0}); err != nil || len(receipt.Frames) < 3 {
+			t.Fatalf("got receipt %v, %v", receipt, err)
+		}
+		script.Check(t, r.Index, 1, 30, script.Cell(3))
+	})
+
+	t.Run("a store that returns other bytes gets no receipt", func(t *testing.T) {
+		createBucket(t, "faulty", address)
+		var mended atomic.Bool
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+		proxy.ModifyResponse = func(response *http.Response) error {
+			if mended.Load() || response.Request.Method != http.MethodGet || response.StatusCode != http.StatusOK {
+				return nil
+			}
+			body, err := io.ReadAll(response.Body)
+			if err == nil {
+				body[len(body)/2] ^= 1
+			}
+			// Without the store's own checksum, only reading back can notice.
+			for name := range response.Header {
+				if strings.HasPrefix(name, "X-Amz-Checksum") {
+					response.Header.Del(name)
+				}
+			}
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			return err
+		}
+		front := httptest.NewServer(proxy)
+		t.Cleanup(front.Close)
+		r := startReplica(t, bucketURL("faulty", front.Listener.Addr().String()), historytest.NewScript(1, 1, 0, lastEpoch, 100), replicaOptions{})
+		r.awaitProblem(t, "returned other bytes")
+		mended.Store(true)
+		r.awaitCompacted(t)
+		r.checkAnswers(t)
+	})
+}

@@ -44,6 +44,33 @@ func ProgramHash(p *journalpb.Program) []byte {
 
 func timestamp(t model.Time) *timestamppb.Timestamp { return timestamppb.New(time.Unix(0, int64(t))) }
 
+// admitWaiting takes submissions in order, while the epoch has room for their programs.
+func (g *Grid) admitWaiting() {
+	for len(g.admissions) > 0 {
+		s := g.admissions[0]
+		program := s.Program
+		if stored, known := g.programs.Get(string(s.ProgramHash)); known && program == nil {
+			program = stored.Program
+		}
+		// One that could never fit will be refused, which takes no room.
+		if size := startSize(program, s.Spec) * partCount(s.Spec); size <= startBudget {
+			if g.out.startBytes+size > startBudget {
+				return
+			}
+			g.out.startBytes += size
+		}
+		g.admissions[0] = nil
+		g.admissions = g.admissions[1:]
+		g.submit(s)
+	}
+}
+
+// startSize is at least the size of the decision that starts one part.
+func startSize(program *journalpb.Program, spec *reprisev1.JobSpec) int {
+	const overhead, perLink = 2 * maxName, 32 + maxName
+	return overhead + proto.Size(program) + proto.Size(spec) + perLink*len(spec.GetLinks())
+}
+
 func (g *Grid) submit(s *journalpb.Submit) {
 	if g.isRetry(s) {
 		return
@@ -104,15 +131,15 @@ func (g *Grid) admit(s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
 	if start.Program, r = g.resolveProgram(s); r != nil {
 		return r
 	}
-	size := proto.Size(start.Program) + proto.Size(s.Spec)
+	size := startSize(start.Program, s.Spec)
 	switch {
 	case size > MaxSubmit:
 		return refuse(reprisev1.Reason_REASON_LIMIT,
 			"the program and its arguments take %d bytes, over the limit of %d; send large data as messages", size, MaxSubmit)
-	case size*partCount(s.Spec) > maxStartBytes:
+	case size*partCount(s.Spec) > startBudget:
 		return refuse(reprisev1.Reason_REASON_LIMIT,
 			"%d parts of %d bytes each pass the limit of %d; use fewer parts, or send large data as messages",
-			partCount(s.Spec), size, maxStartBytes)
+			partCount(s.Spec), size, startBudget)
 	case g.jobs.Len()-len(g.ended) > maxLiveJobs:
 		return refuse(reprisev1.Reason_REASON_LIMIT, "the grid is running its limit of %d jobs; submit again later", maxLiveJobs)
 	case !g.mayCharge(s.Owner, s.Spec.Project):

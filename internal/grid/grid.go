@@ -24,6 +24,7 @@ type Grid struct {
 	groups        map[groupKey]*btree.Map[model.JobID, *job]
 	programs      btree.Map[string, *journalpb.GridProgram]
 	programBytes  int
+	admissions    []*journalpb.Submit
 
 	agents   btree.Map[model.NodeID, *agent]
 	devices  btree.Map[string, *device]
@@ -37,6 +38,8 @@ type Grid struct {
 
 	inputs []input
 	out    output
+	// backlogged are the parts with deferred decisions.
+	backlogged []*part
 }
 
 // input is a decoded input that waits for its seal. It is malformed if it holds no message.
@@ -110,6 +113,7 @@ func (g *Grid) Seal(seal model.Seal) *Outcome {
 		g.forgetPrograms()
 	}
 	g.resumeDeferred()
+	g.admitWaiting()
 	for i := range g.inputs {
 		g.execute(&g.inputs[i])
 	}
@@ -159,7 +163,8 @@ const accepted = reprisev1.Reason_REASON_UNSPECIFIED
 func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	switch kind := in.control.Kind.(type) {
 	case *journalpb.Control_Submit:
-		g.submit(kind.Submit)
+		g.admissions = append(g.admissions, kind.Submit)
+		g.admitWaiting()
 	case *journalpb.Control_Cancel:
 		return g.cancel(model.JobID(kind.Cancel))
 	case *journalpb.Control_Finish:

@@ -51,8 +51,9 @@ type part struct {
 	// withheld is overlay: the reservations that wait for their device, even past their end.
 	withheld btree.Map[uint64, *reservation]
 
-	decisions []byte
-	deferred  [][]byte
+	decisions   []byte
+	answerBytes int
+	deferred    [][]byte
 }
 
 type groupKey struct{ owner, group string }
@@ -159,8 +160,8 @@ func (g *Grid) cancel(id model.JobID) reprisev1.Reason {
 }
 
 func (g *Grid) stop(j *job, state reprisev1.JobState) {
-	j.stopped = true
 	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: state}}, j.parts...)
+	j.stopped = true
 }
 
 func (g *Grid) finish(id model.JobID) reprisev1.Reason {

@@ -20,8 +20,6 @@ const (
 	// MaxSubmit is the most bytes in a job's program and spec together.
 	MaxSubmit = 8 << 20
 
-	// maxStartBytes bounds the program and spec times the parts, each of which gets a copy.
-	maxStartBytes   = 64 << 20
 	maxLiveJobs     = 1 << 20
 	maxName         = 256
 	maxNames        = 1024
@@ -29,9 +27,12 @@ const (
 	maxDetail       = 16 << 10
 	maxJobFaults    = 256
 
-	// decisionBudget is what one cell is sent in one epoch. The rest of
-	// model.MaxBody is kept for an order to stop, which must not wait.
-	decisionBudget = 12 << 20
+	// An epoch's decisions for a lane are one entry of that lane, so they are
+	// bounded. startBudget is for programs and specs, of which each part gets a
+	// copy, and answerBudget for all else. cellBudget is one cell's share of that.
+	startBudget  = 24 << 20
+	answerBudget = 16 << 20
+	cellBudget   = 2 << 20
 
 	// retention is how long ended jobs, their request ids, faults and programs are kept.
 	retention = model.Time(10 * time.Minute)

@@ -37,6 +37,7 @@ func Load(saved []byte) (*Grid, error) {
 func (g *Grid) load(state *journalpb.GridState) error {
 	g.seal = model.Seal{Epoch: model.Epoch(state.Epoch), Time: model.Time(state.Time)}
 	g.lastInput, g.lastJob = state.LastInput, model.JobID(state.LastJob)
+	g.admissions = state.Admissions
 	for _, p := range state.Programs {
 		g.keepProgram(p)
 	}
@@ -150,7 +151,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	for i, p := range j.parts {
 		p.ended, p.idle, p.deferred = saved.Parts[i].Ended, saved.Parts[i].Idle, saved.Parts[i].Deferred
 		if len(p.deferred) > 0 {
-			g.out.backlogged = append(g.out.backlogged, p)
+			g.backlogged = append(g.backlogged, p)
 		}
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
 			return err

@@ -2,7 +2,6 @@ package grid
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -37,16 +36,8 @@ type output struct {
 	faults        []*fault
 	draining      []*job
 	tokensChanged bool
-	// backlogged are the parts with deferred decisions. It alone outlives the epoch.
-	backlogged []*part
-}
-
-func marshal(buf []byte, m proto.Message) []byte {
-	buf, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(buf, m)
-	if err != nil {
-		panic(fmt.Sprintf("grid: cannot encode its own %T: %v", m, err))
-	}
-	return buf
+	// What the epoch has used of its budgets.
+	startBytes, answerBytes int
 }
 
 func (g *Grid) record(r *reprisev1.Record) {
@@ -65,46 +56,62 @@ func (g *Grid) reject(in *input, reason reprisev1.Reason) {
 // tell sends a decision to parts of a job, leaving out those that have ended.
 func (g *Grid) tell(d *journalpb.Decision, parts ...*part) {
 	// Encoded lists can be joined by appending them.
-	encoded := marshal(nil, &journalpb.Decisions{Decisions: []*journalpb.Decision{d}})
-	urgent := d.GetStop() != 0 || d.GetFault().GetAction() == reprisev1.Action_ACTION_TERMINATE
+	encoded := model.Marshal(&journalpb.Decisions{Decisions: []*journalpb.Decision{d}})
+	stops := d.GetStop() != 0 || d.GetFault().GetAction() == reprisev1.Action_ACTION_TERMINATE
 	for _, p := range parts {
-		if !p.ended {
-			g.enqueue(p, encoded, urgent)
+		switch {
+		case p.ended:
+		// A start has a budget of its own, and the first order to stop must not wait.
+		case d.GetStart() != nil || stops && !p.job.stopped:
+			g.deliver(p, encoded)
+		default:
+			g.answer(p, encoded)
 		}
 	}
 }
 
-// enqueue defers what does not fit into this epoch, so that a cell that floods
-// the grid delays only its own answers.
-func (g *Grid) enqueue(p *part, encoded []byte, urgent bool) {
-	size := len(p.decisions) + len(encoded)
-	fits := len(p.deferred) == 0 && size <= decisionBudget || urgent && size < model.MaxBody
-	switch {
-	case !fits:
-		p.deferred = append(p.deferred, encoded)
-	case p.decisions == nil:
-		p.decisions = slices.Clip(encoded)
-		g.out.told = append(g.out.told, p)
-	default:
-		p.decisions = append(p.decisions, encoded...)
+// answer defers what does not fit into this epoch, so that a cell that floods
+// the grid delays only itself.
+func (g *Grid) answer(p *part, encoded []byte) {
+	if len(p.deferred) == 0 && p.answerBytes < cellBudget && g.out.answerBytes < answerBudget {
+		p.answerBytes += len(encoded)
+		g.out.answerBytes += len(encoded)
+		g.deliver(p, encoded)
+		return
 	}
+	if len(p.deferred) == 0 {
+		g.backlogged = append(g.backlogged, p)
+	}
+	p.deferred = append(p.deferred, encoded)
 }
 
+func (g *Grid) deliver(p *part, encoded []byte) {
+	if p.decisions == nil {
+		p.decisions = slices.Clip(encoded)
+		g.out.told = append(g.out.told, p)
+		return
+	}
+	p.decisions = append(p.decisions, encoded...)
+}
+
+func byCell(a, b *part) int { return cmp.Compare(a.cell, b.cell) }
+
 func (g *Grid) resumeDeferred() {
-	for _, p := range g.out.backlogged {
+	backlogged := g.backlogged
+	g.backlogged = nil
+	slices.SortFunc(backlogged, byCell)
+	for _, p := range backlogged {
 		deferred := p.deferred
 		p.deferred = nil
 		for _, encoded := range deferred {
-			g.enqueue(p, encoded, false)
+			g.answer(p, encoded)
 		}
 	}
-	g.out.backlogged = nil
 }
 
 func (g *Grid) flush() *Outcome {
 	outcome := &Outcome{TokensChanged: g.out.tokensChanged}
-	var backlogged []*part
-	slices.SortFunc(g.out.told, func(a, b *part) int { return cmp.Compare(a.cell, b.cell) })
+	slices.SortFunc(g.out.told, byCell)
 	for _, p := range g.out.told {
 		outcome.Decisions = append(outcome.Decisions,
 			model.Input{Kind: model.KindDecision, Cell: p.cell, Epoch: g.Epoch(), Body: p.decisions})
@@ -112,16 +119,13 @@ func (g *Grid) flush() *Outcome {
 		g.record(&reprisev1.Record{Kind: &reprisev1.Record_Sent{Sent: &reprisev1.Sent{
 			To: &reprisev1.Sent_Cell{Cell: uint64(p.cell)}, Fingerprint: model.Checksum(p.decisions),
 		}}})
-		p.decisions = nil
-		if len(p.deferred) > 0 {
-			backlogged = append(backlogged, p)
-		}
+		p.decisions, p.answerBytes = nil, 0
 	}
 	for _, a := range g.out.agents {
 		outcome.Schedules = append(outcome.Schedules, a.takeChanges())
 	}
 	for _, j := range g.out.jobs {
-		j.changed, j.encodedInfo = false, marshal(nil, j.info)
+		j.changed, j.encodedInfo = false, model.Marshal(j.info)
 		outcome.Jobs = append(outcome.Jobs, proto.CloneOf(j.info))
 	}
 	for _, f := range g.out.faults {
@@ -129,6 +133,6 @@ func (g *Grid) flush() *Outcome {
 		outcome.Faults = append(outcome.Faults, f.snapshot())
 	}
 	outcome.Records = g.out.records
-	g.out = output{backlogged: backlogged}
+	g.out = output{}
 	return outcome
 }

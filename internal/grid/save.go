@@ -17,7 +17,7 @@ func (g *Grid) Save() []byte {
 	state := &journalpb.GridState{
 		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
 		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
-		Jobs: make([]*journalpb.GridJob, 0, g.jobs.Len()),
+		Admissions: g.admissions, Jobs: make([]*journalpb.GridJob, 0, g.jobs.Len()),
 	}
 	for _, a := range g.agents.Values() {
 		state.Agents = append(state.Agents, &journalpb.GridAgent{
@@ -48,7 +48,7 @@ func (g *Grid) Save() []byte {
 	for _, f := range g.faults.Values() {
 		state.Faults = append(state.Faults, &journalpb.GridFault{Fault: f.info, KeepUntil: int64(f.keepUntil)})
 	}
-	return marshal(nil, state)
+	return model.Marshal(state)
 }
 
 const spentRequestBytes = len(requestKey{}) + 8 + 8

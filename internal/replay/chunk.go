@@ -106,11 +106,7 @@ func (r *reader) checkpoint(ctx context.Context, lane model.LaneID, shard int) (
 
 // recorded reports whether a divergence has made a crossing's carried bytes an input of their own.
 func (r *reader) recorded(in *model.Input) bool {
-	source := model.CellID(in.Source)
-	return slices.ContainsFunc(r.head.Divergences, func(d *journalpb.Divergence) bool {
-		return d.Lane == uint32(source.Lane()) && int(d.Shard) == source.Shard() &&
-			d.FromEpoch <= uint64(in.Epoch) && uint64(in.Epoch) <= d.ThroughEpoch
-	})
+	return !history.Derivable(in, r.head.Divergences)
 }
 
 // each calls do with every number below n, and returns the first error.

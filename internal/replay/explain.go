@@ -98,8 +98,12 @@ func describeRecord(records []record.Packed, i int) string {
 	return text
 }
 
-// explainStall blames the sender of a crossing that was stamped in an epoch and could not be derived.
-func explainStall(epoch model.Epoch, s *journalpb.ReplayStall) *reprisev1.Divergence {
+// explainStalls blames the sender of a crossing that was stamped in an epoch and could not be derived.
+func explainStalls(epoch model.Epoch, stalls []*journalpb.ReplayStall) (*reprisev1.Divergence, error) {
+	if len(stalls) == 0 {
+		return nil, fmt.Errorf("the history is damaged: epoch %d stamps one crossing twice", epoch)
+	}
+	s := rootStall(stalls)
 	describe := func(epoch, check uint64) string {
 		return fmt.Sprintf("crossing %d to %v, sent in epoch %d with checksum %016x", s.Seq, model.CellID(s.Cell), epoch, check)
 	}
@@ -108,5 +112,5 @@ func explainStall(epoch model.Epoch, s *journalpb.ReplayStall) *reprisev1.Diverg
 	if s.Sent {
 		d.Replayed = describe(s.DerivedEpoch, s.DerivedCheck)
 	}
-	return d
+	return d, nil
 }

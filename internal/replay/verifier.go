@@ -104,7 +104,7 @@ func (v *verifier) step() (more bool) {
 func (v *verifier) explain(ctx context.Context, gridStalls []*journalpb.ReplayStall) (*reprisev1.Divergence, error) {
 	epoch, src := v.next(), v.run.reader.src
 	if len(v.open) == 0 {
-		return explainStall(epoch, rootStall(gridStalls)), nil
+		return explainStalls(epoch, gridStalls)
 	}
 	e := v.open[0]
 	var saved []model.CellDigest
@@ -127,7 +127,7 @@ func (v *verifier) explain(ctx context.Context, gridStalls []*journalpb.ReplaySt
 		return m.explain(ctx, src), nil
 	}
 	if v.differing == nil {
-		return explainStall(epoch, rootStall(v.stalls)), nil
+		return explainStalls(epoch, v.stalls)
 	}
 	d := divergenceAt(epoch, model.Grid)
 	d.Recorded = fmt.Sprintf("epoch hash %x", e.saved)

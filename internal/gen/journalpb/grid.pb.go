@@ -42,6 +42,8 @@ type GridState struct {
 	Programs      []*GridProgram `protobuf:"bytes,12,rep,name=programs,proto3" json:"programs,omitempty"`
 	Tokens        []*Token       `protobuf:"bytes,13,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	Projects      []*GridProject `protobuf:"bytes,14,rep,name=projects,proto3" json:"projects,omitempty"`
+	// Submissions that wait for an epoch with room for their programs.
+	Admissions    []*Submit `protobuf:"bytes,15,rep,name=admissions,proto3" json:"admissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *GridState) GetTokens() []*Token {
 func (x *GridState) GetProjects() []*GridProject {
 	if x != nil {
 		return x.Projects
+	}
+	return nil
+}
+
+func (x *GridState) GetAdmissions() []*Submit {
+	if x != nil {
+		return x.Admissions
 	}
 	return nil
 }
@@ -749,7 +758,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xca\x04\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\x86\x05\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -766,7 +775,10 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x06faults\x18\v \x03(\v2\x1d.reprise.journal.v1.GridFaultR\x06faults\x12;\n" +
 	"\bprograms\x18\f \x03(\v2\x1f.reprise.journal.v1.GridProgramR\bprograms\x121\n" +
 	"\x06tokens\x18\r \x03(\v2\x19.reprise.journal.v1.TokenR\x06tokens\x12;\n" +
-	"\bprojects\x18\x0e \x03(\v2\x1f.reprise.journal.v1.GridProjectR\bprojects\"~\n" +
+	"\bprojects\x18\x0e \x03(\v2\x1f.reprise.journal.v1.GridProjectR\bprojects\x12:\n" +
+	"\n" +
+	"admissions\x18\x0f \x03(\v2\x1a.reprise.journal.v1.SubmitR\n" +
+	"admissions\"~\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -842,14 +854,15 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridProgram)(nil),     // 6: reprise.journal.v1.GridProgram
 	(*GridProject)(nil),     // 7: reprise.journal.v1.GridProject
 	(*Token)(nil),           // 8: reprise.journal.v1.Token
-	(reprisev1.Domain)(0),   // 9: reprise.v1.Domain
-	(*Maintenance)(nil),     // 10: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0), // 11: reprise.v1.JobState
-	(reprisev1.Reason)(0),   // 12: reprise.v1.Reason
-	(*Idle)(nil),            // 13: reprise.journal.v1.Idle
-	(*reprisev1.Fault)(nil), // 14: reprise.v1.Fault
-	(*Program)(nil),         // 15: reprise.journal.v1.Program
-	(*Quota)(nil),           // 16: reprise.journal.v1.Quota
+	(*Submit)(nil),          // 9: reprise.journal.v1.Submit
+	(reprisev1.Domain)(0),   // 10: reprise.v1.Domain
+	(*Maintenance)(nil),     // 11: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0), // 12: reprise.v1.JobState
+	(reprisev1.Reason)(0),   // 13: reprise.v1.Reason
+	(*Idle)(nil),            // 14: reprise.journal.v1.Idle
+	(*reprisev1.Fault)(nil), // 15: reprise.v1.Fault
+	(*Program)(nil),         // 16: reprise.journal.v1.Program
+	(*Quota)(nil),           // 17: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
@@ -859,20 +872,21 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	6,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
 	8,  // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
 	7,  // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	9,  // 7: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	10, // 8: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	4,  // 9: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	11, // 10: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	12, // 11: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	13, // 12: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	14, // 13: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	15, // 14: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	16, // 15: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	10, // 8: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	11, // 9: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	4,  // 10: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	12, // 11: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	13, // 12: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	14, // 13: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	15, // 14: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	16, // 15: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	17, // 16: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }

@@ -1,0 +1,165 @@
+package replay
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const excuseExposed = "exposed"
+
+// channel is something that jobs share, through which one can change another's run.
+type channel struct{ kind, owner, name string }
+
+// contact is a job's use of a channel.
+type contact struct {
+	job     model.JobID
+	channel channel
+}
+
+// exposure follows the paths from a fault's scope, forward in time. A job that
+// has been reached taints the channels that it writes to, and a job that reads
+// a tainted channel is reached. It never asks whether a job really changed, so
+// a leak by any other way is left without an excuse.
+type exposure struct {
+	grid *grid.Grid
+	// reached holds the excuse of each job that has one.
+	reached map[model.JobID]string
+	tainted map[channel]bool
+
+	// reads and writes are the contacts that last while a job is live, and projects says who pays.
+	reads, writes []contact
+	projects      map[model.JobID]string
+	ended         map[model.JobID]bool
+	// asked are the present epoch's bookings and claims.
+	asked []contact
+	// settled is how many jobs and channels had been reached when lasting contacts were last followed.
+	settled int
+}
+
+func newExposure(g *grid.Grid, reached map[model.JobID]string) *exposure {
+	return &exposure{
+		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID]string{}, ended: map[model.JobID]bool{},
+	}
+}
+
+func deviceChannel(name string) channel { return channel{kind: "device", name: name} }
+
+func domainChannel(domain reprisev1.Domain) channel {
+	return channel{kind: "domain", name: domain.String()}
+}
+
+func successorChannel(job uint64) channel {
+	return channel{kind: "replaces", name: strconv.FormatUint(job, 10)}
+}
+
+func (e *exposure) noteJob(job *reprisev1.Job) {
+	id, spec := model.JobID(job.Id), job.Spec
+	if job.EndEpoch != 0 {
+		e.ended[id] = true
+	}
+	if _, known := e.projects[id]; known {
+		return
+	}
+	e.projects[id], e.settled = cmp.Or(spec.Project, job.Owner), -1
+	for _, name := range append(slices.Clone(spec.Links), spec.Serves) {
+		if name != "" {
+			c := contact{id, channel{kind: "service", name: name}}
+			e.reads, e.writes = append(e.reads, c), append(e.writes, c)
+		}
+	}
+	group := contact{id, channel{"group", job.Owner, spec.Group}}
+	if spec.Serves == "" {
+		e.reads = append(e.reads, group)
+	}
+	if spec.OnFault == reprisev1.OnFault_ON_FAULT_ABORT_OWNER {
+		e.writes = append(e.writes, group)
+	}
+	e.writes = append(e.writes, contact{id, successorChannel(job.Id)})
+	if spec.Replaces != 0 {
+		e.reads = append(e.reads, contact{id, successorChannel(spec.Replaces)})
+	}
+}
+
+func (e *exposure) noteRequests(in *model.Input) {
+	var requests journalpb.Requests
+	if proto.Unmarshal(in.Body, &requests) != nil {
+		return // the grid rejects it
+	}
+	for _, request := range requests.Requests {
+		if book := cmp.Or(request.GetBook(), request.GetClaim()); book != nil {
+			asked := contact{model.CellID(in.Source).Job(), deviceChannel(book.Device)}
+			if book.Device == "" {
+				asked.channel = domainChannel(book.Domain)
+			}
+			e.asked = append(e.asked, asked)
+		}
+	}
+}
+
+// spread follows every path as far as it leads in one epoch, given the grid's records of both runs.
+func (e *exposure) spread(records []*reprisev1.Record) {
+	reads, writes := e.asked, []contact(nil)
+	e.asked = nil
+	defer e.dropEnded()
+	if len(e.reached) == 0 {
+		return
+	}
+	domains, quotas := map[string]reprisev1.Domain{}, map[string]bool{}
+	for _, d := range e.grid.Query(&journalpb.Query{Kind: &journalpb.Query_Devices{}}).Devices {
+		domains[d.Name] = d.Domain
+	}
+	for _, usage := range e.grid.Query(&journalpb.Query{Kind: &journalpb.Query_Usage{}}).Usage {
+		quotas[usage.Quota.Project] = true
+	}
+	for _, r := range records {
+		event := r.GetReservation()
+		if event == nil {
+			continue
+		}
+		id := model.JobID(event.Job)
+		writes = append(writes, contact{id, deviceChannel(event.Device)}, contact{id, domainChannel(domains[event.Device])})
+		if project := e.projects[id]; quotas[project] {
+			c := contact{id, channel{kind: "project", name: project}}
+			reads, writes = append(reads, c), append(writes, c)
+		}
+	}
+	for size := -1; size != e.size(); {
+		size = e.size()
+		e.follow(reads, writes)
+		if e.settled != e.size() {
+			e.settled = e.size()
+			e.follow(e.reads, e.writes)
+		}
+	}
+}
+
+func (e *exposure) dropEnded() {
+	if len(e.ended) > 0 {
+		over := func(c contact) bool { return e.ended[c.job] }
+		e.reads, e.writes = slices.DeleteFunc(e.reads, over), slices.DeleteFunc(e.writes, over)
+		clear(e.ended)
+	}
+}
+
+func (e *exposure) size() int { return len(e.reached) + len(e.tainted) }
+
+func (e *exposure) follow(reads, writes []contact) {
+	for _, c := range writes {
+		if e.reached[c.job] != "" {
+			e.tainted[c.channel] = true
+		}
+	}
+	for _, c := range reads {
+		if e.tainted[c.channel] && e.reached[c.job] == "" {
+			e.reached[c.job] = excuseExposed
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package replay
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/record"
+)
+
+// judge keeps the score of a containment test. A job is excused only from the
+// epoch in which it enters the scope or is reached, never for an earlier change.
+type judge struct {
+	faultID uint64
+	fault   *reprisev1.Fault
+	// jobs holds those that are live until the fault, and from then on, all.
+	jobs    map[model.JobID]bool
+	excuses map[model.JobID]string
+	changes map[model.JobID]Change
+	// exposure is nil if crossings are kept, since nothing can spread then.
+	exposure *exposure
+}
+
+func newJudge(fault uint64, test Test, actual *grid.Grid) *judge {
+	j := &judge{faultID: fault, jobs: map[model.JobID]bool{}, excuses: map[model.JobID]string{}, changes: map[model.JobID]Change{}}
+	if test == DeriveCrossings {
+		j.exposure = newExposure(actual, j.excuses)
+	}
+	for page := (&reprisev1.ListJobsRequest{LiveOnly: true}); ; {
+		jobs := actual.Query(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: page}}).Jobs
+		if len(jobs) == 0 {
+			return j
+		}
+		j.noteJobs(jobs)
+		page.Before = jobs[len(jobs)-1].Id
+	}
+}
+
+func (j *judge) noteJobs(jobs []*reprisev1.Job) {
+	for _, job := range jobs {
+		id := model.JobID(job.Id)
+		switch {
+		case job.EndEpoch != 0 && j.fault == nil:
+			delete(j.jobs, id)
+		case !j.jobs[id] && (job.EndEpoch == 0 || job.State == reprisev1.JobState_JOB_STATE_REFUSED):
+			j.jobs[id] = true
+		}
+		if j.exposure != nil {
+			j.exposure.noteJob(job)
+		}
+	}
+}
+
+func (j *judge) noteRequests(in *model.Input) {
+	if j.exposure != nil && in.Kind == model.KindCrossing {
+		j.exposure.noteRequests(in)
+	}
+}
+
+func (j *judge) excuse(id uint64, why string) {
+	if old := j.excuses[model.JobID(id)]; old == "" || old == excuseExposed {
+		j.excuses[model.JobID(id)] = why
+	}
+}
+
+// endEpoch takes what the two grids decided in an epoch, and the cells that differed.
+func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, changedCells []model.CellID) error {
+	for _, f := range actual.Faults {
+		if f.Id != j.faultID || j.fault == nil && f.Epoch != uint64(epoch) {
+			continue
+		}
+		j.fault = f
+		for _, a := range f.Affected {
+			j.excuse(a.Job, "affected")
+		}
+		for _, id := range f.Joined {
+			j.excuse(id, "joined")
+		}
+		for _, id := range f.Heirs {
+			j.excuse(id, "heir")
+		}
+	}
+	j.noteJobs(actual.Jobs)
+
+	var runs [2][]*reprisev1.Record
+	for i, outcome := range []*grid.Outcome{actual, imagined} {
+		var err error
+		if runs[i], err = record.Decode(outcome.Records); err != nil {
+			return err
+		}
+	}
+	if j.exposure != nil {
+		j.exposure.spread(slices.Concat(runs[0], runs[1]))
+	}
+	for _, id := range changedCells {
+		j.noteChange(id.Job(), epoch)
+	}
+	was, would := recordsByJob(runs[0]), recordsByJob(runs[1])
+	for _, run := range []map[model.JobID][]byte{was, would} {
+		for id := range run {
+			if !bytes.Equal(was[id], would[id]) {
+				j.noteChange(id, epoch)
+			}
+		}
+	}
+	return nil
+}
+
+func (j *judge) noteChange(id model.JobID, epoch model.Epoch) {
+	if _, seen := j.changes[id]; !seen {
+		j.changes[id] = Change{Job: id, Epoch: epoch, Excuse: j.excuses[id]}
+	}
+}
+
+// recordsByJob sorts the grid's records by the job that each is about. A job's
+// share of a fault is its own entry among the affected.
+func recordsByJob(records []*reprisev1.Record) map[model.JobID][]byte {
+	byJob := map[model.JobID][]byte{}
+	add := func(id uint64, r *reprisev1.Record) {
+		if id != 0 {
+			byJob[model.JobID(id)] = record.Append(byJob[model.JobID(id)], r)
+		}
+	}
+	for _, r := range records {
+		cell := model.CellID(r.GetSent().GetCell())
+		if rejection := r.GetRejection(); rejection.GetKind() == reprisev1.MessageKind_MESSAGE_KIND_MESSAGE {
+			cell = cmp.Or(cell, model.CellID(rejection.GetSender()))
+		}
+		add(cmp.Or(r.GetReservation().GetJob(), r.GetJob().GetJob(), r.GetScope().GetJob(), uint64(cell.Job())), r)
+		for _, a := range r.GetFault().GetAffected() {
+			share := &reprisev1.Fault{Id: r.GetFault().Id, Reason: r.GetFault().Reason, Affected: []*reprisev1.Affected{a}}
+			add(a.Job, &reprisev1.Record{Kind: &reprisev1.Record_Fault{Fault: share}})
+		}
+	}
+	return byJob
+}
+
+func (j *judge) verdict() *Containment {
+	c := &Containment{Fault: j.fault}
+	for id := range j.jobs {
+		if j.excuses[id] == "" {
+			c.Compared++
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(j.changes)) {
+		c.Changed = append(c.Changed, j.changes[id])
+	}
+	return c
+}

@@ -1,0 +1,144 @@
+package replay_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/internal/replay/journaltest"
+)
+
+var bothTests = []replay.Test{replay.KeepCrossings, replay.DeriveCrossings}
+
+func whatIf(t *testing.T, j *journaltest.Journal, fault *reprisev1.Fault, test replay.Test) *replay.Containment {
+	t.Helper()
+	from := (model.Epoch(fault.Epoch) - 1) / j.CheckpointEvery * j.CheckpointEvery
+	c, err := replay.WhatIf(context.Background(), j, fault.Id, replay.WhatIfOptions{Test: test, From: from})
+	must(t, err)
+	return c
+}
+
+func firstFault(j *journaltest.Journal) *reprisev1.Fault {
+	return j.Faults[slices.Min(slices.Collect(maps.Keys(j.Faults)))]
+}
+
+func TestEveryFaultIsContained(t *testing.T) {
+	excuses, reasons := map[string]bool{}, map[reprisev1.Reason]bool{}
+	for seed := range uint64(3) {
+		j := eventful(t, 20+seed)
+		for _, fault := range j.Faults {
+			reasons[fault.Reason] = true
+			for _, test := range bothTests {
+				c := whatIf(t, j, fault, test)
+				if !c.Contained() || len(c.Changed) == 0 {
+					t.Fatalf("seed %d, test %d, %v:\n%d compared, %d changed, breaches %v", seed, test, fault, c.Compared, len(c.Changed), c.Breaches())
+				}
+				for _, change := range c.Changed {
+					excuses[change.Excuse] = true
+					if test == replay.KeepCrossings && change.Excuse == "exposed" {
+						t.Fatalf("test 1 excused %v", change)
+					}
+				}
+			}
+		}
+	}
+	if len(excuses) != 4 || len(reasons) != 3 {
+		t.Errorf("the journals gave only the excuses %v, for the faults %v", excuses, reasons)
+	}
+}
+
+func TestLargeOutageIsContained(t *testing.T) {
+	j := journaltest.New(30, 3)
+	j.ResultsPerEpoch, j.CheckpointEvery = 1, 10
+	w := &journaltest.Workload{Slots: 2400, Devices: 4, Hops: 1, Churn: 0.5}
+	must(t, w.Start(j))
+	must(t, w.Run(12))
+	devices := []string{"b/0", "b/1", "b/2", "b/3"}
+	j.Fail(devices...)
+	must(t, w.Run(15))
+	j.Restore(devices...)
+	must(t, w.Run(25))
+	fault := firstFault(j)
+	for _, test := range bothTests {
+		if c := whatIf(t, j, fault, test); fault.Revoked < 3000 || c.Compared < 1600 || !c.Contained() {
+			t.Errorf("test %d: %d revoked, %d compared, breaches %v", test, fault.Revoked, c.Compared, c.Breaches())
+		}
+	}
+}
+
+// The plant stands for any leak: one outsider did something that it would not have done without the fault.
+func TestBothTestsCanFail(t *testing.T) {
+	j := eventful(t, 31)
+	fault := firstFault(j)
+	epoch := model.Epoch(fault.Epoch) + 30
+	digests := j.Lanes[1].Digests[epoch]
+	i := slices.IndexFunc(digests, func(d model.CellDigest) bool { return j.Jobs[d.Cell.Job()].Spec.Group == "c" })
+	digests[i].Digest[0]++
+	want := replay.Change{Job: digests[i].Cell.Job(), Epoch: epoch}
+	for _, test := range bothTests {
+		if c := whatIf(t, j, fault, test); c.Contained() || !slices.Contains(c.Breaches(), want) {
+			t.Errorf("test %d: breaches %v, want %v", test, c.Breaches(), want)
+		}
+	}
+}
+
+func TestJoiningLaterExcusesNothingEarlier(t *testing.T) {
+	j := journaltest.New(32, 1)
+	j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 1)
+	j.Fail("p/0")
+	id, err := j.Submit("ada", "def main(args):\n  sleep(0.2)\n  book('p/0', 0.1)\n", &reprisev1.JobSpec{})
+	must(t, err)
+	j.Run(40)
+	fault := firstFault(j)
+	c := whatIf(t, j, fault, replay.KeepCrossings)
+	if len(c.Changed) != 1 || c.Changed[0].Excuse != "joined" || c.Contained() {
+		t.Fatalf("with no outsider to compare: %+v", c)
+	}
+	j.Lanes[1].Digests[1][0].Digest[0]++
+	if got := whatIf(t, j, fault, replay.KeepCrossings).Breaches(); !slices.Equal(got, []replay.Change{{Job: id, Epoch: 1}}) {
+		t.Fatalf("breaches %v", got)
+	}
+}
+
+// A fault makes one job book again, which uses up a quota that a job on another device needs.
+func TestSharedQuotaIsAnExposurePath(t *testing.T) {
+	j := journaltest.New(33, 1)
+	j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 3)
+	j.Control(&journalpb.Control{Kind: &journalpb.Control_Quota{Quota: &journalpb.Quota{Project: "ada", Allowance: 3e9}}})
+	for _, job := range [][2]string{
+		{"ada", "book('p/0', 1.0)\n  recv(kind='fault')\n  book('p/2', 2.5)\n  recv(kind='finish')"},
+		{"ada", "sleep(0.4)\n  emit('ok', book('p/1', 1.0).ok)"},
+		{"bob", "sleep(0.4)\n  emit('ok', book('p/1', 1.0, at=now()+5).ok)"},
+		{"bob", "sleep(0.4)"},
+	} {
+		_, err := j.Submit(job[0], "def main(args):\n  "+job[1]+"\n", &reprisev1.JobSpec{})
+		must(t, err)
+	}
+	j.Run(10)
+	j.Fail("p/0")
+	j.Run(50)
+	for test, want := range map[replay.Test]int{replay.KeepCrossings: 1, replay.DeriveCrossings: 2} {
+		if c := whatIf(t, j, firstFault(j), test); !c.Contained() || len(c.Changed) != want {
+			t.Errorf("test %d: %+v", test, c)
+		}
+	}
+}
+
+func TestWhatIfNeedsItsFault(t *testing.T) {
+	j := eventful(t, 34)
+	for _, c := range []struct {
+		fault uint64
+		from  model.Epoch
+	}{{1, 0}, {firstFault(j).Id, 40}} {
+		_, err := replay.WhatIf(t.Context(), j, c.fault, replay.WhatIfOptions{Test: replay.KeepCrossings, From: c.from})
+		if err == nil || !strings.Contains(err.Error(), "did not arise") {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

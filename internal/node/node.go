@@ -55,6 +55,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer release()
+	go profileOnSignal(ctx, o.DataDir, o.Log)
 
 	var fs disk.FS = dir
 	if o.SlowDiskFile != "" {

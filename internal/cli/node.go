@@ -47,6 +47,7 @@ func newNodeCommand() *cobra.Command {
 					stop()
 				}()
 			}
+			go node.PaceCollector(ctx)
 			return node.Run(ctx, options)
 		},
 	}

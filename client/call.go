@@ -77,7 +77,7 @@ func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Durati
 			busy[a.endpoint] = false
 			if a.err == nil {
 				c.preferred.Store(int32(a.endpoint))
-				if expected == 0 {
+				if expected <= minHedge {
 					c.latency.Add((int64(a.took) - c.latency.Load()) / 16)
 				}
 				return a.response.Msg, nil

@@ -1,0 +1,201 @@
+package grid_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+func TestAFloodDelaysOnlyItsOwnAnswers(t *testing.T) {
+	d, provider := newDriver(), strings.Repeat("p", 250)
+	d.apply(agentStart(agentSource(1, 0), provider, 1), submit("ada", "", program, nil), submit("bob", "", program, nil))
+	d.seal(ms)
+	flooder, other := model.CellOf(1, 0, lanes), model.CellOf(2, 0, lanes)
+	const asked = grid.MaxHeld + 10
+	var flood []*journalpb.Request
+	for id := range uint64(asked) {
+		flood = append(flood, book(id+1, provider+"/0", 1000*ms))
+	}
+	d.apply(requests(flooder, flood...), requests(other, book(1, provider+"/0", ms)))
+
+	var answered, refused uint64
+	stopped := false
+	for epoch := 0; answered < asked; epoch++ {
+		if epoch == 1 {
+			d.reload(t)
+			d.apply(control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: 1}}))
+		}
+		outcome := d.seal(ms)
+		if len(outcome.Decisions) != max(2-epoch, 1) || len(outcome.Decisions[0].Body) >= model.MaxBody {
+			t.Fatalf("epoch %d has %d decision inputs, or one that is too large", epoch, len(outcome.Decisions))
+		}
+		for _, decision := range decisionsOf(t, outcome.Decisions[0]) {
+			if decision.GetStop() != 0 {
+				stopped = epoch == 1
+				continue
+			}
+			if answered++; max(decision.GetGranted().GetId(), decision.GetRefused().GetId()) != answered {
+				t.Fatalf("answer %d is %v", answered, decision)
+			}
+			if decision.GetRefused().GetReason() == reprisev1.Reason_REASON_LIMIT {
+				refused++
+			}
+		}
+	}
+	if !stopped || refused != asked-grid.MaxHeld {
+		t.Errorf("stopped at once: %t; refused: %d", stopped, refused)
+	}
+}
+
+func TestLargeSubmissionsStartInTurn(t *testing.T) {
+	d := newDriver()
+	large := &journalpb.Program{Bytecode: make([]byte, 5<<20)}
+	for range 4 {
+		d.apply(submit("ada", "", large, &reprisev1.JobSpec{Parts: 2}))
+	}
+	d.apply(
+		submit("ada", "", large, &reprisev1.JobSpec{Parts: 5}),
+		submit("ada", "", &journalpb.Program{Bytecode: make([]byte, grid.MaxSubmit)}, nil),
+		submit("bob", "", program, nil),
+	)
+	var states []string
+	for range 3 {
+		outcome, size := d.seal(ms), 0
+		for _, in := range outcome.Decisions {
+			size += len(in.Body)
+		}
+		if size > 24<<20 {
+			t.Errorf("epoch %d has %d bytes of decisions", d.Epoch(), size)
+		}
+		for _, job := range outcome.Jobs {
+			states = append(states, fmt.Sprintf("%d:%s", job.StartEpoch, strings.TrimPrefix(job.State.String(), "JOB_STATE_")))
+		}
+		d.reload(t)
+	}
+	if got, want := strings.Join(states, " "), "1:RUNNING 1:RUNNING 2:RUNNING 2:RUNNING 2:REFUSED 3:REFUSED 3:RUNNING"; got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestStateStaysFlatUnderChurn(t *testing.T) {
+	d := newDriver()
+	agent := agentSource(1, 0)
+	d.apply(agentStart(agent, "p", 1))
+	var sizes []int
+	for job := model.JobID(1); job <= 6000; job++ {
+		cell := model.CellOf(job, 0, lanes)
+		d.apply(
+			submit("ada", fmt.Sprint(job), &journalpb.Program{Source: fmt.Sprint(job)}, nil), requests(cell, book(1, "p/0", 500*ms)),
+			devicesDown(agent, "p/0"), devicesUp(agent, "p/0"), requests(cell, ended(reprisev1.JobState_JOB_STATE_TERMINATED, nil)),
+		)
+		if d.seal(1000 * ms); job%3000 == 0 {
+			sizes = append(sizes, len(d.Save()))
+		}
+	}
+	if sizes[1] > sizes[0]*21/20 {
+		t.Errorf("the state grew from %d to %d bytes", sizes[0], sizes[1])
+	}
+}
+
+func TestRequestIDOutlivesALargeJob(t *testing.T) {
+	d := newDriver()
+	for job := model.JobID(1); job <= 12; job++ {
+		d.apply(submit("ada", fmt.Sprint(job), program, nil), requests(model.CellOf(job, 0, lanes), ended(reprisev1.JobState_JOB_STATE_SUCCEEDED, make([]byte, 4<<20))))
+	}
+	d.seal(ms)
+	d.seal(11_000 * ms)
+	d.reload(t)
+	d.apply(submit("ada", "1", program, nil))
+	if outcome := d.seal(ms); len(outcome.Jobs) != 0 {
+		t.Errorf("a retry started %v", outcome.Jobs)
+	}
+	jobs := d.Query(&journalpb.Query{Viewer: "ada", Kind: &journalpb.Query_RequestId{RequestId: "1"}}).Jobs
+	if len(jobs) != 1 || jobs[0].Id != 1 || jobs[0].Result != nil {
+		t.Errorf("%d jobs, or one that was not forgotten", len(jobs))
+	}
+}
+
+func TestLoadNamesANewerFormat(t *testing.T) {
+	if _, err := grid.Load(model.Marshal(&journalpb.GridState{Format: 2})); err == nil || !strings.Contains(err.Error(), "newer release") {
+		t.Error(err)
+	}
+}
+
+const (
+	bigJobs      = 50_000
+	bigProviders = 90
+	bigDevices   = 15
+)
+
+func bigDevice(job model.JobID) string {
+	return fmt.Sprintf("%s/%d", providerName(int(job)%bigProviders), int(job)/bigProviders%bigDevices)
+}
+
+// bigGrid has 50,000 jobs with six windows of 100 ms each, on 1,350 devices.
+func bigGrid() *driver {
+	d := newDriver()
+	for i := range bigProviders {
+		d.apply(agentStart(agentSource(i+1, 0), providerName(i), bigDevices))
+	}
+	for job := model.JobID(1); job <= bigJobs; job++ {
+		d.apply(submit(fmt.Sprint("user", job%2000), fmt.Sprint(job), program, &reprisev1.JobSpec{ArgsJson: strings.Repeat(" ", 200)}))
+	}
+	d.seal(ms)
+	d.seal(ms)
+	for id := range uint64(6) {
+		for job := model.JobID(1); job <= bigJobs; job++ {
+			d.apply(requests(model.CellOf(job, 0, lanes), book(id+1, bigDevice(job), 100*ms)))
+		}
+		d.seal(ms)
+	}
+	return d
+}
+
+// One epoch of 10 ms at 13,500 bookings a second, as many as expire.
+func BenchmarkEpoch(b *testing.B) {
+	d, booked := bigGrid(), uint64(0)
+	for b.Loop() {
+		for range 135 {
+			job := model.JobID(1 + booked%bigJobs)
+			d.apply(requests(model.CellOf(job, 0, lanes), book(7+booked/bigJobs, bigDevice(job), 100*ms)))
+			booked++
+		}
+		d.seal(10 * ms)
+	}
+}
+
+func BenchmarkEmptyEpoch(b *testing.B) {
+	d := bigGrid()
+	for b.Loop() {
+		d.seal(1)
+	}
+}
+
+func BenchmarkOutage(b *testing.B) {
+	d, provider := bigGrid(), 0
+	for b.Loop() {
+		d.apply(devicesDown(agentSource(provider+1, 0), deviceNames(providerName(provider), bigDevices)...))
+		b.ReportMetric(float64(d.seal(1).Faults[0].Revoked), "revoked")
+		provider = (provider + 1) % bigProviders
+	}
+}
+
+func BenchmarkSave(b *testing.B) {
+	d := bigGrid()
+	for b.Loop() {
+		b.ReportMetric(float64(len(d.Save()))/1e6, "MB")
+	}
+}
+
+func BenchmarkLoad(b *testing.B) {
+	saved := bigGrid().Save()
+	for b.Loop() {
+		_, err := grid.Load(saved)
+		must(b, err)
+	}
+}

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/operator"
+	"github.com/reprise-grid/reprise/internal/plain"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+type replayOptions struct {
+	from    string
+	through uint64
+	workers int
+}
+
+func newReplayCommand() *cobra.Command {
+	o := new(replayOptions)
+	command := connected(&cobra.Command{
+		Use:   "replay [JOB]",
+		Short: "Run a job or the whole grid again, and compare it with the live run",
+		Long: "Run a job again from the journal, and compare every record with the digests saved live.\n\n" +
+			"Without a job, an operator replays the whole grid in processes on this machine, and checks every\n" +
+			"epoch's hash. No device is touched. The exit code is 1 if anything differs.",
+		Example: "  reprise replay 7\n  reprise replay --from latest --workers 7 --json",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, r remote, args []string) error {
+		job, err := optionalID("job", args)
+		if err != nil {
+			return err
+		} else if job == 0 {
+			return o.replayGrid(ctx, r)
+		}
+		for _, name := range []string{"from", "through", "workers"} {
+			if r.command.Flags().Changed(name) {
+				return fmt.Errorf("--%s is for a replay of the whole grid; leave out either it or the job", name)
+			}
+		}
+		return replayJob(ctx, r, job)
+	})
+	flags := command.Flags()
+	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
+	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
+	flags.IntVar(&o.workers, "workers", min(runtime.GOMAXPROCS(0), 8), "how many processes share the cells")
+	return command
+}
+
+func replayJob(ctx context.Context, r remote, job uint64) error {
+	began := time.Now()
+	progress, end := r.progress("epochs verified")
+	verdict, err := r.api.ReplayJob(ctx, job, func(p *reprisev1.ReplayJobResponse) { progress(p.EpochsVerified, p.EpochsTotal) })
+	if end(); err != nil {
+		return err
+	}
+	v := replayVerdict{subject: fmt.Sprintf("Job %d", job), verified: verdict.EpochsVerified, total: verdict.EpochsTotal, hash: verdict.Hash, began: began}
+	if len(verdict.Divergences) > 0 {
+		v.divergence = verdict.Divergences[0]
+	}
+	return r.showVerdict(object("job", job), "", v)
+}
+
+func (o *replayOptions) replayGrid(ctx context.Context, r remote) error {
+	if o.workers < 1 || o.workers > replay.MaxWorkers {
+		return fmt.Errorf("--workers must be from 1 to %d", replay.MaxWorkers)
+	}
+	began, src := time.Now(), operator.History(r.api)
+	from, err := o.checkpoint(ctx, src)
+	if err != nil {
+		return err
+	}
+	if head, err := src.Head(ctx); err != nil {
+		return err
+	} else if model.Epoch(o.through) > head.Chained {
+		return fmt.Errorf("--through %d is in the future; hashes are saved through epoch %d", o.through, head.Chained)
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	progress, end := r.progress("epochs verified")
+	report, err := replay.Grid(ctx, src, replay.Options{
+		From: from, Through: model.Epoch(o.through), Workers: o.workers, Command: []string{binary, replayWorkerCommand}, Progress: progress,
+	})
+	if end(); err != nil {
+		return err
+	}
+	subject := fmt.Sprintf("The grid, from epoch %d through %d on %d workers", report.From, report.Through, o.workers)
+	return r.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", o.workers,
+		"logical_seconds", report.LogicalTime.Seconds()), "", verdictOf(subject, report, began))
+}
+
+// checkpoint resolves --from.
+func (o *replayOptions) checkpoint(ctx context.Context, src history.Source) (model.Epoch, error) {
+	if o.from == "latest" {
+		return operator.CheckpointBefore(ctx, src, model.Epoch(math.MaxUint64))
+	}
+	wanted, err := strconv.ParseUint(o.from, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("--from %q is neither an epoch nor \"latest\"; `reprise checkpoint --list` lists the epochs", o.from)
+	}
+	from, err := operator.CheckpointBefore(ctx, src, model.Epoch(wanted+1))
+	if err == nil && uint64(from) != wanted {
+		err = fmt.Errorf("there is no checkpoint at epoch %d; use --from %d, or choose one from `reprise checkpoint --list`", wanted, from)
+	}
+	return from, err
+}
+
+// replayVerdict is the outcome of any replay.
+type replayVerdict struct {
+	subject         string
+	verified, total uint64
+	hash            []byte
+	divergence      *reprisev1.Divergence
+	began           time.Time
+}
+
+func verdictOf(subject string, report *replay.Report, began time.Time) replayVerdict {
+	return replayVerdict{subject, report.EpochsVerified, uint64(report.Through - report.From), report.Hash[:], report.Divergence, began}
+}
+
+// showVerdict prints a verdict after what the command has to say itself, and fails on a divergence.
+func (p *printer) showVerdict(report plain.Object, text string, v replayVerdict) error {
+	elapsed := time.Since(v.began).Round(time.Millisecond)
+	report = append(report, object("epochs_verified", v.verified, "epochs_total", v.total, "divergences", 0, "first_divergence", nil,
+		"hash", hex.EncodeToString(v.hash), "seconds", elapsed.Seconds())...)
+	d := v.divergence
+	if d == nil {
+		return p.result(report, fmt.Sprintf("%s%s: all %d epochs match, in %v.\nhash %x", text, v.subject, v.verified, elapsed, v.hash))
+	}
+	machine, selector := fmt.Sprintf("job %d, part %d", d.Job, d.Part), strconv.FormatUint(d.Job, 10)
+	if d.Job == 0 {
+		machine, selector = "the grid", "--grid-only"
+	}
+	text += fmt.Sprintf("%s: %d epochs match, and then record %d of %s differs.\nrecorded  %s\nreplayed  %s",
+		v.subject, v.verified, d.Index, machine, plain.Text(d.Recorded), plain.Text(d.Replayed))
+	return errors.Join(p.result(report.With("divergences", 1).With("first_divergence", plain.Message(d)), text),
+		fmt.Errorf("the replay diverges in epoch %d; `reprise logs %s --from %d --through %d` lists what was recorded", d.Epoch, selector, d.Epoch, d.Epoch))
+}
+
+func newCheckpointCommand() *cobra.Command {
+	var list bool
+	command := connected(&cobra.Command{
+		Use:     "checkpoint",
+		Short:   "Take a checkpoint of the whole grid, or list them",
+		Long:    "Take a checkpoint of the whole grid, and print its epoch once a replay can start from it. Operators only.",
+		Example: "  reprise replay --from $(reprise checkpoint)\n  reprise checkpoint --list",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, r remote, _ []string) error {
+		if !list {
+			epoch, err := operator.Checkpoint(ctx, r.api)
+			if err != nil {
+				return err
+			}
+			return r.result(object("epoch", epoch), fmt.Sprint(epoch))
+		}
+		epochs, err := operator.History(r.api).Checkpoints(ctx)
+		if err != nil {
+			return err
+		}
+		rows := newTable("EPOCH")
+		for _, epoch := range epochs {
+			rows.add(epoch)
+		}
+		return r.result(object("checkpoints", append([]model.Epoch{}, epochs...)), rows.String())
+	})
+	command.Flags().BoolVar(&list, "list", false, "list the checkpoints instead of taking one")
+	return command
+}

@@ -2,12 +2,14 @@ package archive
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -34,7 +36,7 @@ func startSeaweed(t *testing.T) string {
 	}
 	args := []string{
 		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3.port.iceberg=0", "-master.electionTimeout=1s",
+		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3.port.iceberg=0",
 		"-filer.localSocket=" + filepath.Join(dir, "filer"), "-s3.localSocket=" + filepath.Join(dir, "s3"),
 	}
 	var (
@@ -60,6 +62,13 @@ func startSeaweed(t *testing.T) string {
 	}
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
+		// SeaweedFS names further sockets after its ports, and has no flag to move them.
+		for _, listener := range listeners {
+			sockets, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%d.sock", listener.Addr().(*net.TCPAddr).Port))
+			for _, socket := range sockets {
+				os.Remove(socket)
+			}
+		}
 		if _ = server.Wait(); t.Failed() {
 			t.Log(output.String())
 		}

@@ -204,11 +204,11 @@ func TestRefusedCredentialsAreNotRetried(t *testing.T) {
 	}
 }
 
-// BenchmarkRemoteLane reads one lane over TLS and HTTP/2, with inputs of 200 bytes on average.
+// BenchmarkRemoteLane reads one lane over TLS and HTTP/2, with inputs of 8 KB on average.
 func BenchmarkRemoteLane(b *testing.B) {
-	const epochs = 40000
+	const epochs = 2000
 	nodes, src := startNodes(b)
-	script := historytest.NewScript(1, 1, 0, epochs, 400)
+	script := historytest.NewScript(1, 1, 0, epochs, 16<<10)
 	for _, n := range nodes {
 		n.load(b, script, 1)
 	}

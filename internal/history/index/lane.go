@@ -237,6 +237,8 @@ func (l *Lane) advance(ctx context.Context) error {
 
 func (l *Lane) closeSegment() error {
 	done := l.open
+	// The index has no use for the streams of uploads, so they need not be carried on.
+	done.books.Streams = ledger.New(l.Lane).Streams
 	encoded := done.encode()
 	file, err := l.FS.Create(l.fileName(done.number))
 	if err != nil {

@@ -1,0 +1,186 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/replay/journaltest"
+)
+
+// lane is a control lane that waits at an epoch, and notes where it was last read from.
+type lane struct {
+	*journaltest.Journal
+	end, from model.Epoch
+}
+
+func (l *lane) Tape(ctx context.Context, cell model.CellID, from, _ model.Epoch, yield func([]byte) error) error {
+	l.from = from
+	if err := l.Journal.Tape(ctx, cell, from, l.end, yield); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func run(t *testing.T, path string, src history.Source) (*Catalog, func()) {
+	c := New(path, src, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { c.Run(ctx) })
+	stop := func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(stop)
+	return c, stop
+}
+
+func ask(t *testing.T, c *Catalog, query *journalpb.Query, atLeast model.Epoch) (answer *journalpb.Answer) {
+	t.Helper()
+	historytest.Eventually(t, "the catalog", func() bool {
+		var err error
+		if answer, err = c.Query(t.Context(), query, atLeast); err != nil && !errors.Is(err, history.ErrBehind) {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+	return answer
+}
+
+var programs = []string{
+	"def main(args):\n    return 1\n",
+	"def main(args):\n    sleep(0.03)\n    fail('oops')\n",
+	"def main(args):\n    recv()\n",
+}
+
+// busyJournal has 90 jobs of three owners, which succeed, fail or go on. Some are shared.
+func busyJournal(t *testing.T) *journaltest.Journal {
+	j := journaltest.New(1, 2)
+	j.CheckpointEvery = 20
+	for i := range 90 {
+		spec := &reprisev1.JobSpec{}
+		if i%4 == 0 {
+			spec.SharedWith = []string{"user0", "guest"}
+		}
+		if _, err := j.Submit(fmt.Sprint("user", i/2%3), programs[i%3], spec); err != nil {
+			t.Fatal(err)
+		}
+		j.Run(1)
+	}
+	j.Control(&journalpb.Control{Kind: &journalpb.Control_Share{Share: &journalpb.Share{Job: 3, With: []string{"guest"}}}})
+	j.Run(30)
+	return j
+}
+
+func queries() (all []*journalpb.Query) {
+	for _, viewer := range []string{"", "user0", "user1", "guest", "nobody"} {
+		for _, id := range []uint64{0, 1, 2, 3, 50, 89, 90, 91} {
+			all = append(all,
+				&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Job{Job: id}},
+				&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: id}}},
+				&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: id, Owner: "user2", Limit: 7}}},
+				&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: id, LiveOnly: true}}},
+				&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Faults{Faults: &reprisev1.ListFaultsRequest{Before: 2 * id, Limit: 9}}},
+				&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Faults{Faults: &reprisev1.ListFaultsRequest{Job: id}}},
+			)
+		}
+		for id := range uint64(30) {
+			all = append(all, &journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Faults{Faults: &reprisev1.ListFaultsRequest{Fault: id}}})
+		}
+	}
+	return all
+}
+
+// wantGridsAnswers holds for as long as the grid has forgotten nothing.
+func wantGridsAnswers(t *testing.T, c *Catalog, j *journaltest.Journal) {
+	t.Helper()
+	for _, query := range queries() {
+		got, want := ask(t, c, query, j.Epoch()), j.Grid.Query(query)
+		if got.LastJob = want.LastJob; !proto.Equal(got, want) {
+			t.Fatalf("%v:\ngot  %v\nwant %v", query, got, want)
+		}
+	}
+}
+
+func TestAnswersAsTheGridDoesAcrossRestarts(t *testing.T) {
+	j, path := busyJournal(t), filepath.Join(t.TempDir(), "catalog")
+	if len(j.Faults) != 30 {
+		t.Fatalf("the journal has %d faults", len(j.Faults))
+	}
+	c, stop := run(t, path, &lane{Journal: j, end: 50})
+	ask(t, c, nil, 50)
+	if _, err := c.Query(t.Context(), nil, 51); !errors.Is(err, history.ErrBehind) {
+		t.Fatalf("asked beyond its epoch, it said %v", err)
+	}
+	stop()
+
+	// Half of the changes are now in the file, and half only in memory.
+	rest := &lane{Journal: j, end: j.Epoch()}
+	c, stop = run(t, path, rest)
+	wantGridsAnswers(t, c, j)
+	if stop(); rest.from != 41 {
+		t.Fatalf("it resumed at epoch %d, not after the checkpoint at 40", rest.from)
+	}
+	c, _ = run(t, path, rest)
+	wantGridsAnswers(t, c, j)
+}
+
+func TestRemembersWhatTheGridForgets(t *testing.T) {
+	j := busyJournal(t)
+	query := &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{}}}
+	want := j.Grid.Query(query).Jobs
+	j.CheckpointEvery = 1 << 20
+	j.Run(70_000)
+	if left := len(j.Grid.Query(query).Jobs); left != 30 {
+		t.Fatalf("the grid still holds %d jobs", left)
+	}
+	c, _ := run(t, filepath.Join(t.TempDir(), "catalog"), &lane{Journal: j, end: j.Epoch()})
+	if got := ask(t, c, query, j.Epoch()).Jobs; !slices.EqualFunc(got, want, func(a, b *reprisev1.Job) bool { return proto.Equal(a, b) }) {
+		t.Fatalf("got %d jobs that differ from the %d wanted", len(got), len(want))
+	}
+}
+
+func TestADamagedFileIsBuiltAgain(t *testing.T) {
+	j, path := busyJournal(t), filepath.Join(t.TempDir(), "catalog")
+	c, stop := run(t, path, &lane{Journal: j, end: j.Epoch()})
+	ask(t, c, nil, j.Epoch())
+	stop()
+	sound, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	noise := make([]byte, len(sound))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	pages := 2 * os.Getpagesize()
+	for name, content := range map[string][]byte{
+		"noise":             noise,
+		"cut short":         sound[:pages+100],
+		"all but its heads": slices.Concat(sound[:pages], noise[pages:]),
+		"a changed value":   bytes.ReplaceAll(sound, []byte("user1"), []byte("user2")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "catalog")
+			if err := os.WriteFile(path, content, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			c, _ := run(t, path, &lane{Journal: j, end: j.Epoch()})
+			wantGridsAnswers(t, c, j)
+		})
+	}
+}

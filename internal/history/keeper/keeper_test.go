@@ -1,0 +1,94 @@
+package keeper
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// stores is a mesh of caches. Each is a string with a letter for each epoch from 0,
+// or a dash where it has no block. It answers for two blocks at a time, or if empty, never.
+type stores struct {
+	caches []string
+	calls  int
+}
+
+func (s *stores) Post(actor.Addr, any) {}
+
+func (s *stores) Call(_ context.Context, to actor.Addr, request any) (any, error) {
+	s.calls++
+	cache := s.caches[to.Node]
+	if cache == "" {
+		return nil, context.DeadlineExceeded
+	}
+	digests, err := model.ReadDigests(request.(*meshpb.FetchBlocks).Digests)
+	answer := new(meshpb.Blocks)
+	for _, d := range digests[:min(len(digests), 2)] {
+		answer.Blocks = append(answer.Blocks, []byte(strings.Trim(cache[d.Epoch:d.Epoch+1], "-")))
+	}
+	return answer, err
+}
+
+func TestBlocksComeFromWhicheverCopyHasThemRight(t *testing.T) {
+	var digests []model.CellDigest
+	for epoch, letter := range []byte("ab") {
+		digests = append(digests, model.CellDigest{Epoch: model.Epoch(epoch), Digest: sha256.Sum256([]byte{letter})})
+	}
+	for _, test := range []struct {
+		caches, want []string
+		calls        int
+	}{
+		{[]string{"ab", "ab"}, []string{"a", "b"}, 1},
+		{[]string{"a-", "-b"}, []string{"a", "b"}, 2},
+		{[]string{"Xb", "a-"}, []string{"a", "b"}, 2},
+		{[]string{"Xb", "Yb"}, []string{"", "b"}, 2},
+		{[]string{"", "-b"}, []string{"", "b"}, 2},
+		{[]string{"", ""}, nil, 2},
+	} {
+		mesh := &stores{caches: test.caches}
+		c := caches{mesh: mesh, silent: map[actor.Addr]time.Time{}}
+		blocks, err := c.fetch(t.Context(), []actor.Addr{{Node: 0}, {Node: 1}}, digests, 100)
+		var got []string
+		for _, block := range blocks {
+			got = append(got, string(block))
+		}
+		if !slices.Equal(got, test.want) || (err != nil) != (test.want == nil) || mesh.calls != test.calls {
+			t.Errorf("%q: got %q, %v after %d calls", test.caches, got, err, mesh.calls)
+		}
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	journal := historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}}})
+	k, err := Start(Config{Dir: t.TempDir(), Journal: journal})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer k.Close()
+	for _, request := range []*historypb.ReadRequest{
+		{},
+		{Topic: 99},
+		{Topic: historypb.Topic_TOPIC_LANE, Lane: 1 << 16},
+		{Topic: historypb.Topic_TOPIC_CHECKPOINT, Shard: 1},
+		{Topic: historypb.Topic_TOPIC_HASHES, Lane: 1},
+		{Topic: historypb.Topic_TOPIC_CATALOG, Lane: 1},
+		{Topic: historypb.Topic_TOPIC_TAPE, Lane: 1, Cell: uint64(model.CellOf(1, 0, 2))},
+		{Topic: historypb.Topic_TOPIC_BLOCKS, Lane: 1, Digests: []byte{1}},
+	} {
+		if err := k.Read(t.Context(), request, nil); !errors.Is(err, cluster.ErrBadRequest) {
+			t.Errorf("%v: got %v", request, err)
+		}
+	}
+}

@@ -27,8 +27,8 @@ const (
 	// A job is split when its peak needs more than wholeCores, into parts of about partCores.
 	wholeCores = 0.75
 	partCores  = 0.5
-	// messageSeconds and wordSeconds estimate what a message costs besides its work.
-	messageSeconds = 1.5e-6
+	// messageSeconds and wordSeconds estimate what a message costs besides its work; see BenchmarkHandler.
+	messageSeconds = 2.4e-6
 	wordSeconds    = 4e-9
 	// processBytes estimates a process's memory besides its state.
 	processBytes = 4096

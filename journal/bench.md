@@ -1,0 +1,69 @@
+# Checking a benchmark that is too big to log
+
+## Problem
+
+One failed check voids a run, so the checks must be sound. But `stream.json` at scale 4 is 1.26 million inputs a second, and a run may
+last 30 minutes. The generator cannot keep a list of what it sent, and reading back every record would take longer than the run.
+
+## Check 1: sums, not lists
+
+| Option | Why not, or why |
+|---|---|
+| Keep each acknowledged id, and read all deliveries from the log | 8 bytes an input is 18 GB in 30 minutes at scale 4. Not built. |
+| Sample jobs | Misses a rare loss, which is the kind that a failover causes. Not built. |
+| Count and sum of tags for each job | Tags are consecutive, so losing 3 and 6 while repeating 4 and 5 passes. Not built. |
+| Count and sum of payload words for each job | Chosen. The handler already computes that sum, payloads are random, and it also catches a changed byte. |
+
+Where a job's sums differ from the generator's, the difference must be its logged rejections. Payloads are a function of the tag, so a
+rejection record is enough to work out its share. The first plan read the rejections of the whole grid in one query. That reads every
+telemetry block of the run, so it was dropped for one query for each job that differs, from the epoch in which it began to end or lost a window.
+
+The sums also give `messages_per_s`, which is therefore what jobs handled and not what was offered. An overloaded run of `corvane.json`
+at scale 3 reported 448,000 messages/s of 908,000 offered, with every check passing.
+
+## Check 4: who must be in a scope
+
+"Every job that uses the device" is not decidable from outside for a job that is between admission and its first booking, or is
+finishing. The checker follows the grid's reservation records: a job with a granted window on a failed device must be listed, one that
+uses the device but holds nothing may be, and no other may, except through its owner's group.
+
+A weak spot: a process that is out of fuel in mid-step when its job is terminated has a logged delivery that it has not counted. That
+would fail a correct run. It needs a job that has overdrawn 3 s of allowance, and has not been seen.
+
+## Proof that the checks can fail
+
+`TestSmallWorkload` falsifies one real run in fifteen ways, and each must produce the expected finding of the expected check.
+
+## Slow disks
+
+cgroup `io.max` needs cgroup 2 and privileges, and nodes on one machine share a file system's journal, so throttling one is likely to stall
+the fsyncs of the others. Tracing system calls would slow every call. Neither was built. The node takes a flag instead, which wraps its disk
+layer, and the benchmark creates a file to switch it on. This is the one fault that is not wholly outside the node.
+
+## Wrong guesses
+
+- An answer was assumed to carry the tag that the service replied with. It carries the call's. Comparing the handler with the oracle on the
+  bare grid and cells found this before a cluster existed.
+- A message was guessed to cost 1.5 µs besides its work. `BenchmarkHandler` measured 2.6 to 3.0 µs, and 2.2 to 2.4 µs after changes to the
+  VM and one call for a stream of words. With the guess, the wide job of `corvane.json` stayed in one part at scale 3, where its median route wait was 7 s
+  against 30 to 90 ms for other classes. The estimate is now 2.4 µs.
+- Reordering the handler's tests to avoid string comparisons changed nothing measurable (2.74 to 2.59 µs for a stream, 2.79 to 2.98 µs for a sweep).
+- The client left submissions out of its latency estimate, so a burst of them was hedged to every node.
+
+## First runs
+
+One 32-core machine that was busy with other work (load average 15 to 59), 3 journal nodes, 3 workers and 2 data lanes, one run each.
+All six checks passed in each. The first four rows are of commit 858ab09, the first on which a cluster ran a workload; the rest are of the following quarter of an hour.
+
+| Workload | Messages/s | Route p99 | Longest stall | System cores | Generator cores, memory | Replay speedup | Checking |
+|---|---|---|---|---|---|---|---|
+| small | 9,348 | 21 ms | 40 ms | 5.5 | 0.6, 40 MB | 12.0 | |
+| small, node faults | 9,361 | 22 ms | 124 ms | 4.8 | 1.9, 55 MB | 9.2 | 2.5 s |
+| corvane, 20 s | 294,098 | 2,296 ms | 2,342 ms | 10.7 | 1.3, 129 MB | 1.0 | 27 s |
+| stream, 20 s | 310,521 | 17 ms | 73 ms | 12.9 | 2.8, 121 MB | 3.3 | 6 s |
+| corvane, 40 s, node faults | 298,844 | 137 ms | 295 ms | 13.9 | 3.5, 154 MB | 1.4 | 47 s |
+| stream, 30 s, node faults | 310,260 | 22 ms | 94 ms | 11.5 | 5.1, 135 MB | 3.6 | 9 s |
+| stream, scale 4, 12 s | 1,204,344 | 299 ms | 695 ms | 21.5 | 3.3, 405 MB | 0.6 | 24 s |
+
+Drawing a result takes 100 ns (`BenchmarkResults`), so the generator's cores go mostly to its agents, TLS and, with node faults, the
+proxies. Most of the checking time is the full replay.

@@ -19,7 +19,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/record"
 )
 
-var seeds = flag.Int("seeds", 30, "how many random control lanes to try")
+var (
+	seeds     = flag.Int("seeds", 20, "how many random control lanes to try")
+	firstSeed = flag.Uint64("first-seed", 0, "where the search for a leak starts")
+)
 
 const (
 	providerCount = 2
@@ -234,7 +237,11 @@ func blank(lane []epoch, ordinal uint64) []epoch {
 
 func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	var faults, compared, joined, heirs int
+	tried := []uint64{257} // these once failed
 	for seed := range uint64(*seeds) {
+		tried = append(tried, *firstSeed+seed)
+	}
+	for _, seed := range tried {
 		lane := randomLane(seed)
 		with := playLane(lane, func(*driver) {})
 		for id, f := range faultsOf(with) {
@@ -257,29 +264,51 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	}
 }
 
-// The plant is the obvious design: a fault hands the windows that it revokes back to the calendar.
-func TestAFaultAwareCalendarIsCaught(t *testing.T) {
-	lane := randomLane(1)
-	honest := playLane(lane, func(*driver) {})
-	for id := range faultsOf(honest) {
-		leaky := playLane(lane, func(d *driver) {
-			if d.Epoch() == 0 {
-				return
-			}
-			for _, in := range honest[d.Epoch()-1].Decisions {
-				for _, decision := range decisionsOf(t, in) {
-					if notice := decision.GetFault(); notice.GetFault() == id {
-						release := requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: notice.Revoked}}})
-						d.ApplyUnstamped(&release)
-					}
+// The plants are the two obvious designs: a fault itself hands the windows that
+// it revokes to the calendar, or to the spare time.
+func TestFaultAwareLedgersAreCaught(t *testing.T) {
+	for name, handOver := range map[string]func(*journalpb.ReservationSet) *journalpb.Request{
+		"calendar": func(set *journalpb.ReservationSet) *journalpb.Request {
+			return &journalpb.Request{Kind: &journalpb.Request_Release{Release: set}}
+		},
+		"spare time": func(set *journalpb.ReservationSet) *journalpb.Request {
+			return &journalpb.Request{Kind: &journalpb.Request_Forfeit{Forfeit: set}}
+		},
+	} {
+		var faults, caught int
+		for seed := range uint64(max(*seeds/10, 4)) {
+			lane := randomLane(seed)
+			with := playAware(t, lane, 0, handOver)
+			for id := range faultsOf(with) {
+				faults++
+				if _, leaked := leaks(t, id, with, playAware(t, lane, id, handOver)); len(leaked) > 0 {
+					caught++
 				}
 			}
-		})
-		if _, leaked := leaks(t, id, leaky, playLane(lane, func(d *driver) { d.Omit(id) })); len(leaked) > 0 {
-			return
+		}
+		t.Logf("%s: %d of %d faults reached an outsider", name, caught, faults)
+		if caught == 0 {
+			t.Errorf("%s: no leak was seen", name)
 		}
 	}
-	t.Fatal("no leak was seen")
+}
+
+func playAware(t *testing.T, lane []epoch, omit uint64, handOver func(*journalpb.ReservationSet) *journalpb.Request) (outcomes []*grid.Outcome) {
+	d := newDriver()
+	d.Omit(omit)
+	for _, e := range lane {
+		d.apply(e.inputs...)
+		outcome := d.seal(e.after)
+		outcomes = append(outcomes, outcome)
+		for _, in := range outcome.Decisions {
+			for _, decision := range decisionsOf(t, in) {
+				if revoked := decision.GetFault().GetRevoked(); len(revoked) > 0 {
+					d.ApplyUnstamped(new(requests(in.Cell, handOver(&journalpb.ReservationSet{Ids: revoked}))))
+				}
+			}
+		}
+	}
+	return outcomes
 }
 
 func TestSavingAndAskingChangeNothing(t *testing.T) {

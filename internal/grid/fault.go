@@ -138,10 +138,11 @@ func (g *Grid) notify(f *fault, h *hit) {
 			devices = append(devices, r.device.name)
 		}
 		if r.status != voided {
+			// This also replaces a fault that withheld the window, which without this one might have been granted.
+			r.fault = f.info.Id
 			revoked[part] = append(revoked[part], r.id)
 		}
 		g.takeBack(r)
-		r.fault = cmp.Or(r.fault, f.info.Id)
 		f.keepUntil = max(f.keepUntil, r.End)
 		event := r.event(reprisev1.ReservationEvent_KIND_REVOKED, f.info.Reason)
 		event.Fault = f.info.Id

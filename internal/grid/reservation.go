@@ -36,7 +36,7 @@ type reservation struct {
 	status status
 	// epoch is that of the grant.
 	epoch model.Epoch
-	// fault is the first that revoked or withheld the window.
+	// fault is the one that voided the window, or that withholds it.
 	fault uint64
 }
 

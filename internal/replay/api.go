@@ -33,6 +33,9 @@ type JobOptions struct {
 	Through model.Epoch
 	// Progress, if set, is called as epochs are verified, one call at a time.
 	Progress func(verified, total uint64)
+	// Block, if set, gets each block that matched. Calls for different parts may
+	// be concurrent, and the records are valid during the call.
+	Block func(digest model.CellDigest, records []byte)
 }
 
 // Report is the verdict of a replay.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/record"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
@@ -243,8 +244,7 @@ func TestCancelStopsTheReplay(t *testing.T) {
 	}
 }
 
-// BenchmarkGrid replays two seconds of 3,000 jobs on 90 devices. Each second has
-// about 60,000 results and client messages, and as many stamps.
+// BenchmarkGrid replays four seconds of 3,000 jobs on 90 devices, and reports the load that they make.
 func BenchmarkGrid(b *testing.B) {
 	j := journaltest.New(1, 4)
 	j.ResultsPerEpoch, j.CheckpointEvery = 6, 20
@@ -253,6 +253,7 @@ func BenchmarkGrid(b *testing.B) {
 	must(b, w.Run(19))
 	j.CheckpointEvery = 0
 	must(b, w.Run(400))
+	b.Logf("each second: %s", describeLoad(j, 20))
 	clear(j.Blocks)
 	for _, options := range []replay.Options{{}, {Workers: 4}, {Workers: 16}, {Workers: 32}, {Workers: 16, Command: workerCommand}} {
 		b.Run(fmt.Sprintf("workers=%d/processes=%t", options.Workers, options.Command != nil), func(b *testing.B) {
@@ -264,4 +265,24 @@ func BenchmarkGrid(b *testing.B) {
 			b.ReportMetric(logical.Seconds()/b.Elapsed().Seconds(), "speedup")
 		})
 	}
+}
+
+func describeLoad(j *journaltest.Journal, after model.Epoch) string {
+	var messages, stamps int
+	for digest, block := range j.Blocks {
+		for r := range record.All(block) {
+			if digest.Epoch > after && r.Kind() == record.KindDelivery {
+				messages++
+			}
+		}
+	}
+	for _, lane := range j.Lanes {
+		for _, in := range slices.Concat(lane.Epochs[after+1:]...) {
+			if isCrossing(&in) {
+				stamps++
+			}
+		}
+	}
+	seconds := time.Duration(model.Time(j.Epoch()-after) * journaltest.EpochLength).Seconds()
+	return fmt.Sprintf("%.0f messages, %.0f stamps", float64(messages)/seconds, float64(stamps)/seconds)
 }

@@ -44,6 +44,7 @@ func Job(ctx context.Context, src history.Source, job *reprisev1.Job, options Jo
 		if parts[i], err = newPartReplay(model.CellOf(model.JobID(job.Id), i, int(job.Lanes)), programs); err != nil {
 			return nil, err
 		}
+		parts[i].onMatch = options.Block
 	}
 	for from := report.From + 1; from <= report.Through && report.Divergence == nil; from += jobChunkEpochs {
 		if err := replayParts(ctx, src, parts, from, min(from+jobChunkEpochs-1, report.Through), report); err != nil {
@@ -99,6 +100,8 @@ func replayParts(ctx context.Context, src history.Source, parts []*partReplay, f
 type partReplay struct {
 	cell   model.CellID
 	player *player
+	// onMatch may be nil.
+	onMatch func(model.CellDigest, []byte)
 	// saved are the digests of the present epochs, of which the first have been matched.
 	saved    []model.CellDigest
 	matched  int
@@ -160,7 +163,9 @@ func (p *partReplay) noteTimes(inputs []byte) {
 func (p *partReplay) compare(b block) error {
 	rest := p.saved[p.matched:]
 	if len(rest) > 0 && rest[0] == b.digest {
-		p.matched++
+		if p.matched++; p.onMatch != nil {
+			p.onMatch(b.digest, b.records)
+		}
 		return nil
 	}
 	p.mismatch = firstMismatch(rest[:min(len(rest), 1)], []block{{b.digest, slices.Clone(b.records)}}, true)

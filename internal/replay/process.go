@@ -66,6 +66,8 @@ func startLocal(s *scheduler, programs *cell.Programs, receive func(*journalpb.R
 func startProcess(s *scheduler, command []string, receive func(*journalpb.ReplayResult)) (func(*journalpb.ReplayOrder), error) {
 	process := exec.CommandContext(s.ctx, command[0], command[1:]...)
 	process.Stderr = os.Stderr
+	// A worker runs and reads on one thread each. Hundreds of them must not each collect garbage on every core.
+	process.Env = append(os.Environ(), "GOMAXPROCS=2")
 	stdin, err := process.StdinPipe()
 	if err != nil {
 		return nil, err

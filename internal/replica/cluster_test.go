@@ -126,6 +126,7 @@ func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
 	c.config(&config)
 	h.index, h.chain = config.Applied, h.truth.chain[config.Applied]
 	h.Group = New(env, config, h)
+	h.SetMembers(c.wanted)
 	c.started(h.Group)
 	c.hosts[env.Self().Node][lane] = h
 	env.After(0, tick{})

@@ -46,7 +46,7 @@ func TestFailedLeaderIsReplacedInTime(t *testing.T) {
 					c.settle(time.Second, c.others(old.self)...)
 				}
 				slices.Sort(took)
-				t.Logf("%s: median %v, longest %v", t.Name(), took[len(took)/2].Round(ms), took[len(took)-1].Round(ms))
+				t.Logf("median %v, longest %v", took[len(took)/2].Round(ms), took[len(took)-1].Round(ms))
 			})
 		}
 	}

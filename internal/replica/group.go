@@ -38,7 +38,8 @@ type Config struct {
 	Log *wal.Log
 	// Founders are the lane's first replicas: the same on every node, whatever the members are by now.
 	Founders []model.NodeID
-	// Applied is the index that the machine's state already covers.
+	// Applied is the index that the machine's state already covers. State that is ahead of the
+	// log should be discarded: after the override, the lane may hold other entries there.
 	Applied uint64
 	// Preferred, if not 0, is the node that should lead while it is healthy.
 	Preferred model.NodeID

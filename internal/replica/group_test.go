@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -137,6 +138,10 @@ func TestOneReplicaGrowsToThree(t *testing.T) {
 	c.settle(time.Second, c.wanted...)
 	c.sim.Node(node(1)).Crash()
 	c.settle(time.Second, node(2), node(3))
+	// Wiped, the founder must not take itself for a new lane of one.
+	c.sim.Node(node(1)).Disk().Wipe()
+	c.sim.Node(node(1)).Start()
+	c.settle(time.Second, c.wanted...)
 }
 
 func TestFollowerBehindACompactionGetsTheSnapshot(t *testing.T) {
@@ -202,19 +207,15 @@ func removeSegments(c *cluster, id model.NodeID, keepNewest int) {
 func TestEveryReplicaRepairsItsOwnDamage(t *testing.T) {
 	c := warm(t, 1, 3)
 	c.sim.Run(10 * time.Second)
-	c.pace = 0
-	c.sim.Run(time.Second)
+	for i, n := range c.sim.Nodes() {
+		overwrite(c, n, fmt.Sprintf("%012d.log", 2+3*i), 4<<10, make([]byte, 300))
+	}
 	for _, n := range c.sim.Nodes() {
-		for range 3 {
-			n.Disk().FlipBit(wal.Dir + "/00000000000")
+		c.auditHistory(n.ID(), 0)
+		names, _ := n.Disk().List(wal.Dir)
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".patch") }) {
+			t.Errorf("nothing on %s needed repair", n.ID())
 		}
-	}
-	for _, id := range c.founders {
-		c.auditHistory(id, 0)
-	}
-	names, _ := c.sim.Node(node(1)).Disk().List(wal.Dir)
-	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".patch") }) {
-		t.Error("nothing needed repair")
 	}
 }
 

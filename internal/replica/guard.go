@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -128,7 +129,7 @@ func (g *Group) checkGuard() {
 	}
 	g.wakeBy(gd.probeAt)
 
-	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() {
+	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.mayHaveGrown(c) {
 		g.fence(c.floor)
 	}
 	// An unheard voter may still be collecting a majority that counts a promise of the previous run. A vote
@@ -147,11 +148,18 @@ func (g *Group) checkGuard() {
 	}
 }
 
+// mayHaveGrown reports whether this replica takes itself for the sole voter, while other wanted ones have
+// yet to say if the lane has grown since this disk's time. They may never have started, so it waits only so long.
+func (g *Group) mayHaveGrown(c census) bool {
+	return len(c.members.GetVoters()) == 1 && isVoter(c.members, g.self) && g.now < g.guard.started+voteLifetime &&
+		slices.ContainsFunc(g.wanted, func(node model.NodeID) bool { return node != g.self && g.peer(node).report == nil })
+}
+
 func (g *Group) probeForFloor() {
 	gd := &g.guard
 	// Whoever has been in touch may know of newer members than this disk does.
-	for _, voter := range g.newestMembers().GetVoters() {
-		if node := model.NodeID(voter); node != g.self {
+	for _, node := range slices.Concat(convert(g.newestMembers().GetVoters(), nodeID), g.wanted) {
+		if node != g.self {
 			g.peer(node)
 		}
 	}

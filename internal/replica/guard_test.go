@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/disk"
@@ -105,6 +107,37 @@ func TestForgottenTermDoesNotReviveAnOldLeader(t *testing.T) {
 	c.settle(3*time.Second, c.founders...)
 }
 
+func TestNoVoteIsCastInATermThatAForgottenOneMayBeIn(t *testing.T) {
+	c := warm(t, 1, 3)
+	leader := c.leader(0)
+	term, wiped, rival := leader.Term(), c.sim.Node(c.others(leader.self)[0]), c.others(leader.self)[1]
+	granted := false
+	c.sim.Filter = func(from, to actor.Addr, msg any) bool {
+		m := msg.(*meshpb.ReplicaMessage).GetRaft()
+		granted = granted || from.Node == wiped.ID() && m.GetType() == int32(raftpb.MsgVoteResp) && !m.GetReject()
+		return m == nil || to.Node != wiped.ID() // so that it knows of no leader
+	}
+	wiped.Crash()
+	wiped.Disk().Wipe()
+	wiped.Start()
+	c.sim.Run(100 * ms)
+	for _, asked := range []uint64{term, term + 1} {
+		c.deliver(rival, wiped.ID(), &meshpb.RaftMessage{Type: int32(raftpb.MsgVote), Term: asked, LogTerm: term, Index: 1 << 20})
+		if granted != (asked > term) {
+			t.Errorf("after term %d, asked in term %d: granted is %v", term, asked, granted)
+		}
+	}
+}
+
+// deliver makes up a message from one node to another's replica of lane 0.
+func (c *cluster) deliver(from, to model.NodeID, m *meshpb.RaftMessage) {
+	c.on(to, 0, func(h *host) {
+		h.Group.Receive(actor.Addr{Node: from, Port: actor.LanePort(0)},
+			&meshpb.ReplicaMessage{FromRun: h.peer(from).run, ToRun: h.run, Body: &meshpb.ReplicaMessage_Raft{Raft: m}})
+	})
+	c.sim.Run(50 * ms)
+}
+
 func TestWipedFollowerRejoinsUnderTheSameLeader(t *testing.T) {
 	for _, replicas := range []int{2, 3, 4, 5} {
 		c := warm(t, 1, replicas)
@@ -179,15 +212,19 @@ func TestOverrideGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
 	})
 }
 
-// damageNewestSegment flips a bit of the newest segment's directory, which confirmed writes follow.
+// damageNewestSegment spoils the newest segment's directory, which confirmed writes follow.
 func damageNewestSegment(c *cluster, n *simnet.Node) {
 	names, err := n.Disk().List(wal.Dir)
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	file, err := n.Disk().Open(wal.Dir + "/" + names[len(names)-1])
+	overwrite(c, n, names[len(names)-1], 0, []byte{0xff})
+}
+
+func overwrite(c *cluster, n *simnet.Node, name string, offset int64, data []byte) {
+	file, err := n.Disk().Open(wal.Dir + "/" + name)
 	if err == nil {
-		_, err = file.WriteAt([]byte{0xff}, 0)
+		_, err = file.WriteAt(data, offset)
 	}
 	if err != nil {
 		c.t.Fatal(err)
@@ -230,25 +267,19 @@ func TestKnownLossOfAMajorityNeedsTheOverride(t *testing.T) {
 func TestOnlyWellFormedMessagesFromJournalNodesCount(t *testing.T) {
 	c := warm(t, 1, 3)
 	leader := c.leader(0)
-	term, from := leader.Term(), leader.peer(c.others(leader.self)[0])
-	deliver := func(sender model.NodeID, m *meshpb.RaftMessage) {
-		c.on(leader.self, 0, func(h *host) {
-			h.Group.Receive(actor.Addr{Node: sender, Port: actor.LanePort(0)},
-				&meshpb.ReplicaMessage{FromRun: from.run, ToRun: h.run, Body: &meshpb.ReplicaMessage_Raft{Raft: m}})
-		})
-		c.sim.Run(50 * ms)
-	}
+	term, from := leader.Term(), c.others(leader.self)[0]
+	deliver := func(sender model.NodeID, m *meshpb.RaftMessage) { c.deliver(sender, leader.self, m) }
 	const app, appResp, snap, heartbeat, checkQuorum = 3, 4, 7, 8, 12
 	deliver(model.NodeOf(model.Worker, 1), &meshpb.RaftMessage{Type: heartbeat, Term: term + 1})
-	deliver(from.node, &meshpb.RaftMessage{Type: checkQuorum, Term: term + 1})
-	deliver(from.node, &meshpb.RaftMessage{Type: snap, Term: term + 1})
-	deliver(from.node, &meshpb.RaftMessage{Type: heartbeat, Term: term + 1, Commit: 1 << 40})
-	deliver(from.node, &meshpb.RaftMessage{Type: appResp, Term: term, Index: 1 << 40})
-	deliver(from.node, &meshpb.RaftMessage{Type: app, Term: term + 1, Entries: []*meshpb.RaftEntry{{Index: 9, Term: 1}}})
+	deliver(from, &meshpb.RaftMessage{Type: checkQuorum, Term: term + 1})
+	deliver(from, &meshpb.RaftMessage{Type: snap, Term: term + 1})
+	deliver(from, &meshpb.RaftMessage{Type: heartbeat, Term: term + 1, Commit: 1 << 40})
+	deliver(from, &meshpb.RaftMessage{Type: appResp, Term: term, Index: 1 << 40})
+	deliver(from, &meshpb.RaftMessage{Type: app, Term: term + 1, Entries: []*meshpb.RaftEntry{{Index: 9, Term: 1}}})
 	if c.settle(time.Second, c.founders...); leader.Term() != term {
 		t.Fatal("a bad message ended the term")
 	}
-	if deliver(from.node, &meshpb.RaftMessage{Type: heartbeat, Term: term + 1}); leader.Term() == term {
+	if deliver(from, &meshpb.RaftMessage{Type: heartbeat, Term: term + 1}); leader.Term() == term {
 		t.Fatal("a good message had no effect either")
 	}
 }

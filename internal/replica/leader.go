@@ -12,7 +12,7 @@ import (
 
 const (
 	busyBeat  = 40 * time.Millisecond
-	quietBeat = 125 * time.Millisecond
+	quietBeat = 200 * time.Millisecond
 	// busyProposals between two heartbeats make a lane busy for busyFor.
 	busyProposals = 3
 	busyFor       = time.Second
@@ -107,10 +107,12 @@ func (g *Group) checkLeadership() {
 	if lead.proposals >= busyProposals {
 		lead.busyUntil = g.now + busyFor
 	}
-	lead.proposals, lead.beatAt = 0, g.now+quietBeat
+	interval := quietBeat
 	if g.now < lead.busyUntil {
-		lead.beatAt = g.now + busyBeat
+		interval = busyBeat
 	}
+	// A node's lanes beat at the same moments, and so share their wake-ups and packets.
+	lead.proposals, lead.beatAt = 0, g.now.Truncate(interval)+interval
 	g.wakeBy(lead.beatAt)
 	g.command(raftpb.MsgBeat)
 	g.retrySnapshots()

@@ -62,7 +62,9 @@ func (l *Log) commit(writes []*Write) error {
 
 // append writes and syncs a batch at the end of the open segment.
 func (l *Log) append(batch []record) error {
-	l.buffer = l.buffer[:0]
+	if l.buffer = l.buffer[:0]; cap(l.buffer) > maxBatchBytes {
+		l.buffer = nil // one huge entry should not cost memory for ever
+	}
 	for _, r := range batch {
 		r.synced = uint32(l.synced)
 		l.buffer = r.appendTo(l.buffer, place{l.segment, l.size + len(l.buffer)})

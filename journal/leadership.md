@@ -1,0 +1,58 @@
+# Electing and replacing leaders
+
+## Problem
+
+No input should wait more than about 400 ms for a dead leader, nor 500 ms for a slow one. A starved machine must not elect
+for ever, an idle node must use under 2% of a core, and one seed must give one run. etcd's Raft draws its election jitter
+from global randomness, wants a steady tick, and never replaces a leader that still sends heartbeats.
+
+## No ticks
+
+Raft is never ticked; the replica orders each heartbeat, campaign and quorum check itself. A leader's messages say when its
+next heartbeat is due, so followers need no fixed timeout, and a quiet lane can slow down. Followers campaign in a fixed
+order, 25 ms apart, which makes split votes rare. Simulated time from a crash to a new leader, busy lane: median 174 ms,
+longest 201 ms of 20 seeds.
+
+Five idle lanes with two entries a second each, on real sockets and files (two runs each, on a busy machine):
+
+| Quiet heartbeat | Share of a core per node | Longest failover when quiet |
+|---|---|---|
+| 125 ms | 1.90%, 1.62% | 242 ms |
+| 125 ms, all lanes at the same moment | 1.62%, 1.35% | |
+| **200 ms, all lanes at the same moment** | 1.36%, 1.21% | 292 ms |
+
+## Starved machines
+
+The first backoff doubled the timeout while elections were frequent, and forgot one every 5 s. With every node frozen half
+the time, for up to 400 ms at once, that gave 14 to 17 new leaders a minute, for ever: a controller that learns only from
+elections settles at the rate at which it forgets them. Now a heartbeat or timer that uses up a third of the margin counts
+too. The same runs have 0 or 1 a minute, and commit as many entries (about 3,000 of a possible 6,000). The cost is that
+such a machine takes up to 2.4 s to replace a leader that is really dead.
+
+## Slow leaders
+
+We considered letting the leader judge itself. But it cannot tell its own slow link from two slow followers, and each
+message that it would need takes the 200 ms in question. So followers decide. Every message carries an echoed time stamp
+and the sender's write delay, which costs no extra traffic. A follower that finds its leader slow probes the others, and
+campaigns at once if a majority agrees and could commit three times as fast. A full disk counts as a 10 s delay, so the
+same rule moves the lead off it.
+
+A factor of three was not enough hysteresis. With all disks equally slow (50 to 150 ms a sync), over 15 s and five seeds:
+
+| Rule | New terms |
+|---|---|
+| the better of the last two writes, on both sides | 2 to 6 |
+| the leader's better against the follower's worst of four (and, by then, five syncs to start a segment) | 3 to 7 |
+| two syncs to start a segment | 1, in two seeds |
+| the advantage must last for three of the follower's own commits | 0 |
+
+The last rule adds a few milliseconds when followers are healthy. A leader whose syncs take 400 ms is replaced in 158 ms
+(median). The lead returns to the preferred node only after 2 s below half the threshold, or about as fast as the present leader.
+
+A handover ends the old leader's proposals for the whole term, even if it fails. Raft would let it resume, but the lane
+removes duplicates at admission, and could then no longer tell which of its proposals were still to come.
+
+## Catch-up
+
+Raft reads old entries synchronously, inside the leader's step. It accepts an empty answer, though, so a miss in the cache
+returns nothing and asks another actor to read 4 MiB ahead. The leader's actor never waits for a follower's history.

@@ -112,7 +112,7 @@ func Load(state []byte, programs *cell.Programs, sink Sink) (*Set, error) {
 		return nil, fmt.Errorf("the shard's checkpoint is damaged: %w", err)
 	}
 	if saved.Version != stateVersion {
-		return nil, fmt.Errorf("the shard's checkpoint has format %d, but this release reads format %d", saved.Version, stateVersion)
+		return nil, fmt.Errorf("the shard's checkpoint has format %d, but this release reads format %d; upgrade it", saved.Version, stateVersion)
 	}
 	s.epoch = model.Epoch(saved.Epoch)
 	for _, savedCell := range saved.Cells {

@@ -1938,6 +1938,103 @@ func (x *ReplayJobResponse) GetHash() []byte {
 	return nil
 }
 
+type ExportJobRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportJobRequest) Reset() {
+	*x = ExportJobRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportJobRequest) ProtoMessage() {}
+
+func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportJobRequest.ProtoReflect.Descriptor instead.
+func (*ExportJobRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ExportJobRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+// The next piece of the file. An export that breaks off cannot be resumed.
+type ExportJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportJobResponse) Reset() {
+	*x = ExportJobResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportJobResponse) ProtoMessage() {}
+
+func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportJobResponse.ProtoReflect.Descriptor instead.
+func (*ExportJobResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ExportJobResponse) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ExportJobResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type CheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1946,7 +2043,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2055,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2068,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 type CheckpointResponse struct {
@@ -1983,7 +2080,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2092,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2105,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -2026,7 +2123,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2135,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2148,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 type GetClusterResponse struct {
@@ -2067,7 +2164,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2176,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2189,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -2145,7 +2242,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2254,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2267,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -2258,7 +2355,7 @@ type ListNodeUsageRequest struct {
 
 func (x *ListNodeUsageRequest) Reset() {
 	*x = ListNodeUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2367,7 @@ func (x *ListNodeUsageRequest) String() string {
 func (*ListNodeUsageRequest) ProtoMessage() {}
 
 func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2380,7 @@ func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 type ListNodeUsageResponse struct {
@@ -2296,7 +2393,7 @@ type ListNodeUsageResponse struct {
 
 func (x *ListNodeUsageResponse) Reset() {
 	*x = ListNodeUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2405,7 @@ func (x *ListNodeUsageResponse) String() string {
 func (*ListNodeUsageResponse) ProtoMessage() {}
 
 func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2418,7 @@ func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
@@ -2345,7 +2442,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2454,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2467,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeUsage) GetNode() string {
@@ -2413,7 +2510,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2522,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2535,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -2476,7 +2573,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2585,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2598,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2547,7 +2644,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2656,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2669,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 type WhoAmIResponse struct {
@@ -2585,7 +2682,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2694,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2707,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -2641,7 +2738,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2750,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2763,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -2717,7 +2814,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2826,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2839,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -2777,7 +2874,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2886,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2899,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -2827,7 +2924,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2936,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2949,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type ListTokensResponse struct {
@@ -2864,7 +2961,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2973,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2986,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -2908,7 +3005,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3017,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3030,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -2951,7 +3048,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3060,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3073,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 // Device time that a project's members may book in each period.
@@ -2994,7 +3091,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3103,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3116,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Quota) GetProject() string {
@@ -3061,7 +3158,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3170,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3183,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -3111,7 +3208,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3220,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3233,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type Usage struct {
@@ -3150,7 +3247,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3259,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3272,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -3207,7 +3304,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3316,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3329,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type ListUsageResponse struct {
@@ -3244,7 +3341,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3353,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3366,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -3294,7 +3391,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3403,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3416,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -3358,7 +3455,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3467,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3480,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 var File_reprise_v1_api_proto protoreflect.FileDescriptor
@@ -3517,7 +3614,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\fepochs_total\x18\x02 \x01(\x04R\vepochsTotal\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x128\n" +
 	"\vdivergences\x18\x04 \x03(\v2\x16.reprise.v1.DivergenceR\vdivergences\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\fR\x04hash\"\x13\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\"$\n" +
+	"\x10ExportJobRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"?\n" +
+	"\x11ExportJobResponse\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x13\n" +
 	"\x11CheckpointRequest\"*\n" +
 	"\x12CheckpointResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x13\n" +
@@ -3609,7 +3711,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x18\n" +
-	"\x16SetMaintenanceResponse2\xc9\x0e\n" +
+	"\x16SetMaintenanceResponse2\x95\x0f\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -3626,7 +3728,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x10ListReservations\x12#.reprise.v1.ListReservationsRequest\x1a$.reprise.v1.ListReservationsResponse\x12K\n" +
 	"\n" +
 	"ListFaults\x12\x1d.reprise.v1.ListFaultsRequest\x1a\x1e.reprise.v1.ListFaultsResponse\x12J\n" +
-	"\tReplayJob\x12\x1c.reprise.v1.ReplayJobRequest\x1a\x1d.reprise.v1.ReplayJobResponse0\x01\x12K\n" +
+	"\tReplayJob\x12\x1c.reprise.v1.ReplayJobRequest\x1a\x1d.reprise.v1.ReplayJobResponse0\x01\x12J\n" +
+	"\tExportJob\x12\x1c.reprise.v1.ExportJobRequest\x1a\x1d.reprise.v1.ExportJobResponse0\x01\x12K\n" +
 	"\n" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
 	"\n" +
@@ -3653,7 +3756,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
@@ -3689,82 +3792,84 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*ReplayJobRequest)(nil),         // 31: reprise.v1.ReplayJobRequest
 	(*Divergence)(nil),               // 32: reprise.v1.Divergence
 	(*ReplayJobResponse)(nil),        // 33: reprise.v1.ReplayJobResponse
-	(*CheckpointRequest)(nil),        // 34: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 35: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 36: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 37: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 38: reprise.v1.LaneStatus
-	(*ListNodeUsageRequest)(nil),     // 39: reprise.v1.ListNodeUsageRequest
-	(*ListNodeUsageResponse)(nil),    // 40: reprise.v1.ListNodeUsageResponse
-	(*NodeUsage)(nil),                // 41: reprise.v1.NodeUsage
-	(*ReplicaStatus)(nil),            // 42: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 43: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 44: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 45: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 46: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 47: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 48: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 49: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 50: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 51: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 52: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 53: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 54: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 55: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 56: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 57: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 58: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 59: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 60: reprise.v1.SetMaintenanceResponse
-	nil,                              // 61: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 62: reprise.v1.JobSpec
-	(*Job)(nil),                      // 63: reprise.v1.Job
-	(*Payload)(nil),                  // 64: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 65: google.protobuf.Timestamp
-	(*Record)(nil),                   // 66: reprise.v1.Record
-	(*Device)(nil),                   // 67: reprise.v1.Device
-	(*Reservation)(nil),              // 68: reprise.v1.Reservation
-	(*Fault)(nil),                    // 69: reprise.v1.Fault
-	(*durationpb.Duration)(nil),      // 70: google.protobuf.Duration
+	(*ExportJobRequest)(nil),         // 34: reprise.v1.ExportJobRequest
+	(*ExportJobResponse)(nil),        // 35: reprise.v1.ExportJobResponse
+	(*CheckpointRequest)(nil),        // 36: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 37: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 38: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 39: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 40: reprise.v1.LaneStatus
+	(*ListNodeUsageRequest)(nil),     // 41: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 42: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 43: reprise.v1.NodeUsage
+	(*ReplicaStatus)(nil),            // 44: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 45: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 46: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 47: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 48: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 49: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 50: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 51: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 52: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 53: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 54: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 55: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 56: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 57: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 58: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 59: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 60: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 61: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 62: reprise.v1.SetMaintenanceResponse
+	nil,                              // 63: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 64: reprise.v1.JobSpec
+	(*Job)(nil),                      // 65: reprise.v1.Job
+	(*Payload)(nil),                  // 66: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 67: google.protobuf.Timestamp
+	(*Record)(nil),                   // 68: reprise.v1.Record
+	(*Device)(nil),                   // 69: reprise.v1.Device
+	(*Reservation)(nil),              // 70: reprise.v1.Reservation
+	(*Fault)(nil),                    // 71: reprise.v1.Fault
+	(*durationpb.Duration)(nil),      // 72: google.protobuf.Duration
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	62, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	63, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	63, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	63, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	63, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	63, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	63, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	63, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	64, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	64, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	65, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	65, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	65, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	65, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	65, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	65, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	65, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	66, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
 	14, // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	64, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	66, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
 	17, // 11: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	65, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	66, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	67, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	68, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
 	21, // 14: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	65, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	67, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	61, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	68, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	69, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	67, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	69, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	63, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	70, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	71, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
 	32, // 20: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	38, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	42, // 22: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	43, // 23: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	41, // 24: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	65, // 25: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	46, // 26: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	46, // 27: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	70, // 28: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	70, // 29: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	53, // 30: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	53, // 31: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	70, // 32: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	65, // 33: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	56, // 34: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	65, // 35: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	65, // 36: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	40, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	44, // 22: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	45, // 23: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	43, // 24: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	67, // 25: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	48, // 26: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	48, // 27: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	72, // 28: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	72, // 29: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	55, // 30: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	55, // 31: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	72, // 32: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	67, // 33: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	58, // 34: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	67, // 35: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	67, // 36: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
 	0,  // 37: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
 	2,  // 38: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
 	4,  // 39: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
@@ -3780,43 +3885,45 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	27, // 49: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
 	29, // 50: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
 	31, // 51: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 52: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	36, // 53: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	39, // 54: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	44, // 55: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	47, // 56: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	49, // 57: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	51, // 58: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	54, // 59: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	57, // 60: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	59, // 61: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 62: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 63: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 64: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 65: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 66: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 67: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 68: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 69: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 70: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 71: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 72: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 73: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 74: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 75: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 76: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 77: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	37, // 78: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	40, // 79: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	45, // 80: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	48, // 81: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	50, // 82: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	52, // 83: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	55, // 84: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	58, // 85: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	60, // 86: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	62, // [62:87] is the sub-list for method output_type
-	37, // [37:62] is the sub-list for method input_type
+	34, // 52: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	36, // 53: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	38, // 54: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	41, // 55: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	46, // 56: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	49, // 57: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	51, // 58: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	53, // 59: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	56, // 60: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	59, // 61: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	61, // 62: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 63: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 64: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 65: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 66: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 67: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 68: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 69: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 70: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 71: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 72: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 73: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 74: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 75: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 76: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 77: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 78: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 79: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	39, // 80: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	42, // 81: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	47, // 82: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	50, // 83: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	52, // 84: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	54, // 85: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	57, // 86: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	60, // 87: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	62, // 88: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	63, // [63:89] is the sub-list for method output_type
+	37, // [37:63] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3835,7 +3942,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

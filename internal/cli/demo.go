@@ -26,11 +26,11 @@ func newDemoCommand() *cobra.Command {
 			return err
 		}
 		options := demo.Options{ReplayWorker: []string{binary, replayWorkerCommand}, Story: command.OutOrStdout()}
-		if out.json {
+		if out.json() {
 			options.Story = command.ErrOrStderr()
 		}
 		report, err := demo.Run(command.Context(), options)
-		if out.json {
+		if out.json() {
 			err = errors.Join(err, writeJSON(command.OutOrStdout(), report))
 		}
 		return err

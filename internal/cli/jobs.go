@@ -149,7 +149,7 @@ func (p *printer) showOutcome(job *reprisev1.Job) error {
 	if reason := plain.Name(job.Reason); reason != "" && reason != plain.Name(job.State) {
 		message += " (" + reason + ")"
 	}
-	if job.Error != "" && p.json {
+	if job.Error != "" && p.json() {
 		message += ": " + job.Error
 	}
 	if len(job.Faults) > 0 {

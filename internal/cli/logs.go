@@ -32,7 +32,7 @@ func newLogsCommand() *cobra.Command {
 			return errors.New("--grid-only lists no job's records; leave out either it or the job")
 		}
 		write, out := writeRecordText, bufio.NewWriter(r.command.OutOrStdout())
-		if r.json {
+		if r.json() {
 			write = writeRecordJSON
 		}
 		err = r.api.Logs(ctx, &request, func(response *reprisev1.LogsResponse) error {

@@ -19,19 +19,23 @@ import (
 // printer writes a command's result as text or as JSON, and its progress to standard error.
 type printer struct {
 	command *cobra.Command
-	json    bool
 }
 
 // newPrinter gives a command the flag --json.
 func newPrinter(command *cobra.Command) *printer {
-	p := &printer{command: command}
-	command.Flags().BoolVar(&p.json, "json", false, "print the result as JSON")
-	return p
+	command.Flags().Bool("json", false, "print the result as JSON")
+	return &printer{command}
+}
+
+// json reports whether the command has --json, and it is set.
+func (p *printer) json() bool {
+	set, _ := p.command.Flags().GetBool("json")
+	return set
 }
 
 // result prints the command's outcome: the object with --json, and otherwise the text.
 func (p *printer) result(object any, text string) error {
-	if p.json {
+	if p.json() {
 		return writeJSON(p.command.OutOrStdout(), object)
 	}
 	_, err := fmt.Fprintln(p.command.OutOrStdout(), strings.TrimSuffix(text, "\n"))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/operator"
 	"github.com/reprise-grid/reprise/internal/plain"
@@ -25,6 +27,7 @@ type replayOptions struct {
 	from    string
 	through uint64
 	workers int
+	archive string
 }
 
 func newReplayCommand() *cobra.Command {
@@ -42,7 +45,7 @@ func newReplayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if job == 0 {
-			return o.replayGrid(ctx, r)
+			return o.replayGrid(ctx, r.printer, operator.History(r.api))
 		}
 		for _, name := range []string{"from", "through", "workers"} {
 			if r.command.Flags().Changed(name) {
@@ -51,7 +54,17 @@ func newReplayCommand() *cobra.Command {
 		}
 		return replayJob(ctx, r, job)
 	})
+	online := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if o.archive == "" {
+			return online(command, args)
+		} else if len(args) > 0 {
+			return errors.New("--archive replays the whole grid; leave out the job")
+		}
+		return o.replayArchive(command.Context(), &printer{command})
+	}
 	flags := command.Flags()
+	flags.StringVar(&o.archive, "archive", "", "replay the archive at this `folder or URL`, with no cluster running")
 	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
 	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
 	flags.IntVar(&o.workers, "workers", min(runtime.GOMAXPROCS(0), 8), "how many processes share the cells")
@@ -72,33 +85,54 @@ func replayJob(ctx context.Context, r remote, job uint64) error {
 	return r.showVerdict(object("job", job), "", v)
 }
 
-func (o *replayOptions) replayGrid(ctx context.Context, r remote) error {
+func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
+	indexes, err := os.MkdirTemp("", "reprise-replay-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(indexes)
+	archived, err := keeper.OpenArchive(ctx, o.archive, indexes)
+	if err != nil {
+		return err
+	}
+	defer archived.Close()
+	if o.through == 0 {
+		o.through = uint64(archived.End)
+	}
+	return o.replayGrid(ctx, out, archived.Source())
+}
+
+func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source) error {
 	if o.workers < 1 || o.workers > replay.MaxWorkers {
 		return fmt.Errorf("--workers must be from 1 to %d", replay.MaxWorkers)
 	}
-	began, src := time.Now(), operator.History(r.api)
+	began := time.Now()
 	from, err := o.checkpoint(ctx, src)
 	if err != nil {
 		return err
 	}
-	if head, err := src.Head(ctx); err != nil {
+	head, err := src.Head(ctx)
+	if err != nil {
 		return err
-	} else if model.Epoch(o.through) > head.Chained {
-		return fmt.Errorf("--through %d is in the future; hashes are saved through epoch %d", o.through, head.Chained)
+	}
+	// A checkpoint that was just taken has no hash after it yet, and a replay of nothing proves nothing.
+	through := cmp.Or(model.Epoch(o.through), max(head.Chained, from+1))
+	if o.through != 0 && (through <= from || through > head.Chained) {
+		return fmt.Errorf("the last epoch, %d, must be after the checkpoint at %d, and hashes are saved only through %d", through, from, head.Chained)
 	}
 	binary, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	progress, end := r.progress("epochs verified")
+	progress, end := out.progress("epochs verified")
 	report, err := replay.Grid(ctx, src, replay.Options{
-		From: from, Through: model.Epoch(o.through), Workers: o.workers, Command: []string{binary, replayWorkerCommand}, Progress: progress,
+		From: from, Through: through, Workers: o.workers, Command: []string{binary, replayWorkerCommand}, Progress: progress,
 	})
 	if end(); err != nil {
 		return err
 	}
 	subject := fmt.Sprintf("The grid, from epoch %d through %d on %d workers", report.From, report.Through, o.workers)
-	return r.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", o.workers,
+	return out.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", o.workers,
 		"logical_seconds", report.LogicalTime.Seconds()), "", verdictOf(subject, report, began))
 }
 

@@ -31,7 +31,7 @@ func Main(args []string) int {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "reprise:", err)
-	if asJSON, _ := command.Flags().GetBool("json"); asJSON && !stdout.written {
+	if out := (printer{command}); out.json() && !stdout.written {
 		report := object("error", err.Error())
 		if failure, ok := errors.AsType[*connect.Error](err); ok {
 			report = report.With("code", failure.Code().String())
@@ -80,6 +80,8 @@ func newRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Replay and evidence:",
 		newReplayCommand(),
+		newExportCommand(),
+		newVerifyCommand(),
 		newWhatIfCommand(),
 		newCheckpointCommand(),
 		newReplayWorkerCommand(),

@@ -7,6 +7,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -34,6 +35,8 @@ type Config struct {
 	// Bootstrap is the hash of the first operator's token, or zero for none.
 	Bootstrap pki.TokenHash
 	History   logs.Source
+	// SigningKey signs exported evidence. Without it, exports are refused.
+	SigningKey ed25519.PrivateKey
 	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
 	Problems func() []string
 	// Log defaults to slog.Default.
@@ -45,6 +48,7 @@ type Gateway struct {
 	node     *live.Node
 	history  logs.Source
 	problems func() []string
+	signer   ed25519.PrivateKey
 	uplink   *uplink.Uplink
 	tokens   *access.Tokens
 	door     *door
@@ -60,7 +64,7 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Gateway{
-		node: config.Node, history: config.History, problems: config.Problems,
+		node: config.Node, history: config.History, problems: config.Problems, signer: config.SigningKey,
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
 		records: newRecords(config.History), mux: http.NewServeMux(), stop: stop,
 	}

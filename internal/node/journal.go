@@ -59,8 +59,12 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs
 	if err != nil {
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
+	signingKey, err := o.Cluster.SigningKey()
+	if err != nil {
+		return err
+	}
 	api := gateway.Start(gateway.Config{
-		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, History: history.Source(),
+		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: signingKey, History: history.Source(),
 		Problems: history.Problems, Log: o.Log,
 	})
 	defer api.Close()

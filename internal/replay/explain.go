@@ -11,7 +11,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/record"
 )
@@ -55,7 +54,7 @@ func divergenceAt(epoch model.Epoch, id model.CellID) *reprisev1.Divergence {
 
 // explain finds the first record that differs. If the cache has lost the
 // recorded block, only its digest can be named.
-func (m *mismatch) explain(ctx context.Context, src history.Source) *reprisev1.Divergence {
+func (m *mismatch) explain(ctx context.Context, src JobSource) *reprisev1.Divergence {
 	d := divergenceAt(m.at().Epoch, m.at().Cell)
 	var recorded, replayed []record.Packed
 	if m.derived != nil {

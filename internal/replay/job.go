@@ -20,10 +20,19 @@ import (
 // jobChunkEpochs is how many epochs of a job's saved digests are in memory at a time.
 const jobChunkEpochs = 2048
 
+// JobSource is the part of a history.Source that Job reads. It asks for each
+// cell's epochs in rising order, and for different cells at once.
+type JobSource interface {
+	Head(ctx context.Context) (history.Head, error)
+	Tape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func(inputs []byte) error) error
+	CellDigests(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func([]model.CellDigest) error) error
+	Cached(ctx context.Context, digests []model.CellDigest) ([][]byte, error)
+}
+
 // Job runs one job again from its start, on the tapes of its cells, and compares
 // every block with its saved digest. It reads nothing about any other job. The
 // report's hash is the head of the job's chain.
-func Job(ctx context.Context, src history.Source, job *reprisev1.Job, options JobOptions) (*Report, error) {
+func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOptions) (*Report, error) {
 	if job.GetId() == 0 || job.StartEpoch == 0 || job.Lanes == 0 || job.Lanes > model.MaxLanes || job.GetSpec().GetParts() > model.MaxParts {
 		return nil, errors.New("the job's id, start epoch, lanes or parts are missing or out of range; pass the job as the cluster describes it")
 	}
@@ -59,7 +68,7 @@ func Job(ctx context.Context, src history.Source, job *reprisev1.Job, options Jo
 }
 
 // replayParts takes every part through some epochs, and adds them to the report.
-func replayParts(ctx context.Context, src history.Source, parts []*partReplay, from, through model.Epoch, report *Report) error {
+func replayParts(ctx context.Context, src JobSource, parts []*partReplay, from, through model.Epoch, report *Report) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, p := range parts {
@@ -119,7 +128,7 @@ func newPartReplay(id model.CellID, programs *cell.Programs) (p *partReplay, err
 	return p, err
 }
 
-func (p *partReplay) replay(ctx context.Context, src history.Source, from, through model.Epoch) error {
+func (p *partReplay) replay(ctx context.Context, src JobSource, from, through model.Epoch) error {
 	p.saved, p.matched = p.saved[:0], 0
 	err := src.CellDigests(ctx, p.cell, from, through, func(digests []model.CellDigest) error {
 		p.saved = append(p.saved, digests...)

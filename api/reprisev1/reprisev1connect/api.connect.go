@@ -69,6 +69,9 @@ const (
 	// RepriseServiceReplayJobProcedure is the fully-qualified name of the RepriseService's ReplayJob
 	// RPC.
 	RepriseServiceReplayJobProcedure = "/reprise.v1.RepriseService/ReplayJob"
+	// RepriseServiceExportJobProcedure is the fully-qualified name of the RepriseService's ExportJob
+	// RPC.
+	RepriseServiceExportJobProcedure = "/reprise.v1.RepriseService/ExportJob"
 	// RepriseServiceCheckpointProcedure is the fully-qualified name of the RepriseService's Checkpoint
 	// RPC.
 	RepriseServiceCheckpointProcedure = "/reprise.v1.RepriseService/Checkpoint"
@@ -125,6 +128,8 @@ type RepriseServiceClient interface {
 	ListFaults(context.Context, *connect.Request[reprisev1.ListFaultsRequest]) (*connect.Response[reprisev1.ListFaultsResponse], error)
 	// Runs one job again from the journal, and compares it with the digests saved live.
 	ReplayJob(context.Context, *connect.Request[reprisev1.ReplayJobRequest]) (*connect.ServerStreamForClient[reprisev1.ReplayJobResponse], error)
+	// Streams a signed file from which anyone can replay one job offline.
+	ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest]) (*connect.ServerStreamForClient[reprisev1.ExportJobResponse], error)
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -246,6 +251,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("ReplayJob")),
 			connect.WithClientOptions(opts...),
 		),
+		exportJob: connect.NewClient[reprisev1.ExportJobRequest, reprisev1.ExportJobResponse](
+			httpClient,
+			baseURL+RepriseServiceExportJobProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ExportJob")),
+			connect.WithClientOptions(opts...),
+		),
 		checkpoint: connect.NewClient[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse](
 			httpClient,
 			baseURL+RepriseServiceCheckpointProcedure,
@@ -326,6 +337,7 @@ type repriseServiceClient struct {
 	listReservations *connect.Client[reprisev1.ListReservationsRequest, reprisev1.ListReservationsResponse]
 	listFaults       *connect.Client[reprisev1.ListFaultsRequest, reprisev1.ListFaultsResponse]
 	replayJob        *connect.Client[reprisev1.ReplayJobRequest, reprisev1.ReplayJobResponse]
+	exportJob        *connect.Client[reprisev1.ExportJobRequest, reprisev1.ExportJobResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
 	listNodeUsage    *connect.Client[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse]
@@ -413,6 +425,11 @@ func (c *repriseServiceClient) ReplayJob(ctx context.Context, req *connect.Reque
 	return c.replayJob.CallServerStream(ctx, req)
 }
 
+// ExportJob calls reprise.v1.RepriseService.ExportJob.
+func (c *repriseServiceClient) ExportJob(ctx context.Context, req *connect.Request[reprisev1.ExportJobRequest]) (*connect.ServerStreamForClient[reprisev1.ExportJobResponse], error) {
+	return c.exportJob.CallServerStream(ctx, req)
+}
+
 // Checkpoint calls reprise.v1.RepriseService.Checkpoint.
 func (c *repriseServiceClient) Checkpoint(ctx context.Context, req *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {
 	return c.checkpoint.CallUnary(ctx, req)
@@ -489,6 +506,8 @@ type RepriseServiceHandler interface {
 	ListFaults(context.Context, *connect.Request[reprisev1.ListFaultsRequest]) (*connect.Response[reprisev1.ListFaultsResponse], error)
 	// Runs one job again from the journal, and compares it with the digests saved live.
 	ReplayJob(context.Context, *connect.Request[reprisev1.ReplayJobRequest], *connect.ServerStream[reprisev1.ReplayJobResponse]) error
+	// Streams a signed file from which anyone can replay one job offline.
+	ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest], *connect.ServerStream[reprisev1.ExportJobResponse]) error
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -606,6 +625,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("ReplayJob")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceExportJobHandler := connect.NewServerStreamHandler(
+		RepriseServiceExportJobProcedure,
+		svc.ExportJob,
+		connect.WithSchema(repriseServiceMethods.ByName("ExportJob")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceCheckpointHandler := connect.NewUnaryHandler(
 		RepriseServiceCheckpointProcedure,
 		svc.Checkpoint,
@@ -698,6 +723,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceListFaultsHandler.ServeHTTP(w, r)
 		case RepriseServiceReplayJobProcedure:
 			repriseServiceReplayJobHandler.ServeHTTP(w, r)
+		case RepriseServiceExportJobProcedure:
+			repriseServiceExportJobHandler.ServeHTTP(w, r)
 		case RepriseServiceCheckpointProcedure:
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
@@ -785,6 +812,10 @@ func (UnimplementedRepriseServiceHandler) ListFaults(context.Context, *connect.R
 
 func (UnimplementedRepriseServiceHandler) ReplayJob(context.Context, *connect.Request[reprisev1.ReplayJobRequest], *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ReplayJob is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest], *connect.ServerStream[reprisev1.ExportJobResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ExportJob is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {

@@ -1,0 +1,19 @@
+# The conda-forge packages that .ci/run installs into .tools.
+channels: [conda-forge, nodefaults]
+dependencies:
+  - buf=1.66
+  - golangci-lint=2.12
+  - ruff=0.16
+  - mypy
+  # Real peers for the tests of the archive and of the metrics.
+  - seaweedfs
+  - prometheus
+  # The Python client, its examples and its tests.
+  - python=3.12
+  - h2
+  - httpx
+  - numpy
+  - pyarrow
+  - pytest
+  - qiskit=2.5
+  - scipy

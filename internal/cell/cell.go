@@ -52,9 +52,7 @@ type Cell struct {
 
 	input model.Input // its Body is the part not yet taken
 
-	cause   *Cause // of the records being written; nil unless observed
-	written int    // records in this epoch, counted only if observed
-
+	observation
 	job
 }
 
@@ -135,7 +133,7 @@ func (c *Cell) Begin(epoch model.Epoch, now model.Time) {
 func (c *Cell) Apply(in *model.Input) {
 	c.causedBy(in)
 	if in.Kind == model.KindDecision {
-		c.decide(in.Body)
+		c.decide(in)
 	} else {
 		c.input = *in
 	}
@@ -172,7 +170,7 @@ func (c *Cell) Close() {
 		c.env.blocks = append(c.env.blocks, c.records[:0])
 	}
 	c.records, c.sentBytes, c.written = nil, 0, 0
-	c.input = model.Input{}
+	c.input, c.wreck, c.wrecked = model.Input{}, nil, nil
 }
 
 // Wake returns the earliest time at which a settled cell has something to do
@@ -232,7 +230,7 @@ func (c *Cell) epochFull() bool { return len(c.records)+c.sentBytes >= maxEpochB
 // taken, which keeps mailboxes short and their processes in the cache.
 func (c *Cell) takeInput() {
 	in := &c.input
-	c.causedBy(in)
+	c.causedByItem(in)
 	var item model.Item
 	var letter envelope
 	var size int

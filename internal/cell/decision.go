@@ -13,13 +13,16 @@ import (
 
 // decide applies the grid's decisions. They need no fuel, so a job that has
 // none can still be cancelled.
-func (c *Cell) decide(body []byte) {
+func (c *Cell) decide(in *model.Input) {
 	var all journalpb.Decisions
-	if err := proto.Unmarshal(body, &all); err != nil {
+	if err := proto.Unmarshal(in.Body, &all); err != nil {
 		c.logRejection(&reprisev1.Rejection{Reason: reprisev1.Reason_REASON_MALFORMED})
 		return
 	}
 	for _, decision := range all.Decisions {
+		if c.ending == nil {
+			c.causedByItem(in)
+		}
 		if start := decision.GetStart(); start != nil && !c.live {
 			c.start(start)
 		}

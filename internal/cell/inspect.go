@@ -23,7 +23,7 @@ type ProcessView struct {
 	Name       string
 	Domain     reprisev1.Domain
 	Supervisor int
-	// State is "runnable", or the call that it waits in, such as "recv".
+	// State is "runnable", "running", "failed", or the call that it waits in, such as "recv".
 	State string
 	// Until is the end of its sleep or timeout, or 0.
 	Until   model.Time
@@ -65,7 +65,11 @@ func (c *Cell) Inspect() *View {
 		}
 	}
 	for p := range c.processes.all {
-		view.Processes = append(view.Processes, p.view())
+		shown := p.view()
+		if p == c.wrecked && len(shown.Stack) == 0 {
+			shown.State, shown.Stack = "failed", c.wreck
+		}
+		view.Processes = append(view.Processes, shown)
 	}
 	for id, r := range c.reservations.entries {
 		if id == r.id && r.held() {
@@ -82,8 +86,11 @@ func (p *process) view() ProcessView {
 	view := ProcessView{
 		PID: p.pid, Name: p.name, Domain: p.domain, Supervisor: p.supervisor, State: "runnable", Until: p.at, Stack: p.thread.Stack(),
 	}
-	if p.state == stateWaiting {
+	switch p.state {
+	case stateWaiting:
 		view.State = waitNames[p.wait]
+	case stateRunning:
+		view.State = "running"
 	}
 	if p.handed != nil {
 		view.Mailbox = append(view.Mailbox, p.handed.view())

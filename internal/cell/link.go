@@ -22,6 +22,7 @@ type outgoingCall struct {
 	process          uint64
 	blocking         bool
 	tag, key, origin int64
+	cause            *Cause
 }
 
 // A ticket names an outgoing call: its link's index above its number.
@@ -56,7 +57,7 @@ func (c *Cell) linkNamed(name string) uint64 {
 
 // placeCall sends a call, or fails it if there is nobody to send it to.
 func (c *Cell) placeCall(p *process, index uint64, m *message, content []byte, blocking bool) {
-	call := &outgoingCall{process: p.pid, blocking: blocking, tag: m.tag, key: m.key, origin: m.origin}
+	call := &outgoingCall{process: p.pid, blocking: blocking, tag: m.tag, key: m.key, origin: m.origin, cause: c.cause}
 	c.recycle(m)
 	if index >= uint64(len(c.links)) {
 		c.refuseCall(call, 0, reprisev1.Reason_REASON_LINK_NOT_ALLOWED)
@@ -132,6 +133,7 @@ func (c *Cell) takeAnswer(from model.CellID, e *envelope) {
 	calls := &c.links[index].calls
 	call := calls.get(e.to)
 	calls.remove(e.to)
+	c.following(call.cause)
 	m := c.answerMessage(call, from.Job(), e.reason)
 	if e.reason == noReason {
 		m.reason = c.fill(m, e.content, asValue) // the caller must hear something

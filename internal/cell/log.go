@@ -2,55 +2,8 @@ package cell
 
 import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/record"
 )
-
-// Place names one of a cell's records.
-type Place struct {
-	Epoch model.Epoch
-	// Index counts from 0 in the epoch's block.
-	Index int
-}
-
-// Cause says why a record was written.
-type Cause struct {
-	// Kind, Epoch, Source and Seq name the lane's input that it all began with.
-	// For a timer that is a marker.
-	Kind        model.Kind
-	Epoch       model.Epoch
-	Source, Seq uint64
-	// Delivery is the Delivery record that began the step which wrote the record or
-	// sent its message. It is zero if the input led to the record without one.
-	Delivery Place
-}
-
-// Observer is told of each record as it is written. The cause is zero if it lies
-// before a checkpoint that the cell was restored from.
-type Observer func(cell model.CellID, record Place, cause Cause)
-
-// causedBy makes an input the cause of what follows.
-func (c *Cell) causedBy(in *model.Input) {
-	if c.env.Observer != nil {
-		c.cause = &Cause{Kind: in.Kind, Epoch: c.epoch, Source: in.Source, Seq: in.Seq}
-	}
-}
-
-// observe must follow each record.
-func (c *Cell) observe() {
-	if c.env.Observer == nil {
-		return
-	}
-	c.env.Observer(c.id, Place{c.epoch, c.written}, c.currentCause())
-	c.written++
-}
-
-func (c *Cell) currentCause() Cause {
-	if c.cause == nil {
-		return Cause{}
-	}
-	return *c.cause
-}
 
 func (c *Cell) logDelivery(p *process, m *message) {
 	c.records = record.AppendDelivery(c.records, &record.Delivery{
@@ -61,6 +14,7 @@ func (c *Cell) logDelivery(p *process, m *message) {
 		c.cause = m.cause
 		next := c.currentCause()
 		next.Delivery = Place{c.epoch, c.written}
+		c.noteValue(m)
 		c.observe()
 		c.cause = &next
 	}

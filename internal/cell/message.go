@@ -158,6 +158,7 @@ func (c *Cell) resolve(pid uint64, wait waitKind, awaited uint64, m *message) {
 
 // reject logs that a message will never be delivered. A caller is told.
 func (c *Cell) reject(pid uint64, m *message, reason reprisev1.Reason) {
+	c.noteValue(m)
 	c.logRejection(&reprisev1.Rejection{Process: pid, Kind: m.kind, Sender: m.sender, Tag: m.tag, Reason: reason, Command: m.settles()})
 	if m.kind == kindCall {
 		c.answer(m.origin, nil, reason)

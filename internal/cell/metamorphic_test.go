@@ -37,7 +37,7 @@ func (v variation) replay(t *testing.T, w *chaos) *collector {
 		set.Keep(v.only)
 	}
 	if v.observe {
-		set.Observe(func(model.CellID, cell.Place, cell.Cause) {})
+		set.Observe(func(model.CellID, cell.Place, cell.Cause, cell.Detail) {})
 	}
 	var withheld []model.Input
 	supply := func() {

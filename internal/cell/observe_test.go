@@ -27,7 +27,7 @@ def main(args):
 func TestObserverTracesARecordToItsInput(t *testing.T) {
 	l := started(t, relay, nil)
 	causes := make(map[cell.Place]cell.Cause)
-	l.set.Observe(func(_ model.CellID, place cell.Place, cause cell.Cause) { causes[place] = cause })
+	l.set.Observe(func(_ model.CellID, place cell.Place, cause cell.Cause, _ cell.Detail) { causes[place] = cause })
 	l.mark(1)
 	l.push(model.Input{Kind: model.KindClient, Cell: job1, Source: session, Seq: 42, Body: new(model.Item).Append(nil)})
 	l.end()

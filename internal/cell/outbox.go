@@ -15,11 +15,14 @@ type outbox struct {
 	parcels  []parcel
 	requests []*journalpb.Request
 	streams  []stream
+	// requestCauses, like a parcel's causes, is empty unless the cell is observed.
+	requestCauses []*Cause
 }
 
 type parcel struct {
-	to   model.CellID
-	body []byte
+	to     model.CellID
+	body   []byte
+	causes []*Cause
 }
 
 // stream is how far the crossings to one lane have come.
@@ -38,7 +41,7 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 	}
 	p := &c.parcels[i]
 	before := len(p.body)
-	p.body = e.append(p.body)
+	p.body, p.causes = e.append(p.body), c.withCause(p.causes)
 	c.sentBytes += len(p.body) - before
 	c.spend(fuelMessage)
 	if len(p.body) >= maxCrossingBytes || len(c.parcels) > maxOpenCrossings {
@@ -52,7 +55,7 @@ func (c *Cell) tell(request *journalpb.Request) {
 		c.flushRequests(false)
 	}
 	c.spend(fuelRequest)
-	c.requests = append(c.requests, request)
+	c.requests, c.requestCauses = append(c.requests, request), c.withCause(c.requestCauses)
 }
 
 func (c *Cell) flush() {
@@ -62,6 +65,7 @@ func (c *Cell) flush() {
 
 func (c *Cell) flushParcels() {
 	for _, p := range c.parcels {
+		c.detail.Contents = p.causes
 		c.cross(p.to, p.body, false)
 	}
 	clear(c.parcels)
@@ -70,8 +74,9 @@ func (c *Cell) flushParcels() {
 
 func (c *Cell) flushRequests(last bool) {
 	if len(c.requests) > 0 {
+		c.detail.Contents = c.requestCauses
 		c.cross(model.Grid, model.Marshal(&journalpb.Requests{Requests: c.requests}), last)
-		c.requests = nil
+		c.requests, c.requestCauses = nil, nil
 	}
 }
 

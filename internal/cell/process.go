@@ -82,11 +82,14 @@ func (p *process) count(census *vm.Census) {
 
 // expire ends a sleep, or a recv or call with a timeout.
 func (p *process) expire(c *Cell) {
+	marker := c.cause
+	c.following(p.cause)
 	if p.wait == waitAnswer {
 		c.failCall(p.awaited, reprisev1.Reason_REASON_TIMEOUT)
 	} else {
 		c.makeReady(p)
 	}
+	c.cause = marker
 }
 
 type readyQueue struct{ head, tail *process }

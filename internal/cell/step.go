@@ -32,11 +32,12 @@ func (c *Cell) advance(slice int64) {
 			return
 		}
 	}
-	c.cause = c.step.cause
+	c.cause, c.m.Postmortem = c.step.cause, c.env.Observer != nil
 	result := c.m.Run(p.thread, min(slice, c.allowance-c.spent(), MaxStepFuel-c.step.fuel))
 	c.step.fuel += result.Fuel
 	switch {
 	case result.Status == vm.Failed:
+		c.wreck, c.wrecked = result.Err.Postmortem, p
 		c.fail(p, result.Err)
 	case result.Status == vm.Done:
 		c.returned(p, result.Value)
@@ -88,7 +89,7 @@ func (c *Cell) park(p *process) {
 	if p.state != stateRunning {
 		return
 	}
-	p.state = stateWaiting
+	p.state, p.cause = stateWaiting, c.cause
 	if p.wait == waitMessage {
 		p.handed = c.findMail(p)
 	}

@@ -59,7 +59,10 @@ func (m manner) run(t *testing.T, inputs []model.Input) *outputs {
 	out := &outputs{states: map[model.Epoch][]byte{}}
 	set, random, observed := shard.New(new(cell.Programs), out), rand.New(rand.NewPCG(uint64(m.fuel), 0)), 0
 	if m.observed {
-		set.Observe(func(model.CellID, cell.Place, cell.Cause) { observed++ })
+		set.Observe(func(id model.CellID, _ cell.Place, _ cell.Cause, _ cell.Detail) {
+			observed++
+			set.Inspect(id)
+		})
 	}
 	for i := range inputs {
 		if inputs[i].Kind != model.KindDecision && random.IntN(m.every) == 0 {

@@ -56,6 +56,8 @@ func (e *CompileError) Error() string { return e.Pos.String() + ": " + e.Message
 type Error struct {
 	Code    Code
 	Message string
+	// Postmortem is the whole stack with its variables, if the machine was asked to keep it.
+	Postmortem []Frame
 	// Stack lists the open calls, outermost first, without their variables.
 	// It is set by Run, and omits the middle of a very deep stack.
 	Stack []Frame

@@ -23,6 +23,9 @@ type Config struct {
 // Machine is one running instance of a program: its globals, and the fuel and
 // memory accounts that its threads share.
 type Machine struct {
+	// Postmortem makes Run fill in Error.Postmortem. It changes no result.
+	Postmortem bool
+
 	// Owner is for the host's use.
 	Owner any
 

@@ -132,6 +132,9 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 		if r := recover(); r != nil {
 			result.Err = asError(r)
 			result.Err.Stack = t.traceback()
+			if t.status = Failed; m.Postmortem {
+				result.Err.Postmortem = t.Stack()
+			}
 			m.fuel += fuelError
 			m.forgetCall()
 			t.Stop()

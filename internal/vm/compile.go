@@ -70,6 +70,12 @@ func (c *compiler) parse(source []byte, isHost, isLibrary func(string) bool) *sy
 		c.errorf(syntax.Position{}, "the source is UTF-16; save it as UTF-8")
 		return nil
 	}
+	// The scanner would take a NUL for the end of the file, and drop the rest.
+	if before, _, found := strings.Cut(text, "\x00"); found {
+		line, column := strings.Count(before, "\n")+1, len([]rune(before[strings.LastIndexByte(before, '\n')+1:]))+1
+		c.errorf(syntax.MakePosition(nil, int32(line), int32(column)), `the source has a NUL byte; save it as UTF-8, or in a string write \x00`)
+		return nil
+	}
 	file, err := dialect.Parse(c.program.filename, text, 0)
 	if err != nil {
 		problem, _ := errors.AsType[syntax.Error](err)

@@ -60,6 +60,7 @@ func TestCompileErrors(t *testing.T) {
 		{"x = 9223372036854775808", "job.star:1:5: the integer does not fit"},
 		{"x = 0x10000000000000000", "job.star:1:5: the integer does not fit"},
 		{"x = {}\nx.a += 1", "job.star:2:2: cannot assign to .a"},
+		{"x = 1\nθ = 2 \x00\ny = 3", "job.star:2:7: the source has a NUL byte"},
 		{"break", "job.star:1:1: break not in a loop"},
 		{"\xff\xfex\x00", "job.star:1:1: the source is UTF-16"},
 		{strings.Repeat("#", MaxSourceBytes+1), "the limit is 1048576"},

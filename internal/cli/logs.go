@@ -45,7 +45,7 @@ func newLogsCommand() *cobra.Command {
 			}
 			return out.Flush()
 		})
-		if request.Follow && ctx.Err() != nil {
+		if request.Follow && errors.Is(err, context.Canceled) {
 			return nil // Ctrl-C is how following ends.
 		}
 		return err

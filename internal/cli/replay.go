@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/operator"
 	"github.com/reprise-grid/reprise/internal/plain"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -36,7 +37,7 @@ func newReplayCommand() *cobra.Command {
 		Use:   "replay [JOB]",
 		Short: "Run a job or the whole grid again, and compare it with the live run",
 		Long: "Run a job again from the journal, and compare every record with the digests saved live.\n\n" +
-			"Without a job, an operator replays the whole grid in processes on this machine, and checks every\n" +
+			"Without a job, an operator replays the whole grid on this machine, and checks every\n" +
 			"epoch's hash. No device is touched. The exit code is 1 if anything differs.",
 		Example: "  reprise replay 7\n  reprise replay --from latest --workers 7 --json",
 		Args:    cobra.MaximumNArgs(1),
@@ -67,7 +68,7 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&o.archive, "archive", "", "replay the archive at this `folder or URL`, with no cluster running")
 	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
 	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
-	flags.IntVar(&o.workers, "workers", min(runtime.GOMAXPROCS(0), 8), "how many processes share the cells")
+	flags.IntVar(&o.workers, "workers", 0, "share the cells among `N` processes (default: among threads, one for each core)")
 	return command
 }
 
@@ -103,10 +104,12 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 }
 
 func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source) error {
-	if o.workers < 1 || o.workers > replay.MaxWorkers {
-		return fmt.Errorf("--workers must be from 1 to %d", replay.MaxWorkers)
-	}
+	go node.PaceCollector(ctx)
 	began := time.Now()
+	options, err := o.placement(out.command.Flags().Changed("workers"))
+	if err != nil {
+		return err
+	}
 	from, err := o.checkpoint(ctx, src)
 	if err != nil {
 		return err
@@ -120,20 +123,26 @@ func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src histor
 	if o.through != 0 && (through <= from || through > head.Chained) {
 		return fmt.Errorf("the last epoch, %d, must be after the checkpoint at %d, and hashes are saved only through %d", through, from, head.Chained)
 	}
-	binary, err := os.Executable()
-	if err != nil {
-		return err
-	}
 	progress, end := out.progress("epochs verified")
-	report, err := replay.Grid(ctx, src, replay.Options{
-		From: from, Through: through, Workers: o.workers, Command: []string{binary, replayWorkerCommand}, Progress: progress,
-	})
+	options.From, options.Through, options.Progress = from, through, progress
+	report, err := replay.Grid(ctx, src, options)
 	if end(); err != nil {
 		return err
 	}
-	subject := fmt.Sprintf("The grid, from epoch %d through %d on %d workers", report.From, report.Through, o.workers)
-	return out.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", o.workers,
+	subject := fmt.Sprintf("The grid, from epoch %d through %d on %d workers", report.From, report.Through, options.Workers)
+	return out.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", options.Workers,
 		"logical_seconds", report.LogicalTime.Seconds()), "", verdictOf(subject, report, began))
+}
+
+// placement says where the cells run. Threads are the default, since they need about half the processor time.
+func (o *replayOptions) placement(inProcesses bool) (replay.Options, error) {
+	if !inProcesses {
+		return replay.Options{Workers: runtime.GOMAXPROCS(0)}, nil
+	} else if o.workers < 1 || o.workers > replay.MaxWorkers {
+		return replay.Options{}, fmt.Errorf("--workers must be from 1 to %d", replay.MaxWorkers)
+	}
+	binary, err := os.Executable()
+	return replay.Options{Workers: o.workers, Command: []string{binary, replayWorkerCommand}}, err
 }
 
 // checkpoint resolves --from.

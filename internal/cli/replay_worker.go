@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
@@ -16,6 +17,7 @@ func newReplayWorkerCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			go node.PaceCollector(command.Context())
 			return replay.ServeWorker(command.InOrStdin(), command.OutOrStdout())
 		},
 	}

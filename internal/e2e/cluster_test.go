@@ -180,7 +180,8 @@ func restart(u user) {
 		u.Errorf("job %s reads differently after the restart", ended)
 	}
 	u.json("send", job, "1", "--reply").is("reply", 8)
-	u.json("replay", "--workers", "3").replayed().is("from_epoch", 0)
+	whole := u.json("replay").replayed().is("from_epoch", 0)
+	u.json("replay", "--workers", "3", "--through", whole.text("through_epoch")).replayed().is("hash", whole.at("hash"))
 }
 
 // offline verifies a file while no cluster runs.

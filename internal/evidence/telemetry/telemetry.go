@@ -18,7 +18,8 @@ const rowsPerGroup = 1 << 18
 
 // Row is one emitted value. At most one of the last four fields is set.
 type Row struct {
-	Time    time.Time `parquet:"time,timestamp(nanosecond),delta"`
+	// Time is in microseconds, which is all that Python's datetime holds.
+	Time    time.Time `parquet:"time,timestamp(microsecond),delta"`
 	Epoch   int64     `parquet:"epoch,delta"`
 	Job     int64     `parquet:"job,dict"`
 	Part    int32     `parquet:"part,dict"`
@@ -40,7 +41,7 @@ func Rows(rows []Row, block *reprisev1.Block) []Row {
 		}
 		next := func() *Row {
 			rows = append(rows, Row{
-				Time: block.Time.AsTime(), Epoch: int64(block.Epoch), Job: int64(block.Job), Part: int32(block.Part), Process: int64(t.Process), Name: t.Name,
+				Time: block.Time.AsTime().Truncate(time.Microsecond), Epoch: int64(block.Epoch), Job: int64(block.Job), Part: int32(block.Part), Process: int64(t.Process), Name: t.Name,
 			})
 			return &rows[len(rows)-1]
 		}

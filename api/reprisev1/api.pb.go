@@ -3488,7 +3488,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -3711,7 +3711,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x18\n" +
-	"\x16SetMaintenanceResponse2\x95\x0f\n" +
+	"\x16SetMaintenanceResponse2\x95\x11\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -3729,7 +3729,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"ListFaults\x12\x1d.reprise.v1.ListFaultsRequest\x1a\x1e.reprise.v1.ListFaultsResponse\x12J\n" +
 	"\tReplayJob\x12\x1c.reprise.v1.ReplayJobRequest\x1a\x1d.reprise.v1.ReplayJobResponse0\x01\x12J\n" +
-	"\tExportJob\x12\x1c.reprise.v1.ExportJobRequest\x1a\x1d.reprise.v1.ExportJobResponse0\x01\x12K\n" +
+	"\tExportJob\x12\x1c.reprise.v1.ExportJobRequest\x1a\x1d.reprise.v1.ExportJobResponse0\x01\x12D\n" +
+	"\aInspect\x12\x1a.reprise.v1.InspectRequest\x1a\x1b.reprise.v1.InspectResponse0\x01\x128\n" +
+	"\x03Why\x12\x16.reprise.v1.WhyRequest\x1a\x17.reprise.v1.WhyResponse0\x01\x12;\n" +
+	"\x04Diff\x12\x17.reprise.v1.DiffRequest\x1a\x18.reprise.v1.DiffResponse0\x01\x12A\n" +
+	"\x06WhatIf\x12\x19.reprise.v1.WhatIfRequest\x1a\x1a.reprise.v1.WhatIfResponse0\x01\x12K\n" +
 	"\n" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
 	"\n" +
@@ -3831,6 +3835,14 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Reservation)(nil),              // 70: reprise.v1.Reservation
 	(*Fault)(nil),                    // 71: reprise.v1.Fault
 	(*durationpb.Duration)(nil),      // 72: google.protobuf.Duration
+	(*InspectRequest)(nil),           // 73: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 74: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 75: reprise.v1.DiffRequest
+	(*WhatIfRequest)(nil),            // 76: reprise.v1.WhatIfRequest
+	(*InspectResponse)(nil),          // 77: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 78: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 79: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 80: reprise.v1.WhatIfResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	64, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -3886,44 +3898,52 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	29, // 50: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
 	31, // 51: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
 	34, // 52: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	36, // 53: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	38, // 54: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	41, // 55: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	46, // 56: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	49, // 57: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	51, // 58: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	53, // 59: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	56, // 60: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	59, // 61: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	61, // 62: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 63: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 64: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 65: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 66: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 67: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 68: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 69: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 70: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 71: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 72: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 73: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 74: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 75: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 76: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 77: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 78: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 79: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	39, // 80: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	42, // 81: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	47, // 82: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	50, // 83: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	52, // 84: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	54, // 85: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	57, // 86: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	60, // 87: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	62, // 88: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	63, // [63:89] is the sub-list for method output_type
-	37, // [37:63] is the sub-list for method input_type
+	73, // 53: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	74, // 54: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	75, // 55: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	76, // 56: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	36, // 57: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	38, // 58: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	41, // 59: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	46, // 60: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	49, // 61: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	51, // 62: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	53, // 63: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	56, // 64: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	59, // 65: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	61, // 66: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 67: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 68: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 69: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 70: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 71: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 72: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 73: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 74: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 75: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 76: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 77: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 78: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 79: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 80: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 81: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 82: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	77, // 83: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	78, // 84: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	79, // 85: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	80, // 86: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	37, // 87: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	39, // 88: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	42, // 89: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	47, // 90: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	50, // 91: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	52, // 92: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	54, // 93: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	57, // 94: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	60, // 95: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	62, // 96: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	67, // [67:97] is the sub-list for method output_type
+	37, // [37:67] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3934,6 +3954,7 @@ func file_reprise_v1_api_proto_init() {
 	if File_reprise_v1_api_proto != nil {
 		return
 	}
+	file_reprise_v1_debug_proto_init()
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_types_proto_init()
 	type x struct{}

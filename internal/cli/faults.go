@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -10,8 +9,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/operator"
 	"github.com/reprise-grid/reprise/internal/plain"
 )
 
@@ -111,52 +108,4 @@ func (r remote) processActions(ctx context.Context, job, fault uint64) ([]plain.
 		return nil
 	})
 	return actions, rows, err
-}
-
-func newWhatIfCommand() *cobra.Command {
-	var through uint64
-	command := connected(&cobra.Command{
-		Use:   "whatif FAULT",
-		Short: "Replay the grid without a fault, and check that no outsider changes",
-		Long: "Replay the grid twice without a fault, and list the jobs that would have run differently. Operators only.\n\n" +
-			"Test 1 keeps every other input and crossing: only jobs in the scope may change.\n" +
-			"Test 2 derives all crossings afresh: only jobs with an exposure path may change.\n" +
-			"The exit code is 1 if any other job changed, or if a test had no job to compare.",
-		Example: "  reprise whatif 412",
-		Args:    cobra.ExactArgs(1),
-	}, func(ctx context.Context, r remote, args []string) error {
-		id, err := parseID("fault", args[0])
-		if err != nil {
-			return err
-		}
-		faults, err := r.faults(ctx, &reprisev1.ListFaultsRequest{Fault: id})
-		if err != nil {
-			return err
-		}
-		progress, end := r.progress("epochs compared")
-		verdicts, err := operator.Containment(ctx, operator.History(r.api), faults[0], model.Epoch(through), progress)
-		if end(); err != nil {
-			return err
-		}
-		var tests []plain.Object
-		var failed error
-		rows := newTable("TEST", "COMPARED", "CHANGED IN SCOPE", "BREACHES")
-		for i, v := range verdicts {
-			changed := []plain.Object{}
-			for _, c := range v.Changed {
-				changed = append(changed, object("job", c.Job, "epoch", c.Epoch, "excuse", c.Excuse))
-			}
-			breaches := v.Breaches()
-			tests = append(tests, object("test", i+1, "compared", v.Compared, "breaches", len(breaches), "changed", changed))
-			rows.add(i+1, v.Compared, len(v.Changed)-len(breaches), len(breaches))
-			if len(breaches) > 0 {
-				failed = errors.Join(failed, fmt.Errorf("test %d: job %d is outside the scope, but changes in epoch %d", i+1, breaches[0].Job, breaches[0].Epoch))
-			} else if v.Compared == 0 {
-				failed = errors.Join(failed, fmt.Errorf("test %d shows nothing, since no job outside the scope was running", i+1))
-			}
-		}
-		return errors.Join(r.result(object("fault", id, "contained", failed == nil, "tests", tests), rows.String()), failed)
-	})
-	command.Flags().Uint64Var(&through, "through", 0, "the last `epoch` (default: the latest)")
-	return command
 }

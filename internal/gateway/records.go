@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/access"
+	"github.com/reprise-grid/reprise/internal/debugger"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/logs"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -24,10 +26,12 @@ const progressEvery = 200 * time.Millisecond
 type records struct {
 	logs    *logs.Service
 	replays *semaphore.Weighted
+	// whatIfs has one turn, since each runs every job.
+	whatIfs *semaphore.Weighted
 }
 
 func newRecords(history logs.Source) *records {
-	return &records{logs: logs.New(history), replays: semaphore.NewWeighted(max(2, spareCores()))}
+	return &records{logs: logs.New(history), replays: semaphore.NewWeighted(max(2, spareCores())), whatIfs: semaphore.NewWeighted(1)}
 }
 
 // Logs streams verified records in their original order.
@@ -51,17 +55,14 @@ func (g *Gateway) Logs(ctx context.Context, r *connect.Request[reprisev1.LogsReq
 		return firstInvalid(err)
 	} else if errors.Is(err, logs.ErrDiverged) {
 		return connect.NewError(connect.CodeDataLoss, err)
+	} else if errors.Is(err, cluster.ErrUnavailable) {
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	return err
 }
 
 // ReplayJob runs a job again, and streams the progress and the verdict.
 func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.ReplayJobRequest], stream *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
-	caller := access.CallerOf(ctx)
-	if err := g.door.hold(caller, openReplays, 1); err != nil {
-		return err
-	}
-	defer g.door.release(caller, openReplays, 1)
 	job, err := g.job(ctx, r.Msg.Job)
 	if err != nil {
 		return err
@@ -69,40 +70,71 @@ func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.Re
 	if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
 		return refuse(connect.CodeFailedPrecondition, "job %d was refused, so there is nothing to replay; `reprise status` says why", job.Id)
 	}
-
-	// The replay has its own goroutine, so that a client that stops reading holds no turn.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	var progress atomic.Pointer[reprisev1.ReplayJobResponse]
 	progress.Store(&reprisev1.ReplayJobResponse{})
-	var report *replay.Report
+	return runReplay(ctx, g, g.records.replays, stream, progress.Load, func(ctx context.Context) (*reprisev1.ReplayJobResponse, error) {
+		report, err := replay.Job(ctx, g.history, job, replay.JobOptions{Progress: func(verified, total uint64) {
+			progress.Store(&reprisev1.ReplayJobResponse{EpochsVerified: verified, EpochsTotal: total})
+		}})
+		if err != nil {
+			return nil, fmt.Errorf("job %d cannot be replayed: %w", job.Id, err)
+		}
+		return verdict(report), nil
+	})
+}
+
+// runReplay waits for a turn and does the work, streaming its progress and then its result.
+func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.Weighted, stream *connect.ServerStream[Response],
+	progress func() *Response, work func(context.Context) (*Response, error),
+) error {
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openReplays, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openReplays, 1)
+
+	// The work has its own goroutine, so that a client that stops reading holds no turn.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var result *Response
 	done := make(chan error, 1)
 	go func() {
-		err := g.records.replays.Acquire(ctx, 1)
+		err := turns.Acquire(ctx, 1)
 		if err == nil {
-			defer g.records.replays.Release(1)
-			report, err = replay.Job(ctx, g.history, job, replay.JobOptions{Progress: func(verified, total uint64) {
-				progress.Store(&reprisev1.ReplayJobResponse{EpochsVerified: verified, EpochsTotal: total})
-			}})
+			defer turns.Release(1)
+			result, err = work(ctx)
 		}
 		done <- err
 	}()
 	for {
 		select {
 		case <-time.After(progressEvery):
-			if err := stream.Send(progress.Load()); err != nil {
+			if err := stream.Send(progress()); err != nil {
 				return err
 			}
 		case err := <-done:
-			if err == nil {
-				return stream.Send(verdict(report))
-			} else if errors.Is(err, cluster.ErrUnavailable) {
-				return err
+			if err != nil {
+				return replayError(err)
 			}
-			// A client would otherwise start the same failing replay again at node after node.
-			return refuse(connect.CodeInternal, "job %d cannot be replayed: %w", job.Id, err)
+			return stream.Send(result)
 		}
 	}
+}
+
+func replayError(err error) error {
+	_, diverged := errors.AsType[replay.DivergedError](err)
+	switch {
+	case errors.Is(err, cluster.ErrUnavailable):
+		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, logs.ErrBadQuery):
+		return firstInvalid(err)
+	case errors.Is(err, debugger.ErrNotFound):
+		return connect.NewError(connect.CodeNotFound, err)
+	case diverged, errors.Is(err, logs.ErrDiverged):
+		return connect.NewError(connect.CodeDataLoss, err)
+	}
+	// A client would otherwise start the same failing replay again at node after node.
+	return connect.NewError(connect.CodeInternal, err)
 }
 
 func verdict(report *replay.Report) *reprisev1.ReplayJobResponse {

@@ -142,6 +142,12 @@ type kindSet uint64
 
 const allKinds = ^kindSet(0)
 
+// CheckKinds returns an ErrBadQuery unless each name is a kind of record.
+func CheckKinds(names []string) error {
+	_, err := parseKinds(names)
+	return err
+}
+
 func parseKinds(names []string) (kindSet, error) {
 	if len(names) == 0 {
 		return allKinds, nil

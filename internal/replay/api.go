@@ -84,6 +84,8 @@ type Containment struct {
 	Compared int
 	// Changed lists every job that differed, by id.
 	Changed []Change
+	// Actual and Imagined hold those jobs as they were at the last epoch, with the fault and without it.
+	Actual, Imagined map[model.JobID]*reprisev1.Job
 }
 
 // Change is a job that would have run differently.

@@ -22,12 +22,15 @@ type judge struct {
 	jobs    map[model.JobID]bool
 	excuses map[model.JobID]string
 	changes map[model.JobID]Change
+	// latest holds each of those jobs as the actual and the imagined grid last described it.
+	latest [2]map[model.JobID]*reprisev1.Job
 	// exposure is nil if crossings are kept, since nothing can spread then.
 	exposure *exposure
 }
 
 func newJudge(fault uint64, test Test, actual *grid.Grid) *judge {
 	j := &judge{faultID: fault, jobs: map[model.JobID]bool{}, excuses: map[model.JobID]string{}, changes: map[model.JobID]Change{}}
+	j.latest = [2]map[model.JobID]*reprisev1.Job{{}, {}}
 	if test == DeriveCrossings {
 		j.exposure = newExposure(actual, j.excuses)
 	}
@@ -37,6 +40,7 @@ func newJudge(fault uint64, test Test, actual *grid.Grid) *judge {
 			return j
 		}
 		j.noteJobs(jobs)
+		j.noteLatest(jobs, jobs)
 		page.Before = jobs[len(jobs)-1].Id
 	}
 }
@@ -52,6 +56,18 @@ func (j *judge) noteJobs(jobs []*reprisev1.Job) {
 		}
 		if j.exposure != nil {
 			j.exposure.noteJob(job)
+		}
+	}
+}
+
+func (j *judge) noteLatest(actual, imagined []*reprisev1.Job) {
+	for run, jobs := range [][]*reprisev1.Job{actual, imagined} {
+		for _, job := range jobs {
+			if id := model.JobID(job.Id); j.jobs[id] {
+				j.latest[run][id] = job
+			} else {
+				delete(j.latest[run], id)
+			}
 		}
 	}
 }
@@ -86,6 +102,7 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 		}
 	}
 	j.noteJobs(actual.Jobs)
+	j.noteLatest(actual.Jobs, imagined.Jobs)
 
 	var runs [2][]*reprisev1.Record
 	for i, outcome := range []*grid.Outcome{actual, imagined} {
@@ -141,7 +158,7 @@ func recordsByJob(records []*reprisev1.Record) map[model.JobID][]byte {
 }
 
 func (j *judge) verdict() *Containment {
-	c := &Containment{Fault: j.fault}
+	c := &Containment{Fault: j.fault, Actual: j.latest[0], Imagined: j.latest[1]}
 	for id := range j.jobs {
 		if j.excuses[id] == "" {
 			c.Compared++

@@ -72,6 +72,14 @@ const (
 	// RepriseServiceExportJobProcedure is the fully-qualified name of the RepriseService's ExportJob
 	// RPC.
 	RepriseServiceExportJobProcedure = "/reprise.v1.RepriseService/ExportJob"
+	// RepriseServiceInspectProcedure is the fully-qualified name of the RepriseService's Inspect RPC.
+	RepriseServiceInspectProcedure = "/reprise.v1.RepriseService/Inspect"
+	// RepriseServiceWhyProcedure is the fully-qualified name of the RepriseService's Why RPC.
+	RepriseServiceWhyProcedure = "/reprise.v1.RepriseService/Why"
+	// RepriseServiceDiffProcedure is the fully-qualified name of the RepriseService's Diff RPC.
+	RepriseServiceDiffProcedure = "/reprise.v1.RepriseService/Diff"
+	// RepriseServiceWhatIfProcedure is the fully-qualified name of the RepriseService's WhatIf RPC.
+	RepriseServiceWhatIfProcedure = "/reprise.v1.RepriseService/WhatIf"
 	// RepriseServiceCheckpointProcedure is the fully-qualified name of the RepriseService's Checkpoint
 	// RPC.
 	RepriseServiceCheckpointProcedure = "/reprise.v1.RepriseService/Checkpoint"
@@ -130,6 +138,14 @@ type RepriseServiceClient interface {
 	ReplayJob(context.Context, *connect.Request[reprisev1.ReplayJobRequest]) (*connect.ServerStreamForClient[reprisev1.ReplayJobResponse], error)
 	// Streams a signed file from which anyone can replay one job offline.
 	ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest]) (*connect.ServerStreamForClient[reprisev1.ExportJobResponse], error)
+	// Replays a job up to an epoch or a record, and shows its processes' stacks, variables and mailboxes.
+	Inspect(context.Context, *connect.Request[reprisev1.InspectRequest]) (*connect.ServerStreamForClient[reprisev1.InspectResponse], error)
+	// Follows a record back to the journaled input that caused it.
+	Why(context.Context, *connect.Request[reprisev1.WhyRequest]) (*connect.ServerStreamForClient[reprisev1.WhyResponse], error)
+	// Finds where two jobs first did something different.
+	Diff(context.Context, *connect.Request[reprisev1.DiffRequest]) (*connect.ServerStreamForClient[reprisev1.DiffResponse], error)
+	// Replays the grid without a fault, and lists the caller's jobs that change.
+	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest]) (*connect.ServerStreamForClient[reprisev1.WhatIfResponse], error)
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -257,6 +273,30 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("ExportJob")),
 			connect.WithClientOptions(opts...),
 		),
+		inspect: connect.NewClient[reprisev1.InspectRequest, reprisev1.InspectResponse](
+			httpClient,
+			baseURL+RepriseServiceInspectProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("Inspect")),
+			connect.WithClientOptions(opts...),
+		),
+		why: connect.NewClient[reprisev1.WhyRequest, reprisev1.WhyResponse](
+			httpClient,
+			baseURL+RepriseServiceWhyProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("Why")),
+			connect.WithClientOptions(opts...),
+		),
+		diff: connect.NewClient[reprisev1.DiffRequest, reprisev1.DiffResponse](
+			httpClient,
+			baseURL+RepriseServiceDiffProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("Diff")),
+			connect.WithClientOptions(opts...),
+		),
+		whatIf: connect.NewClient[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse](
+			httpClient,
+			baseURL+RepriseServiceWhatIfProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("WhatIf")),
+			connect.WithClientOptions(opts...),
+		),
 		checkpoint: connect.NewClient[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse](
 			httpClient,
 			baseURL+RepriseServiceCheckpointProcedure,
@@ -338,6 +378,10 @@ type repriseServiceClient struct {
 	listFaults       *connect.Client[reprisev1.ListFaultsRequest, reprisev1.ListFaultsResponse]
 	replayJob        *connect.Client[reprisev1.ReplayJobRequest, reprisev1.ReplayJobResponse]
 	exportJob        *connect.Client[reprisev1.ExportJobRequest, reprisev1.ExportJobResponse]
+	inspect          *connect.Client[reprisev1.InspectRequest, reprisev1.InspectResponse]
+	why              *connect.Client[reprisev1.WhyRequest, reprisev1.WhyResponse]
+	diff             *connect.Client[reprisev1.DiffRequest, reprisev1.DiffResponse]
+	whatIf           *connect.Client[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
 	listNodeUsage    *connect.Client[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse]
@@ -430,6 +474,26 @@ func (c *repriseServiceClient) ExportJob(ctx context.Context, req *connect.Reque
 	return c.exportJob.CallServerStream(ctx, req)
 }
 
+// Inspect calls reprise.v1.RepriseService.Inspect.
+func (c *repriseServiceClient) Inspect(ctx context.Context, req *connect.Request[reprisev1.InspectRequest]) (*connect.ServerStreamForClient[reprisev1.InspectResponse], error) {
+	return c.inspect.CallServerStream(ctx, req)
+}
+
+// Why calls reprise.v1.RepriseService.Why.
+func (c *repriseServiceClient) Why(ctx context.Context, req *connect.Request[reprisev1.WhyRequest]) (*connect.ServerStreamForClient[reprisev1.WhyResponse], error) {
+	return c.why.CallServerStream(ctx, req)
+}
+
+// Diff calls reprise.v1.RepriseService.Diff.
+func (c *repriseServiceClient) Diff(ctx context.Context, req *connect.Request[reprisev1.DiffRequest]) (*connect.ServerStreamForClient[reprisev1.DiffResponse], error) {
+	return c.diff.CallServerStream(ctx, req)
+}
+
+// WhatIf calls reprise.v1.RepriseService.WhatIf.
+func (c *repriseServiceClient) WhatIf(ctx context.Context, req *connect.Request[reprisev1.WhatIfRequest]) (*connect.ServerStreamForClient[reprisev1.WhatIfResponse], error) {
+	return c.whatIf.CallServerStream(ctx, req)
+}
+
 // Checkpoint calls reprise.v1.RepriseService.Checkpoint.
 func (c *repriseServiceClient) Checkpoint(ctx context.Context, req *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {
 	return c.checkpoint.CallUnary(ctx, req)
@@ -508,6 +572,14 @@ type RepriseServiceHandler interface {
 	ReplayJob(context.Context, *connect.Request[reprisev1.ReplayJobRequest], *connect.ServerStream[reprisev1.ReplayJobResponse]) error
 	// Streams a signed file from which anyone can replay one job offline.
 	ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest], *connect.ServerStream[reprisev1.ExportJobResponse]) error
+	// Replays a job up to an epoch or a record, and shows its processes' stacks, variables and mailboxes.
+	Inspect(context.Context, *connect.Request[reprisev1.InspectRequest], *connect.ServerStream[reprisev1.InspectResponse]) error
+	// Follows a record back to the journaled input that caused it.
+	Why(context.Context, *connect.Request[reprisev1.WhyRequest], *connect.ServerStream[reprisev1.WhyResponse]) error
+	// Finds where two jobs first did something different.
+	Diff(context.Context, *connect.Request[reprisev1.DiffRequest], *connect.ServerStream[reprisev1.DiffResponse]) error
+	// Replays the grid without a fault, and lists the caller's jobs that change.
+	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -631,6 +703,30 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("ExportJob")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceInspectHandler := connect.NewServerStreamHandler(
+		RepriseServiceInspectProcedure,
+		svc.Inspect,
+		connect.WithSchema(repriseServiceMethods.ByName("Inspect")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceWhyHandler := connect.NewServerStreamHandler(
+		RepriseServiceWhyProcedure,
+		svc.Why,
+		connect.WithSchema(repriseServiceMethods.ByName("Why")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceDiffHandler := connect.NewServerStreamHandler(
+		RepriseServiceDiffProcedure,
+		svc.Diff,
+		connect.WithSchema(repriseServiceMethods.ByName("Diff")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceWhatIfHandler := connect.NewServerStreamHandler(
+		RepriseServiceWhatIfProcedure,
+		svc.WhatIf,
+		connect.WithSchema(repriseServiceMethods.ByName("WhatIf")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceCheckpointHandler := connect.NewUnaryHandler(
 		RepriseServiceCheckpointProcedure,
 		svc.Checkpoint,
@@ -725,6 +821,14 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceReplayJobHandler.ServeHTTP(w, r)
 		case RepriseServiceExportJobProcedure:
 			repriseServiceExportJobHandler.ServeHTTP(w, r)
+		case RepriseServiceInspectProcedure:
+			repriseServiceInspectHandler.ServeHTTP(w, r)
+		case RepriseServiceWhyProcedure:
+			repriseServiceWhyHandler.ServeHTTP(w, r)
+		case RepriseServiceDiffProcedure:
+			repriseServiceDiffHandler.ServeHTTP(w, r)
+		case RepriseServiceWhatIfProcedure:
+			repriseServiceWhatIfHandler.ServeHTTP(w, r)
 		case RepriseServiceCheckpointProcedure:
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
@@ -816,6 +920,22 @@ func (UnimplementedRepriseServiceHandler) ReplayJob(context.Context, *connect.Re
 
 func (UnimplementedRepriseServiceHandler) ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest], *connect.ServerStream[reprisev1.ExportJobResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ExportJob is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) Inspect(context.Context, *connect.Request[reprisev1.InspectRequest], *connect.ServerStream[reprisev1.InspectResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Inspect is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) Why(context.Context, *connect.Request[reprisev1.WhyRequest], *connect.ServerStream[reprisev1.WhyResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Why is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) Diff(context.Context, *connect.Request[reprisev1.DiffRequest], *connect.ServerStream[reprisev1.DiffResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Diff is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.WhatIf is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {

@@ -155,8 +155,11 @@ func (a *Archive) holder(ctx context.Context, id segmentID) (*Archive, error) {
 	return a, nil
 }
 
-// Origin says what the archive's cluster was restored from, or is nil.
+// Origin says what the archive's cluster was restored from, or is nil. It makes the archive's folder if need be.
 func (a *Archive) Origin(ctx context.Context) (*historypb.Origin, error) {
+	if err := a.create(); err != nil {
+		return nil, err
+	}
 	if err := a.connect(ctx); err != nil {
 		return nil, err
 	}
@@ -165,10 +168,7 @@ func (a *Archive) Origin(ctx context.Context) (*historypb.Origin, error) {
 
 // SetOrigin makes an empty archive continue another. Nothing else may be using it.
 func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error {
-	if err := a.create(); err != nil {
-		return err
-	}
-	if err := a.connect(ctx); err != nil {
+	if _, err := a.Origin(ctx); err != nil {
 		return err
 	}
 	if a.origin == nil {
@@ -186,7 +186,7 @@ func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error
 		a.origin, a.parent = stored, parent
 	}
 	if !proto.Equal(a.origin, origin) {
-		return fmt.Errorf("archive %s belongs to a cluster restored from %s at epoch %d; give this one a new archive",
+		return fmt.Errorf("archive %s belongs to a cluster restored from %s at epoch %d; use that restore's --from and configuration, or a new archive",
 			a.location, a.origin.Archive, a.origin.Epoch)
 	}
 	return nil

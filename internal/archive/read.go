@@ -7,7 +7,7 @@ import (
 	"io"
 	"sort"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -112,7 +112,7 @@ func (a *Archive) readFrame(ctx context.Context, key string, section *historypb.
 	if err != nil {
 		return nil, err
 	}
-	data, err := s2.Decode(nil, compressed)
+	data, err := zstd.DecodeTo(nil, compressed)
 	if err != nil {
 		return nil, damaged(key)
 	}
@@ -167,20 +167,38 @@ func (a *Archive) Last(ctx context.Context, lane model.LaneID) (*historypb.Summa
 	return a.Summary(ctx, lane, uint64(count-1))
 }
 
-// Topology returns the latest one in the archive, and the control lane's latest segment.
-func (a *Archive) Topology(ctx context.Context) (*journalpb.Topology, *historypb.Summary, error) {
+// Topology returns the one in force after a segment of the control lane.
+func (a *Archive) Topology(ctx context.Context, segment uint64) (*journalpb.Topology, error) {
+	books, err := a.ledgerBefore(ctx, segmentID{model.ControlLane, segment + 1})
+	if err != nil {
+		return nil, err
+	}
+	return books.Topology, nil
+}
+
+// Extent returns how many segments the archive holds of each lane, from the control lane.
+func (a *Archive) Extent(ctx context.Context) ([]uint64, error) {
 	control, err := a.Last(ctx, model.ControlLane)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if control != nil {
-		books, err := a.ledgerBefore(ctx, segmentID{model.ControlLane, control.Number + 1})
+	if control == nil {
+		return nil, fmt.Errorf("archive %s holds no journal; check its location", a.location)
+	}
+	topology, err := a.Topology(ctx, control.Number)
+	if err != nil {
+		return nil, err
+	}
+	extent := make([]uint64, max(len(topology.GetLanes()), 1))
+	extent[model.ControlLane] = control.Number + 1
+	for lane := 1; lane < len(extent); lane++ {
+		last, err := a.Last(ctx, model.LaneID(lane))
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if books.Topology != nil {
-			return books.Topology, control, nil
+		if last != nil {
+			extent[lane] = last.Number + 1
 		}
 	}
-	return nil, nil, fmt.Errorf("archive %s holds no journal; check its location", a.location)
+	return extent, nil
 }

@@ -9,7 +9,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"gocloud.dev/blob"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -66,13 +66,17 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	if err != nil {
 		return err
 	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
 	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: id.key(node.String())}
 	object, err := a.bucket.NewWriter(ctx, receipt.Object, &blob.WriterOptions{ContentType: contentType, MaxConcurrency: 2})
 	if err != nil {
 		return err
 	}
 	sum := sha256.New()
-	w := &objectWriter{out: io.MultiWriter(object, sum), receipt: receipt}
+	w := &objectWriter{out: io.MultiWriter(object, sum), receipt: receipt, encoder: encoder}
 	w.section(indexFile)
 	var stripped []byte
 	err = lane.EachEntry(ctx, segment.Start.Index+1, segment.End.Index+1, func(index uint64, entry []byte) error {
@@ -150,6 +154,7 @@ type objectWriter struct {
 	size    uint64
 	err     error
 
+	encoder           *zstd.Encoder
 	frame, compressed []byte
 	firstIndex        uint64
 }
@@ -174,7 +179,7 @@ func (w *objectWriter) entry(index uint64, entry []byte) {
 
 func (w *objectWriter) endFrame() {
 	if len(w.frame) > 0 {
-		w.compressed, w.frame = s2.Encode(w.compressed[:cap(w.compressed)], w.frame), w.frame[:0]
+		w.compressed, w.frame = w.encoder.EncodeAll(w.frame, w.compressed[:0]), w.frame[:0]
 		w.receipt.Frames = append(w.receipt.Frames, &historypb.Frame{FirstIndex: w.firstIndex, Section: w.section(w.compressed)})
 	}
 }

@@ -36,11 +36,7 @@ func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan,
 	if err != nil {
 		return plan, err
 	}
-	reach := (*historypb.Position).GetVerifiedEpoch
-	if lane.Lane == model.ControlLane {
-		reach = (*historypb.Position).GetChainedEpoch
-	}
-	vouching, err := lane.Find(reach, uint64(end))
+	vouching, err := lane.Find(index.Vouched(lane.Lane), uint64(end))
 	if err != nil {
 		return plan, err
 	}

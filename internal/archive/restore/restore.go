@@ -73,14 +73,24 @@ func Node(ctx context.Context, o Options) (End, error) {
 		return End{}, err
 	}
 	defer os.RemoveAll(work)
-	old, err := keeper.OpenArchive(ctx, o.From, filepath.Join(work, "history"))
+	own, err := archive.Open(o.Archive)
+	if err != nil {
+		return End{}, err
+	}
+	defer own.Close()
+	// The old archive may still be growing, so later nodes read only what the first one saw.
+	begun, err := own.Origin(ctx)
+	if err != nil {
+		return End{}, err
+	}
+	old, err := keeper.OpenArchiveAt(ctx, o.From, filepath.Join(work, "history"), begun.GetExtent())
 	if err != nil {
 		return End{}, err
 	}
 	defer old.Close()
 
 	r := &restorer{Options: o, old: old, carriers: rederive.NewCarriers(old.Source())}
-	if err := r.plan(ctx); err != nil {
+	if err := r.plan(ctx, own); err != nil {
 		return End{}, err
 	}
 	end, err := r.describeEnd(ctx)
@@ -107,8 +117,8 @@ func Lanes(ctx context.Context, location string) (int, error) {
 		return 0, err
 	}
 	defer old.Close()
-	topology, _, err := old.Topology(ctx)
-	return len(topology.GetLanes()) - 1, err
+	extent, err := old.Extent(ctx)
+	return len(extent) - 1, err
 }
 
 type restorer struct {
@@ -123,14 +133,14 @@ type restorer struct {
 
 // plan finds the cut, and records it in the new archive. That fails for a node
 // which finds another cut than the first did.
-func (r *restorer) plan(ctx context.Context) error {
+func (r *restorer) plan(ctx context.Context, own *archive.Archive) error {
 	previous, end := r.old.Topology, r.old.End
 	if len(r.Topology.GetLanes()) < len(previous.Lanes) {
 		return fmt.Errorf("the archived cluster has %d data lanes; configure the new one with at least as many", len(previous.Lanes)-1)
 	}
 	r.topology = proto.CloneOf(r.Topology)
 	r.topology.Version, r.topology.Semantics = max(previous.Version, r.Topology.Version)+1, previous.Semantics
-	origin := &historypb.Origin{Archive: r.old.Archive().Location(), Epoch: uint64(end)}
+	origin := &historypb.Origin{Archive: r.old.Archive().Location(), Epoch: uint64(end), Extent: r.old.Extent, Topology: r.topology}
 	for lane, config := range r.topology.Lanes {
 		if config.AfterEpoch = uint64(end) + 1; lane < len(previous.Lanes) {
 			config.AfterEpoch = min(config.AfterEpoch, previous.Lanes[lane].AfterEpoch)
@@ -143,11 +153,6 @@ func (r *restorer) plan(ctx context.Context) error {
 			r.lanes, origin.Segments = append(r.lanes, plan), append(origin.Segments, plan.inherited)
 		}
 	}
-	own, err := archive.Open(r.Archive)
-	if err != nil {
-		return err
-	}
-	defer own.Close()
 	if own.Location() == origin.Archive {
 		return errors.New("the restored cluster cannot write to the archive that it is restored from; give it a new one")
 	}

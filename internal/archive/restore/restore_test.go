@@ -107,14 +107,17 @@ func wantJob(t *testing.T, c *nodetest.Cluster, job *reprisev1.Job, logs []*repr
 	}
 }
 
-func restoreAll(t *testing.T, c *nodetest.Cluster, from string) (end restore.End) {
+// restoreAll calls between after each node.
+func restoreAll(t *testing.T, c *nodetest.Cluster, from string, between func()) (end restore.End) {
 	t.Helper()
 	for _, id := range nodesOf(c, model.Journal) {
 		options := restore.Options{From: from, Archive: c.ArchiveLocation(), Topology: c.Topology(), Node: id, Dir: c.DataDir(id)}
-		var err error
-		if end, err = restore.Node(t.Context(), options); err != nil {
-			t.Fatal(err)
+		got, err := restore.Node(t.Context(), options)
+		if err != nil || (end.Epoch != 0 && got != end) {
+			t.Fatalf("%s was restored through %+v, %v; others through %+v", id, got, err, end)
 		}
+		end = got
+		between()
 		if _, err := restore.Node(t.Context(), options); err == nil || !strings.Contains(err.Error(), "already holds a journal") {
 			t.Fatalf("restoring over a journal: %v", err)
 		}
@@ -150,7 +153,7 @@ func TestHistoryOutlivesLogsCachesAndTheCluster(t *testing.T) {
 
 	// The new cluster has other nodes, and a lane more.
 	c := newCluster(t, local.Shape{Archive: "archive", Journals: 4, Lanes: 3, Workers: 4})
-	end := restoreAll(t, c, old.ArchiveLocation())
+	end := restoreAll(t, c, old.ArchiveLocation(), func() {})
 	if end.Epoch != replayed.Through || end.Hash != replayed.Hash || uint64(end.Epoch) < job.EndEpoch ||
 		(int(end.Epoch) <= len(saved) && end.Hash != saved[end.Epoch-1]) {
 		t.Fatalf("restored through %+v; the archive replays as %+v", end, replayed)
@@ -176,6 +179,20 @@ func TestHistoryOutlivesLogsCachesAndTheCluster(t *testing.T) {
 	}
 	awaitReleased(t, c, next.EndEpoch)
 	wantReplay(t, c.History())
+}
+
+func TestRehearsalWhileTheOldClusterRuns(t *testing.T) {
+	old := newCluster(t, local.Shape{Archive: "archive"})
+	old.Start(old.Nodes()...)
+	old.Submit(nodetest.Relay, ring("1000000"))
+	grow := func() { awaitReleased(t, old, old.Wait(old.Submit(nodetest.Relay, ring("3"))).EndEpoch) }
+	grow()
+	c := newCluster(t, local.Shape{Archive: "archive"})
+	restoreAll(t, c, old.ArchiveLocation(), grow)
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(nodetest.Relay, ring("10")))
+	wantReplay(t, c.History())
+	wantReplay(t, old.History())
 }
 
 func TestAnArchiveThatHangsOrRefusesStallsNoJob(t *testing.T) {

@@ -7,6 +7,7 @@
 package historypb
 
 import (
+	journalpb "github.com/reprise-grid/reprise/internal/gen/journalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -101,7 +102,7 @@ func (x *Receipt) GetState() *Section {
 	return nil
 }
 
-// A run of entries, each preceded by its length as a varint, compressed as one S2 block.
+// A run of entries, each preceded by its length as a varint, compressed as one Zstandard frame.
 type Frame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
@@ -161,7 +162,11 @@ type Origin struct {
 	// For each lane, how many segments are read from there.
 	Segments []uint64 `protobuf:"varint,2,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// The last verified epoch that was restored.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The new logs follow from these two, so every node must be restored with the same: how many
+	// segments each lane had in the old archive, and the new cluster's topology.
+	Extent        []uint64            `protobuf:"varint,4,rep,packed,name=extent,proto3" json:"extent,omitempty"`
+	Topology      *journalpb.Topology `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,11 +222,25 @@ func (x *Origin) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Origin) GetExtent() []uint64 {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *Origin) GetTopology() *journalpb.Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
 var File_reprise_history_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/archive.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\"\xb1\x01\n" +
+	" reprise/history/v1/archive.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xb1\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x16\n" +
@@ -231,11 +250,13 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x05Frame\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x125\n" +
-	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\"T\n" +
+	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\"\xa6\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epochB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06extent\x18\x04 \x03(\x04R\x06extent\x128\n" +
+	"\btopology\x18\x05 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopologyB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_archive_proto_rawDescOnce sync.Once
@@ -251,20 +272,22 @@ func file_reprise_history_v1_archive_proto_rawDescGZIP() []byte {
 
 var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_reprise_history_v1_archive_proto_goTypes = []any{
-	(*Receipt)(nil), // 0: reprise.history.v1.Receipt
-	(*Frame)(nil),   // 1: reprise.history.v1.Frame
-	(*Origin)(nil),  // 2: reprise.history.v1.Origin
-	(*Section)(nil), // 3: reprise.history.v1.Section
+	(*Receipt)(nil),            // 0: reprise.history.v1.Receipt
+	(*Frame)(nil),              // 1: reprise.history.v1.Frame
+	(*Origin)(nil),             // 2: reprise.history.v1.Origin
+	(*Section)(nil),            // 3: reprise.history.v1.Section
+	(*journalpb.Topology)(nil), // 4: reprise.journal.v1.Topology
 }
 var file_reprise_history_v1_archive_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
 	3, // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
 	3, // 2: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_archive_proto_init() }

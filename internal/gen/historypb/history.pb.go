@@ -38,7 +38,8 @@ const (
 	Topic_TOPIC_HASHES Topic = 5
 	// The times of the seals, 8 bytes each, little-endian.
 	Topic_TOPIC_TIMES Topic = 6
-	// The pieces of a shard's latest checkpoint at or before through_epoch. Each states its epoch.
+	// The pieces of a shard's latest checkpoint at or before through_epoch, once the lane is
+	// verified through from_epoch. Each states its epoch.
 	Topic_TOPIC_CHECKPOINT Topic = 7
 	// A Status, once the lane is verified (or for the control lane, chained) through through_epoch.
 	Topic_TOPIC_STATUS Topic = 8

@@ -72,23 +72,27 @@ func (c *Catalog) follow(ctx context.Context) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	c.mu.Lock()
-	c.store, c.seal, c.savedAt, c.abandon = s, model.Seal{Epoch: s.epoch}, time.Now(), abandon
+	c.store, c.seal, c.savedAt, c.abandon = s, model.Seal{}, time.Now(), abandon
 	c.mu.Unlock()
 
-	abandon(rederive.Grid(ctx, c.src, s.epoch+1, ^model.Epoch(0)>>1, c.note))
+	abandon(rederive.Grid(ctx, c.src, s.opened.Epoch, ^model.Epoch(0)>>1, c.note))
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.store = nil
-	if err = context.Cause(ctx); errors.Is(err, errDamaged) {
+	if err = context.Cause(ctx); errors.Is(err, errDamaged) || c.seal.Epoch == 0 {
 		return errors.Join(err, s.close())
 	}
-	return errors.Join(err, s.save(c.seal.Epoch), s.close())
+	return errors.Join(err, s.save(c.seal), s.close())
 }
 
 func (c *Catalog) note(seal model.Seal, outcome *grid.Outcome) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// The file may come from a history that this one has replaced, as after an accepted loss.
+	if opened := c.store.opened; seal.Epoch == opened.Epoch && seal.Time != opened.Time {
+		return errDamaged
+	}
 	for _, job := range outcome.Jobs {
 		c.store.jobs[job.Id] = job
 	}
@@ -102,7 +106,7 @@ func (c *Catalog) note(seal model.Seal, outcome *grid.Outcome) error {
 		return nil
 	}
 	c.savedAt = time.Now()
-	return c.store.save(seal.Epoch)
+	return c.store.save(seal)
 }
 
 // Query answers a query for a job, jobs or faults as the grid would if it forgot
@@ -111,7 +115,7 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 	var giveUp <-chan time.Time
 	for {
 		c.mu.RLock()
-		if c.store != nil && c.seal.Epoch >= atLeast {
+		if c.store != nil && c.seal.Epoch >= max(atLeast, 1) {
 			defer c.mu.RUnlock()
 			return c.answer(query)
 		}

@@ -156,6 +156,20 @@ func TestRemembersWhatTheGridForgets(t *testing.T) {
 	}
 }
 
+func TestACatalogOfAnotherHistoryIsBuiltAgain(t *testing.T) {
+	j, path := busyJournal(t), filepath.Join(t.TempDir(), "catalog")
+	other, err := openStore(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	other.jobs[91] = &reprisev1.Job{Id: 91}
+	if err := errors.Join(other.save(model.Seal{Epoch: 100, Time: 1}), other.close()); err != nil {
+		t.Fatal(err)
+	}
+	c, _ := run(t, path, &lane{Journal: j, end: j.Epoch()})
+	wantGridsAnswers(t, c, j)
+}
+
 func TestADamagedFileIsBuiltAgain(t *testing.T) {
 	j, path := busyJournal(t), filepath.Join(t.TempDir(), "catalog")
 	c, stop := run(t, path, &lane{Journal: j, end: j.Epoch()})

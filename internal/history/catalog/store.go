@@ -28,8 +28,10 @@ var (
 	// readersBucket has an empty value for each job, under the name of its owner
 	// and of all that it is shared with.
 	readersBucket = []byte("readers")
-	// metaBucket's sequence is the epoch through which the others are complete.
+	// metaBucket's sequence is the epoch through which the others are complete,
+	// and timeKey holds the time of that epoch's seal.
 	metaBucket = []byte("format-1")
+	timeKey    = []byte("time")
 
 	errDamaged = errors.New("the catalog is damaged, and is being built again")
 )
@@ -37,8 +39,8 @@ var (
 // store is the catalog's file, and the changes that are not in it yet.
 type store struct {
 	db *bolt.DB
-	// epoch is that of the file when it was opened.
-	epoch  model.Epoch
+	// opened holds the epoch and time that the file had reached when it was opened.
+	opened model.Seal
 	jobs   map[uint64]*reprisev1.Job
 	faults map[uint64]*reprisev1.Fault
 }
@@ -75,7 +77,9 @@ func openStore(path string) (*store, error) {
 					return err
 				}
 			}
-			s.epoch = model.Epoch(tx.Bucket(metaBucket).Sequence())
+			if meta := tx.Bucket(metaBucket); meta.Sequence() > 0 {
+				s.opened = model.Seal{Epoch: model.Epoch(meta.Sequence()), Time: model.Time(binary.BigEndian.Uint64(meta.Get(timeKey)))}
+			}
 			return nil
 		})
 	})
@@ -100,16 +104,17 @@ func encode(msg proto.Message) []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-// save stores the changes, which reach through that epoch.
-func (s *store) save(epoch model.Epoch) error {
+// save stores the changes, which reach through that seal.
+func (s *store) save(seal model.Seal) error {
 	err := guarded(func() error {
 		return s.db.Update(func(tx *bolt.Tx) error {
-			failures := []error{tx.Bucket(metaBucket).SetSequence(uint64(epoch))}
+			failures := []error{tx.Bucket(metaBucket).SetSequence(uint64(seal.Epoch))}
 			put := func(bucket, key, value []byte) {
 				if err := tx.Bucket(bucket).Put(key, value); err != nil {
 					failures = append(failures, err)
 				}
 			}
+			put(metaBucket, timeKey, keyOf(nil, uint64(seal.Time)))
 			for _, id := range slices.Sorted(maps.Keys(s.jobs)) {
 				job := s.jobs[id]
 				put(jobsBucket, keyOf(nil, id), encode(job))

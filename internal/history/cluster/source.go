@@ -97,14 +97,20 @@ func (s *Source) Checkpoints(ctx context.Context) ([]model.Epoch, error) {
 	return whole, nil
 }
 
-// Checkpoint implements history.Source. It finds every checkpoint that Checkpoints has listed.
+// Checkpoint implements history.Source. It asks a replica that has reached the
+// head, and that has every checkpoint which Checkpoints has listed.
 func (s *Source) Checkpoint(ctx context.Context, lane model.LaneID, shard int, at model.Epoch) (model.Epoch, *journalpb.ShardCheckpoint, error) {
+	head, err := s.Head(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
 	s.mu.Lock()
 	reached := s.reached[lane]
 	s.mu.Unlock()
 	checkpoint := new(journalpb.ShardCheckpoint)
 	epoch, err := s.ask(ctx, &historypb.ReadRequest{
-		Topic: historypb.Topic_TOPIC_CHECKPOINT, Lane: uint32(lane), Shard: uint32(shard), ThroughEpoch: uint64(at), MinIndex: reached,
+		Topic: historypb.Topic_TOPIC_CHECKPOINT, Lane: uint32(lane), Shard: uint32(shard),
+		FromEpoch: uint64(head.Chained), ThroughEpoch: uint64(at), MinIndex: reached,
 	}, checkpoint)
 	return epoch, checkpoint, err
 }

@@ -86,9 +86,9 @@ func TestAnswersWhileTheLaneGrows(t *testing.T) {
 		index, _ := run(t, lane, journal, disk.NewMem(1))
 		appended := 0
 		for epoch := model.Epoch(1); epoch <= lastEpoch; epoch += 3 {
-			for ; index.Status().Position.VerifiedEpoch < uint64(epoch); appended += 5 {
-				journal.Append(lane, script.Entries[appended:min(appended+5, len(script.Entries))]...)
-				if err := index.Reach(t.Context(), uint64(min(appended+5, len(script.Entries)))); err != nil {
+			for ; index.Status().Position.VerifiedEpoch < uint64(epoch); appended += 23 {
+				journal.Append(lane, script.Entries[appended:min(appended+23, len(script.Entries))]...)
+				if err := index.Reach(t.Context(), uint64(min(appended+23, len(script.Entries)))); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -171,9 +171,19 @@ func TestRestartReadsOnlyTheOpenSegment(t *testing.T) {
 	if err := index.Reach(t.Context(), open.End.Index); err != nil {
 		t.Fatal(err)
 	}
-	if read := journal.EntriesRead() - before; read != int(open.End.Index-open.Start.Index) {
+	// One more entry shows that the index belongs to this log.
+	if read := journal.EntriesRead() - before; read != int(open.End.Index-open.Start.Index)+1 {
 		t.Fatalf("read %d entries; the open segment is %v", read, open)
 	}
+	checkRandomRanges(t, script, index, 10)
+}
+
+func TestAnIndexOfAnotherLogIsBuiltAgain(t *testing.T) {
+	fs := disk.NewMem(1)
+	_, _, stop := indexed(t, historytest.NewScript(1, 1, 0, lastEpoch/2, 40), fs)
+	stop()
+	script := historytest.NewScript(2, 1, 0, lastEpoch, 40)
+	index, _, _ := indexed(t, script, fs)
 	checkRandomRanges(t, script, index, 10)
 }
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ const (
 	readBytes = 1 << 20
 	// pace is the indexer's rest once it has caught up, so that it wakes for many
 	// entries at a time on a busy lane.
-	pace = 5 * time.Millisecond
+	pace = 20 * time.Millisecond
 	// retryAfter is its rest after a failure.
 	retryAfter = time.Second
 
@@ -169,6 +170,8 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 		if err != nil {
 			return err
 		}
+		l.timelines.Purge()
+		l.tables.Purge()
 		l.update(func() { l.open = next })
 		return l.rows.Truncate(int64(count) * RowBytes)
 	}
@@ -183,6 +186,9 @@ func (l *Lane) builderAfter(ctx context.Context, count uint64) (*builder, error)
 	if err != nil {
 		return nil, err
 	}
+	if err := l.matchLog(ctx, last); err != nil {
+		return nil, err
+	}
 	var resume historypb.Resume
 	if err := l.readMessage(ctx, last, last.Resume, &resume); err != nil {
 		return nil, err
@@ -192,6 +198,27 @@ func (l *Lane) builderAfter(ctx context.Context, count uint64) (*builder, error)
 		return nil, err
 	}
 	return newBuilder(count, books, resume.Unmatched), nil
+}
+
+// matchLog checks that a segment was built from this log and not from one that it
+// has replaced, as after an accepted loss. The time in a seal tells them apart.
+func (l *Lane) matchLog(ctx context.Context, s *historypb.Summary) error {
+	if _, err := l.Journal.Await(ctx, l.Lane, s.End.Index); err != nil {
+		return err
+	}
+	if s.Start.Index+1 < l.Journal.First(l.Lane) {
+		return nil
+	}
+	var t historypb.Timeline
+	if err := l.readMessage(ctx, s, s.Timeline, &t); err != nil {
+		return err
+	}
+	last := len(t.Seals) - 1
+	entries, err := l.Journal.Entries(l.Lane, t.SealEntries[last], t.SealEntries[last]+1, 1)
+	if err == nil && !bytes.HasPrefix(entries[0], t.Seals[last]) {
+		err = errDamaged
+	}
+	return err
 }
 
 // advance indexes the next run of committed entries, waiting for one if need be.
@@ -337,3 +364,11 @@ func (l *Lane) Await(ctx context.Context, reach Measure, want uint64) (*historyp
 
 // Measure is one measure of how far a position is, such as (*historypb.Position).GetEpoch.
 type Measure func(*historypb.Position) uint64
+
+// Vouched measures the epoch through which a lane holds its digests, or for the control lane, the hashes.
+func Vouched(lane model.LaneID) Measure {
+	if lane == model.ControlLane {
+		return (*historypb.Position).GetChainedEpoch
+	}
+	return (*historypb.Position).GetVerifiedEpoch
+}

@@ -70,6 +70,25 @@ func TestBlocksComeFromWhicheverCopyHasThemRight(t *testing.T) {
 	}
 }
 
+func TestACheckpointIsNotTakenFromAReplicaThatTrailsTheHead(t *testing.T) {
+	journal := historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}}})
+	data := historytest.NewScript(1, 1, 0, 70, 10)
+	journal.Append(0, historytest.NewScript(1, 0, 0, 70, 10).Entries...)
+	journal.Append(1, data.Entries[:len(data.Entries)/2]...)
+	k, err := Start(Config{Dir: t.TempDir(), Journal: journal})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer k.Close()
+	if _, err := k.Source().Await(t.Context(), 70); err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(200*time.Millisecond, func() { journal.Append(1, data.Entries[len(data.Entries)/2:]...) })
+	if epoch, saved, err := k.Source().Checkpoint(t.Context(), 1, 3, 60); err != nil || epoch != 50 || !slices.Equal(saved.State, data.Checkpoints[3][50]) {
+		t.Fatalf("got the checkpoint of epoch %d, %v", epoch, err)
+	}
+}
+
 func TestBadRequestsAreRefused(t *testing.T) {
 	journal := historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}}})
 	k, err := Start(Config{Dir: t.TempDir(), Journal: journal})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/archive"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -22,28 +23,48 @@ type Archived struct {
 	End model.Epoch
 	// Topology is the latest in the archive.
 	Topology *journalpb.Topology
+	// Extent counts the segments of each lane that are read.
+	Extent []uint64
 }
 
 // OpenArchive reads an archive, and never writes to it. dir is a folder for the indexes.
 func OpenArchive(ctx context.Context, location, dir string) (*Archived, error) {
+	return OpenArchiveAt(ctx, location, dir, nil)
+}
+
+// OpenArchiveAt is OpenArchive for the archive as it was when it had that
+// extent, or if that is nil, as it is now.
+func OpenArchiveAt(ctx context.Context, location, dir string, extent []uint64) (*Archived, error) {
 	kept, err := archive.Open(location)
 	if err != nil {
 		return nil, err
 	}
 	defer kept.Close()
-	topology, control, err := kept.Topology(ctx)
+	if extent == nil {
+		if extent, err = kept.Extent(ctx); err != nil {
+			return nil, err
+		}
+	}
+	topology, err := kept.Topology(ctx, extent[model.ControlLane]-1)
 	if err != nil {
 		return nil, err
 	}
-	// An epoch is known to be whole only once the next has begun.
-	end, journal := min(control.End.ChainedEpoch, control.End.Epoch-1), &emptyJournal{ends: []uint64{control.End.Index}}
-	for lane := 1; lane < len(topology.GetLanes()); lane++ {
-		last, err := kept.Last(ctx, model.LaneID(lane))
-		if err != nil {
-			return nil, err
+	var end uint64
+	journal := new(emptyJournal)
+	for lane, config := range topology.GetLanes() {
+		var last *historypb.Summary
+		if lane < len(extent) && extent[lane] > 0 {
+			if last, err = kept.Summary(ctx, model.LaneID(lane), extent[lane]-1); err != nil {
+				return nil, err
+			}
 		}
-		whole := min(last.GetEnd().GetVerifiedEpoch(), max(last.GetEnd().GetEpoch(), 1)-1)
-		end, journal.ends = min(end, max(whole, topology.Lanes[lane].AfterEpoch)), append(journal.ends, last.GetEnd().GetIndex())
+		at := last.GetEnd()
+		// An epoch is known to be whole only once the next has begun.
+		whole := min(at.GetVerifiedEpoch(), max(at.GetEpoch(), 1)-1)
+		if model.LaneID(lane) == model.ControlLane {
+			end = at.GetChainedEpoch()
+		}
+		end, journal.ends = min(end, max(whole, config.AfterEpoch)), append(journal.ends, at.GetIndex())
 	}
 	if end == 0 {
 		return nil, fmt.Errorf("archive %s holds no verified epoch yet", kept.Location())
@@ -62,7 +83,7 @@ func OpenArchive(ctx context.Context, location, dir string) (*Archived, error) {
 			return nil, errors.Join(err, k.Close())
 		}
 	}
-	return &Archived{Keeper: k, End: model.Epoch(end), Topology: topology}, nil
+	return &Archived{Keeper: k, End: model.Epoch(end), Topology: topology, Extent: extent}, nil
 }
 
 // Index returns the index of a lane that began before End.

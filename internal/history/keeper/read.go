@@ -41,6 +41,9 @@ func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit 
 		if _, err := r.index.Await(ctx, (*historypb.Position).GetIndex, max(request.MinIndex, 1)); err != nil {
 			return err
 		}
+		if _, err := r.index.Await(ctx, index.Vouched(lane), request.FromEpoch); err != nil {
+			return err
+		}
 		return r.index.Checkpoint(ctx, int(request.Shard), through, emit)
 	default:
 		return r.index.Stream(ctx, request, emit)
@@ -74,11 +77,7 @@ func validate(request *historypb.ReadRequest) error {
 }
 
 func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historypb.ReadRequest) (*historypb.Status, error) {
-	reach := (*historypb.Position).GetVerifiedEpoch
-	if lane.Lane == model.ControlLane {
-		reach = (*historypb.Position).GetChainedEpoch
-	}
-	status, err := lane.Await(ctx, reach, request.ThroughEpoch)
+	status, err := lane.Await(ctx, index.Vouched(lane.Lane), request.ThroughEpoch)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// decisionEpochs is how many epochs' decisions are derived in one run of the grid.
 	decisionEpochs = 6000
-	// shareFor is how long crossings are kept for the other parts of the same job.
+	// shareFor is how long crossings are kept for the readers of a job's other parts, or a lane's other shards.
 	shareFor  = time.Minute
 	maxShared = 4
 )
@@ -164,9 +164,6 @@ func (c *Carriers) crossings(ctx context.Context, wanted scope, epoch model.Epoc
 
 // share is called with the turn held.
 func (c *Carriers) share(b *bodies) {
-	if b.scope.job == 0 {
-		return
-	}
 	c.shared = append(slices.Delete(c.shared, 0, max(len(c.shared)+1-maxShared, 0)), b)
 	from, wanted := b.from, b.scope
 	time.AfterFunc(shareFor, func() {

@@ -1,0 +1,62 @@
+# The archive, and restoring from it
+
+## Problem
+
+Corvane writes over a terabyte of inputs a day. Nodes must let go of it, nothing may be lost on the way out, and the
+archive alone must be enough for a new cluster.
+
+## Receipts
+
+"The object exists" does not say that anyone has verified it, and three replicas each reading back every segment would
+triple the traffic. So the uploader reads the object back and then writes a small receipt, and the others check only
+that receipt against their own index. Objects are named after their writer, so a slow second uploader cannot overwrite
+the bytes that a first one has verified. The same comparison refuses an archive that belongs to another cluster.
+
+gocloud's folder driver renames a file into place without syncing it, so reading back would only have tested the page
+cache. The archive syncs the file and its folders itself.
+
+All lanes keep entries for the same *time*. A budget in bytes for each lane was the first idea, but lanes share log
+files, so a quiet lane under its budget would pin all of them.
+
+## Compression
+
+222 MB of stripped entries from `corvane.json` at a quarter scale, in 4 MiB frames; CPU time, two passes:
+
+| Codec | Size | CPU |
+|---|---|---|
+| S2 | 0.559 | 0.76 and 0.70 ns/B |
+| **Zstandard, fastest level** | 0.528 | 2.00 and 1.76 ns/B |
+
+We began with S2. Its library has deprecated it, which rules it out for files kept for years. One replica pays the extra
+CPU, away from any job's path.
+
+## Dropping carried bytes
+
+A dropped decision or message leaves its header behind. Entry numbers and the index then stay valid, and a reader that
+meets an empty body knows exactly what to derive and which checksum it must have. The serving node derives it, so the
+answer is the same bytes whether or not that replica has compacted.
+
+Decisions need only the grid, and the control lane is archived whole for that reason: it was 1.4 MB of that run's
+121 MB. A message needs its sender, and the sender's senders, so it costs a replay of the whole grid between two
+checkpoints. On that run, restored, the median job replayed in 237 ms against 11 ms from the log. The logs of the whole
+grid took 40 s against 4 s, because each of 32 shards started replays of its own; readers of one lane now share them.
+
+## Where a restore ends
+
+Lanes are archived independently, so their ends differ. The cut is the last epoch E that is whole in every lane and
+whose hash is archived. Three things were not obvious:
+
+- Cutting after E is wrong. A data lane's epoch stays open until the next marker, so the new leader would add inputs to
+  an epoch whose digests are already saved. Each log therefore ends with the seal or marker of E+1.
+- The digests, hashes and checkpoints that vouch for E lie *after* the cut. They are trimmed to E and appended.
+- The old archive has segments past the cut, whose numbers the new cluster will use again. Moving them aside would make a
+  rehearsal destroy evidence, and copying the rest could take days. The new archive instead starts with a pointer to the
+  old one, and the old one is only read.
+
+Each node builds its own logs, and they must be the same bytes. At first nodes compared only E. But an archive that is
+still growing can gain a checkpoint without E moving, which would give two replicas different entries under one term and
+index. The pointer now also fixes how many segments of each lane are read, and the new topology.
+
+Ending at the last checkpoint would have needed no derived bytes, but loses up to a whole interval more. Restoring three
+nodes of that run took 34 s on a busy machine, each node deriving its lanes for itself. Its 64,232 blocks were then all listed
+again, each matching its digest.

@@ -74,8 +74,10 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	d := &demo{Options: options, began: time.Now(), report: Report{LiveWorkers: liveWorkers, ReplayWorkers: replayWorkers}}
 	dir, err := os.MkdirTemp("", "reprise-demo-")
 	if err == nil {
-		if err = d.runIn(ctx, dir); err == nil || ctx.Err() != nil {
-			err = errors.Join(err, os.RemoveAll(dir))
+		if err = d.runIn(ctx, dir); err == nil {
+			err = os.RemoveAll(dir)
+		} else if ctx.Err() != nil {
+			err = errors.Join(errors.New("the demo was interrupted"), os.RemoveAll(dir))
 		} else {
 			err = fmt.Errorf("%w\nThe cluster's logs and journal are kept; `reprise up --dir %s` starts it again", err, dir)
 		}

@@ -237,7 +237,7 @@ func blank(lane []epoch, ordinal uint64) []epoch {
 
 func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	var faults, compared, joined, heirs int
-	tried := []uint64{257} // these once failed
+	tried := []uint64{257, 1290} // these once failed
 	for seed := range uint64(*seeds) {
 		tried = append(tried, *firstSeed+seed)
 	}

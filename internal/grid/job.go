@@ -22,6 +22,8 @@ type job struct {
 	parts   []*part
 	links   []model.JobID
 	callers btree.Map[model.JobID, *job]
+	// serving says that new links to its service name lead to this job.
+	serving bool
 	// verdict is the state in which part 0 ended.
 	verdict reprisev1.JobState
 	// prepaid is forfeited time, for which the job's project has already been charged.
@@ -93,7 +95,10 @@ func (g *Grid) part(cell model.CellID) *part {
 
 // enrol enters a live job in the indexes of services, callers and groups.
 func (g *Grid) enrol(j *job, serving bool) {
-	if serving {
+	if j.serving = serving; serving {
+		if replaced := g.services[j.info.Spec.Serves]; replaced != nil {
+			replaced.serving = false
+		}
 		g.services[j.info.Spec.Serves] = j
 	}
 	for _, id := range j.links {
@@ -112,7 +117,8 @@ func (g *Grid) enrol(j *job, serving bool) {
 
 // withdraw undoes enrol, and tells a service's callers that it is gone.
 func (g *Grid) withdraw(j *job) {
-	if g.services[j.info.Spec.Serves] == j {
+	if j.serving {
+		j.serving = false
 		delete(g.services, j.info.Spec.Serves)
 	}
 	for _, caller := range j.callers.Values() {
@@ -261,9 +267,6 @@ func (g *Grid) conclude(j *job, state reprisev1.JobState) {
 	j.parts, j.links = nil, nil
 	j.info.EndEpoch, j.info.EndedAt = uint64(g.Epoch()), timestamp(g.now())
 	g.setState(j, state, j.firstTerminator())
-	for _, id := range j.terminatedBy {
-		g.keepFault(id, g.now())
-	}
 	// The weight leaves out what faults wrote, or they would change when others are forgotten.
 	const overhead = 256
 	j.weight = int64(overhead + proto.Size(j.info.Spec) + proto.Size(j.info.Result))

@@ -34,7 +34,7 @@ func (g *Grid) Save() []byte {
 	const typicalReservationBytes = 24
 	packer := reservationPacker{now: g.now(), buf: make([]byte, 0, typicalReservationBytes*len(g.expiries))}
 	for _, j := range g.jobs.Values() {
-		state.Jobs = append(state.Jobs, g.saveJob(j, &packer))
+		state.Jobs = append(state.Jobs, j.save(&packer))
 	}
 	for _, j := range g.ended {
 		state.Ended = append(state.Ended, uint64(j.id))
@@ -53,9 +53,9 @@ func (g *Grid) Save() []byte {
 
 const spentRequestBytes = len(requestKey{}) + 8 + 8
 
-func (g *Grid) saveJob(j *job, packer *reservationPacker) *journalpb.GridJob {
+func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
 	saved := &journalpb.GridJob{
-		Info: j.encodedInfo, Serving: g.services[j.info.Spec.Serves] == j,
+		Info: j.encodedInfo, Serving: j.serving,
 		Finishing: j.finishing, Drained: j.drained, Stopped: j.stopped, Failed: j.failed, Verdict: j.verdict,
 		TerminatedBy: j.terminatedBy, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight,
 	}
@@ -105,12 +105,18 @@ type reservationPacker struct {
 	now     model.Time
 	buf     []byte
 	scratch []*reservation
+	copies  []reservation
 }
 
 func (w *reservationPacker) pack(p *part) []byte {
-	start := len(w.buf)
-	w.scratch = p.reservations(w.scratch[:0])
+	// Saving waits mostly for memory. Copying first lets those waits overlap.
+	w.scratch, w.copies = p.reservations(w.scratch[:0]), w.copies[:0]
 	for _, r := range w.scratch {
+		w.copies = append(w.copies, *r)
+	}
+	buf := w.buf
+	for i := range w.copies {
+		r := &w.copies[i]
 		fields := [fieldCount]int64{
 			fieldID: int64(r.id), fieldDevice: int64(r.device.index), fieldStart: int64(r.Start - w.now), fieldLength: int64(r.Length()),
 			fieldFlags: int64(r.status) << statusShift, fieldEpoch: int64(r.epoch), fieldFault: int64(r.fault),
@@ -123,8 +129,10 @@ func (w *reservationPacker) pack(p *part) []byte {
 			fields[fieldFlags] |= flagSupervised
 		}
 		for _, v := range fields {
-			w.buf = binary.AppendVarint(w.buf, v)
+			buf = binary.AppendVarint(buf, v)
 		}
 	}
-	return w.buf[start:]
+	packed := buf[len(w.buf):]
+	w.buf = buf
+	return packed
 }

@@ -150,8 +150,12 @@ func (g *Grid) forgetFaults() {
 			g.keepFault(id, g.now())
 		}
 	}
+	// A terminated job can still forfeit windows or be replaced, which makes heirs.
+	canLeaveHeirs := func(a *reprisev1.Affected) bool {
+		return a.Action == reprisev1.Action_ACTION_TERMINATE && g.job(model.JobID(a.Job)) != nil
+	}
 	for _, f := range g.faults.Values() {
-		if f.keepUntil+retention <= g.now() {
+		if f.keepUntil+retention <= g.now() && !slices.ContainsFunc(f.info.Affected, canLeaveHeirs) {
 			g.faults.Delete(f.info.Id)
 		}
 	}

@@ -103,6 +103,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Trying it out:",
 		newDemoCommand(),
 		newBenchCommand(),
+		newAuditCommand(),
 		newSimCommand(),
 	)
 	root.AddCommand(newVersionCommand())

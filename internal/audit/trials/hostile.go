@@ -1,0 +1,174 @@
+package trials
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/audit/load"
+	"github.com/reprise-grid/reprise/internal/audit/trace"
+)
+
+//go:embed hostile.star
+var hostile string
+
+const (
+	failed    = reprisev1.JobState_JOB_STATE_FAILED
+	cancelled = reprisev1.JobState_JOB_STATE_CANCELLED
+	succeeded = reprisev1.JobState_JOB_STATE_SUCCEEDED
+
+	// stormTime is how long a program that breaks no limit runs before it is cancelled.
+	stormTime = time.Second
+)
+
+// Program is one of hostile.star's, and how it must end.
+type Program struct {
+	Name string
+	End  reprisev1.JobState
+}
+
+// Programs lists them all. The last two are large, but within the limits.
+var Programs = []Program{
+	{"recursion", failed}, {"huge_repeat", failed}, {"huge_join", failed}, {"huge_shift", failed}, {"deep_nesting", failed},
+	{"deep_json", failed}, {"cyclic_value", failed}, {"huge_result", failed}, {"oversized_circuit", failed}, {"exploding_circuit", failed},
+	{"endless_loop", failed}, {"huge_sort", failed}, {"huge_print", failed}, {"hoard", failed}, {"message_storm", failed}, {"spawn_storm", failed},
+	{"endless_steps", cancelled}, {"crossing_storm", cancelled}, {"booking_storm", cancelled}, {"telemetry_storm", cancelled},
+	{"large_result", succeeded}, {"many_processes", succeeded},
+}
+
+// Hostile runs programs one after another. Each counts as the fault of one node: it may stall no other job.
+func Hostile(ctx context.Context, recorder *trace.Recorder, operator *client.Client, programs []Program, say func(string, ...any)) {
+	user := operator.As(newName("hostile"))
+	for _, p := range programs {
+		say("%s", p.Name)
+		disturbance(recorder, p.Name, func() { recorder.Must(trace.Limits, "running "+p.Name, p.run(ctx, recorder, user)) })
+	}
+	for what, source := range map[string]string{
+		"a huge source":    strings.Repeat("x = 1\n", 1<<18),
+		"a long chain":     "def main(args): return " + strings.Repeat("1+", 1<<18) + "1",
+		"nested brackets":  "def main(args): return " + strings.Repeat("[", 1<<19),
+		"nested negations": "def main(args): return " + strings.Repeat("-", 1<<19) + "1",
+	} {
+		_, err := user.Submit(ctx, &reprisev1.SubmitRequest{Filename: "hostile.star", Source: source})
+		recorder.Try(trace.Limits, "submitting "+what, connect.CodeInvalidArgument, codeOf(err))
+	}
+}
+
+func disturbance(recorder *trace.Recorder, name string, disturb func()) {
+	fault := &trace.Fault{Name: name, Start: recorder.Now(), Single: true}
+	disturb()
+	fault.End, fault.Settled = recorder.Now(), recorder.Now()
+	recorder.Edit(func(t *trace.Trace) { t.Faults = append(t.Faults, fault) })
+}
+
+func (p Program) run(ctx context.Context, recorder *trace.Recorder, user *client.Client) error {
+	ctx, stop := context.WithTimeout(ctx, load.Patience)
+	defer stop()
+	spec := &reprisev1.JobSpec{ArgsJson: fmt.Sprintf(`{"try": %q}`, p.Name), Parts: 2, MemoryMib: 64}
+	if p.End == succeeded {
+		spec.MemoryMib = 512
+	}
+	job, err := user.Submit(ctx, &reprisev1.SubmitRequest{Filename: "hostile.star", Source: hostile, Spec: spec})
+	if err == nil && p.End == cancelled {
+		load.Sleep(ctx, stormTime)
+		_, err = user.Cancel(ctx, job.Id)
+	}
+	if err == nil {
+		job, err = user.Wait(ctx, job.Id)
+	}
+	if err != nil {
+		return err
+	}
+	recorder.Try(trace.Limits, fmt.Sprintf("the end of %s (%.200s)", p.Name, job.Error), p.End, job.State)
+	if p.End != failed {
+		return nil
+	}
+	recorder.Try(trace.Limits, p.Name+" fails in its own code", true, strings.Contains(job.Error, p.Name) || p.Name == "huge_result" || strings.Contains(job.Error, "device_error"))
+	faults, err := client.Call(ctx, user, client.API.ListFaults, &reprisev1.ListFaultsRequest{Job: job.Id})
+	recorder.Try(trace.Limits, "the faults logged for "+p.Name, 1, len(faults.GetFaults()))
+	return err
+}
+
+const (
+	counter = "def main(args):\n    n = 0\n    while recv().kind == 'client':\n        n += 1\n    return n\n"
+	// floodSessions of 50,000 messages are twice a researcher's burst.
+	floodSessions = 8
+	// logStreams is as many as one researcher may have open at a node.
+	logStreams = 128
+)
+
+// Overload has one researcher ask too much of one node. The excess must be refused with
+// a hint, other researchers must be served, and all that was acknowledged must arrive.
+func Overload(ctx context.Context, recorder *trace.Recorder, operator, oneNode *client.Client, flood int) {
+	ctx, stop := context.WithTimeout(ctx, load.Patience)
+	defer stop()
+	name := newName("greedy")
+	user := oneNode.As(name)
+	job, err := user.Submit(ctx, &reprisev1.SubmitRequest{Filename: "counter.star", Source: counter})
+	if !recorder.Must(trace.Limits, "submitting the flood's job", err) {
+		return
+	}
+	disturbance(recorder, "log streams", func() { holdStreams(ctx, recorder, user, oneNode, job) })
+	disturbance(recorder, "message flood", func() {
+		var refusals atomic.Int64
+		var senders sync.WaitGroup
+		for session := range floodSessions {
+			req := &reprisev1.SendRequest{Session: fmt.Sprint(session)}
+			for seq := range uint64(flood) {
+				req.Messages = append(req.Messages, &reprisev1.ClientMessage{Job: job.Id, Seq: seq + 1})
+			}
+			senders.Go(func() {
+				_, err := user.API().Send(ctx, connect.NewRequest(req))
+				if hinted(err) {
+					refusals.Add(1)
+				}
+				if err != nil {
+					recorder.Must(trace.Limits, "repeating a refused flood", call(ctx, operator.As(name), client.API.Send, req))
+				}
+			})
+		}
+		senders.Wait()
+		if _, err = user.Finish(ctx, job.Id); err == nil {
+			job, err = user.Wait(ctx, job.Id)
+		}
+		recorder.Must(trace.Limits, "finishing the flood's job", err)
+		recorder.Try(trace.Limits, fmt.Sprintf("the messages that arrived of a flood, with %d requests refused at first", refusals.Load()),
+			floodSessions*flood, job.GetResult().GetJson())
+	})
+}
+
+func hinted(err error) bool {
+	failure, ok := errors.AsType[*connect.Error](err)
+	return ok && failure.Code() == connect.CodeResourceExhausted && failure.Meta().Get(client.RetryHeader) != ""
+}
+
+func holdStreams(ctx context.Context, recorder *trace.Recorder, user, another *client.Client, job *reprisev1.Job) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	open := func(c *client.Client) error {
+		stream, err := c.API().Logs(ctx, connect.NewRequest(&reprisev1.LogsRequest{Job: job.Id, Follow: true}))
+		if err == nil && !stream.Receive() {
+			err = stream.Err()
+		}
+		return err
+	}
+	errs := make([]error, logStreams)
+	var opening sync.WaitGroup
+	for i := range errs {
+		opening.Go(func() { errs[i] = open(user) })
+	}
+	opening.Wait()
+	recorder.Must(trace.Limits, "opening as many log streams as allowed", errors.Join(slices.Compact(errs)...))
+	recorder.Try(trace.Limits, "one stream more is refused with a hint", true, hinted(open(user)))
+	recorder.Must(trace.Limits, "another user opens a stream meanwhile", open(another))
+}

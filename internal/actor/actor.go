@@ -30,6 +30,13 @@ type Actor interface {
 	Flush()
 }
 
+// Brief marks an actor that never waits for a disk and handles its messages
+// quickly. A runtime may run it on the thread that brings it a message.
+type Brief interface {
+	Actor
+	Brief()
+}
+
 // Env is an actor's view of its node. Only that actor may use it.
 type Env interface {
 	Self() Addr

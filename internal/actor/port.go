@@ -21,6 +21,8 @@ const (
 	PortTelemetryDisk
 	// PortUsage reports the processor time and memory of a node's process.
 	PortUsage
+	// PortMonitor sends a node's status to journal nodes, and on those, collects it.
+	PortMonitor
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31

@@ -133,6 +133,9 @@ func (a *Agent) Flush() {
 	a.outbox.producer.Flush()
 }
 
+// Brief implements actor.Brief: drivers do not block.
+func (*Agent) Brief() {}
+
 func (a *Agent) heartbeat() {
 	topology := a.outbox.producer.Topology()
 	watch := &meshpb.WatchSchedule{Epoch: uint64(a.epoch)}

@@ -78,3 +78,6 @@ func (r *relay) flush(env actor.Env) {
 	clear(r.outgoing)
 	r.outgoing = r.outgoing[:0]
 }
+
+// Brief implements actor.Brief. Only a change of topology touches the disk.
+func (*supervisor) Brief() {}

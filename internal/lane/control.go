@@ -44,8 +44,6 @@ type controlDuties struct {
 	unbalanced bool
 }
 
-type sealTimer struct{}
-
 func newControlDuties(l *leader) *controlDuties {
 	c := &controlDuties{
 		leader: l, topology: l.ledger.Topology, seal: l.ledger.Seal, checkpointTime: l.ledger.CheckpointTime,
@@ -70,7 +68,7 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 		c.wantCheckpoint, c.busyUntil = append(c.wantCheckpoint, from), c.env.Uptime()+busyFor
 	case *meshpb.GetSealed:
 		c.env.Send(from, &meshpb.Sealed{
-			Epoch: uint64(c.ledger.Seal.Epoch), ChainedEpoch: uint64(c.ledger.Chained), Problems: c.problems(),
+			Epoch: uint64(c.ledger.Seal.Epoch), ChainedEpoch: uint64(c.ledger.Chained), Problems: c.problems(), Topology: c.ledger.Topology,
 		})
 	case *meshpb.SetTopology:
 		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil {
@@ -95,7 +93,7 @@ func (c *controlDuties) flush() {
 	}
 	if due := c.sealedAt + period; due > now && (c.timerAt <= now || due < c.timerAt) {
 		c.timerAt = due
-		c.env.After(due-now, sealTimer{})
+		c.env.After(due-now, wakeUp{})
 	}
 }
 
@@ -157,7 +155,7 @@ func (c *controlDuties) tick() {
 		c.rosterWait--
 	} else if c.unbalanced {
 		c.unbalanced = false
-		for _, w := range c.roster.Balance(len(c.topology.Lanes)-1, c.topology.DrainedWorkers) {
+		for _, w := range c.roster.Balance(len(c.topology.Lanes)-1, c.topology.Drained) {
 			c.sendRoster(w)
 		}
 	}

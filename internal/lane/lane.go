@@ -50,6 +50,10 @@ type Lane struct {
 	leader      *leader
 	knownLeader model.NodeID
 
+	published    uint64
+	publishAt    time.Duration
+	publishTimer bool
+
 	// What the control lane's replicas hear from others, so that any can take over at once.
 	clocks  clocks
 	reports []*laneReport
@@ -57,9 +61,16 @@ type Lane struct {
 	chainNews bool
 }
 
-type slowTick struct{}
+type (
+	slowTick struct{}
+	// wakeUp only makes Flush look at the time.
+	wakeUp struct{}
+)
 
-const slowTickEvery = time.Second
+const (
+	slowTickEvery = time.Second
+	publishGap    = 25 * time.Millisecond
+)
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
@@ -67,7 +78,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	l.ledger = l.loadLedger()
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
-		Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss,
+		Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved,
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()
@@ -154,6 +165,10 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.adopt(m)
 	case *feedRead:
 		l.feedFromDisk(m)
+	case TellLeadership:
+		l.env.Send(l.local(actor.PortGrid), Leadership{l.knownLeader})
+	case Describe:
+		l.env.Send(from, l.describeReplica())
 	case ReadBarrier:
 		l.raft.ReadIndex(m.Token)
 	case Compact:
@@ -199,7 +214,23 @@ func (l *Lane) Flush() {
 		l.syncRole()
 		l.sendFeeds()
 	}
-	l.View.setApplied(l.ledger.Index)
+	l.publish()
+}
+
+// Brief implements actor.Brief. The lane's reader and the log's writer wait for the disk in its place.
+func (*Lane) Brief() {}
+
+// publish shows committed entries to the node's history, a batch at a time, since no route waits for that.
+func (l *Lane) publish() {
+	switch now := l.env.Uptime(); {
+	case l.published == l.ledger.Index:
+	case now >= l.publishAt:
+		l.published, l.publishAt, l.publishTimer = l.ledger.Index, now+publishGap, false
+		l.View.setApplied(l.published)
+	case !l.publishTimer:
+		l.publishTimer = true
+		l.env.After(l.publishAt-now, wakeUp{})
+	}
 }
 
 // lead lets the leader act, and reports whether it proposed anything.

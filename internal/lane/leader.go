@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -91,7 +92,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 			l.env.After(leaderTickEvery, m)
 		}
 	case *meshpb.Report:
-		if from.Node.Role() == l.copyRole() {
+		if l.mayRunCopies(from.Node) {
 			l.reported(from, m)
 		}
 	case *meshpb.GetLaneStatus:
@@ -103,12 +104,12 @@ func (l *leader) receive(from actor.Addr, msg any) {
 	}
 }
 
-// copyRole is the role of the nodes that run the lane's shards.
-func (l *leader) copyRole() model.Role {
+// mayRunCopies reports whether a node's digests count. A node that has left the control lane may not know it yet.
+func (l *leader) mayRunCopies(node model.NodeID) bool {
 	if l.ID == model.ControlLane {
-		return model.Journal
+		return slices.Contains(l.Topology.Lanes[l.ID].Replicas, uint32(node))
 	}
-	return model.Worker
+	return node.Role() == model.Worker
 }
 
 func (l *leader) flush() {

@@ -16,6 +16,12 @@ type BarrierPassed struct{ Token, Index uint64 }
 // Leadership tells the grid host who leads the control lane; 0 if nobody does.
 type Leadership struct{ Leader model.NodeID }
 
+// TellLeadership asks the control lane for a Leadership, for a grid host that starts after it.
+type TellLeadership struct{}
+
+// Describe asks a replica for a reprisev1.LocalReplica.
+type Describe struct{}
+
 // Compact lets a lane drop its entries through Index. State is the saved ledger at that index.
 type Compact struct {
 	Index uint64

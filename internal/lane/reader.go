@@ -81,6 +81,11 @@ func (r *reader) sendChunk(to actor.Addr, m *meshpb.GetChunk) {
 	}
 }
 
+// ForgetLedger deletes the saved ledger of a lane that has left the node.
+func ForgetLedger(fs disk.FS, lane model.LaneID) {
+	_ = fs.Remove(ledgerFile(lane)) // There may be none, and one that stays is passed over.
+}
+
 func ledgerFile(lane model.LaneID) string { return fmt.Sprintf("ledgers/lane-%d", lane) }
 
 // loadLedger returns the newest ledger that the log can carry on from. The

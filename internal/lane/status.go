@@ -6,14 +6,27 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
+func (l *Lane) describeReplica() *reprisev1.LocalReplica {
+	replica := &reprisev1.LocalReplica{
+		Lane: uint32(l.ID), Term: l.raft.Term(), FirstIndex: l.Log.First(l.ID), AppliedIndex: l.ledger.Index, Waiting: l.raft.Waiting(),
+	}
+	if l.knownLeader != 0 {
+		replica.Leader = l.knownLeader.String()
+	}
+	return replica
+}
+
 func (l *leader) status() *reprisev1.LaneStatus {
 	status := &reprisev1.LaneStatus{
 		Lane: uint32(l.ID), Leader: l.env.Self().Node.String(), Epoch: uint64(l.ledger.Seal.Epoch),
 		VerifiedEpoch: uint64(l.ledger.Verified), CheckpointEpoch: uint64(l.ledger.CheckpointEpoch()),
 		Inputs: l.ledger.Inputs, Crossings: l.ledger.Crossings, Bytes: l.ledger.Bytes, CarriedBytes: l.ledger.CarriedBytes,
+		TopologyVersion: l.Topology.Version,
 	}
 	for _, peer := range l.raft.Peers() {
-		status.Replicas = append(status.Replicas, &reprisev1.ReplicaStatus{Node: peer.Node.String(), Healthy: peer.Healthy, Lag: peer.Lag})
+		status.Replicas = append(status.Replicas, &reprisev1.ReplicaStatus{
+			Node: peer.Node.String(), Healthy: peer.Healthy, Lag: peer.Lag, Learner: !peer.Voter,
+		})
 	}
 	data, isData := l.duties.(*dataDuties)
 	if !isData {

@@ -50,10 +50,21 @@ func NextTopology(current, wanted *journalpb.Topology, epoch model.Epoch) (*jour
 				return nil, fmt.Errorf("lane %d names %s, which is not a journal node of the cluster", i, model.NodeID(id))
 			}
 		}
-		lane.Founders, lane.AfterEpoch = lane.Replicas, uint64(epoch)
+		next.Lanes[i] = &journalpb.LaneConfig{Replicas: lane.Replicas, Founders: lane.Replicas, AfterEpoch: uint64(epoch)}
 		if i < len(current.Lanes) {
-			lane.Founders, lane.AfterEpoch = current.Lanes[i].Founders, current.Lanes[i].AfterEpoch
+			next.Lanes[i] = withReplicas(current.Lanes[i], lane.Replicas)
 		}
 	}
 	return next, nil
+}
+
+func withReplicas(current *journalpb.LaneConfig, replicas []uint32) *journalpb.LaneConfig {
+	next := proto.CloneOf(current)
+	next.Replicas, next.Moved = replicas, current.Moved || len(replicas) != len(current.Replicas)
+	for _, id := range current.Replicas {
+		if !slices.Contains(replicas, id) {
+			next.Leaving, next.Moved = id, true
+		}
+	}
+	return next
 }

@@ -19,11 +19,10 @@ type View struct {
 func (v *View) setApplied(index uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if index > v.applied && v.advanced != nil {
+	if v.applied = index; v.advanced != nil {
 		close(v.advanced)
 		v.advanced = nil
 	}
-	v.applied = index
 }
 
 // Applied returns the index of the latest committed entry that the replica holds.

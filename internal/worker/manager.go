@@ -65,6 +65,9 @@ type placedCopy struct {
 
 type helloTick struct{}
 
+// CountCopies asks the manager of the same node how many copies of shards it runs. The answer is an int.
+type CountCopies struct{}
+
 // New starts a worker.
 func New(env actor.Env, cfg Config) *Manager {
 	env.Send(env.Self(), helloTick{})
@@ -93,6 +96,8 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 			m.env.After(helloEvery, helloTick{})
 		}
 		m.news = false
+	case CountCopies:
+		m.env.Send(from, m.copies())
 	case *meshpb.Roster:
 		if from.Node.Role() == model.Journal {
 			m.serve(msg)
@@ -116,6 +121,9 @@ func (m *Manager) Flush() {
 	m.producer.Flush()
 }
 
+// Brief implements actor.Brief.
+func (*Manager) Brief() {}
+
 func (m *Manager) lane(id model.LaneID) *servedLane {
 	for _, lane := range m.lanes {
 		if lane.id == id {
@@ -123,6 +131,17 @@ func (m *Manager) lane(id model.LaneID) *servedLane {
 		}
 	}
 	return nil
+}
+
+func (m *Manager) copies() (n int) {
+	for _, lane := range m.lanes {
+		for _, c := range lane.copies {
+			if c != nil {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 func (m *Manager) tick() {

@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/actor"
@@ -28,54 +28,6 @@ const (
 	readBuffer = 64 << 10
 )
 
-// socket lies under TLS. Go's TLS reads and writes one 16 KiB record at a time, so
-// the socket gathers them into few system calls.
-type socket struct {
-	net.Conn
-	in *bufio.Reader
-	// watched is when the read deadline was last moved.
-	watched time.Time
-
-	// TLS also writes from the reading goroutine, to send alerts.
-	mu        sync.Mutex
-	gathering bool
-	out       []byte
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	if s.in == nil {
-		return s.Conn.Read(p)
-	}
-	if now := time.Now(); now.Sub(s.watched) > silence/16 {
-		s.watched = now
-		if err := s.SetReadDeadline(now.Add(silence)); err != nil {
-			return 0, err
-		}
-	}
-	return s.in.Read(p)
-}
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.gathering {
-		return s.Conn.Write(p)
-	}
-	s.out = append(s.out, p...)
-	return len(p), nil
-}
-
-func (s *socket) flush() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
-	}
-	_, err := s.Conn.Write(s.out)
-	s.out = s.out[:0]
-	return err
-}
-
 // link is one connection to a peer.
 type link struct {
 	peer     *peer
@@ -87,6 +39,13 @@ type link struct {
 	wake     chan struct{}
 	ctx      context.Context
 	stop     context.CancelCauseFunc
+	// spoke says that a frame was sent since the last tick of the heartbeat.
+	spoke atomic.Bool
+
+	// claimed, under the peer's lock, says that some goroutine is writing. The rest belongs to it.
+	claimed bool
+	spare   []wire.Frame
+	buf     []byte
 }
 
 // establish shakes hands, and starts the link's goroutines. It takes over conn.
@@ -134,6 +93,7 @@ func (l *link) read() error {
 	if from == n.id {
 		return errors.New("another process has this node's certificate")
 	}
+	defer l.socket.later.run()
 	frames := wire.NewReader(l.tls, wire.MaxBody(n.id, from))
 	for {
 		f, err := frames.Next()
@@ -151,66 +111,69 @@ func (l *link) read() error {
 				continue
 			}
 		}
-		n.dispatch(f.To, mail{actor.Addr{Node: from, Port: f.From}, f.Message}, f.Size+mailOverhead)
+		n.dispatch(f.To, mail{actor.Addr{Node: from, Port: f.From}, f.Message}, f.Size+mailOverhead, &l.socket.later)
 	}
 }
 
-// write encodes on the link's own goroutine, so that actors only queue pointers.
+// write sends what senders have not sent themselves, and may wait for the socket.
 func (l *link) write() error {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
-	var batch []wire.Frame
-	var buf []byte
-	var err error
-	for quiet := true; err == nil; {
+	for {
 		select {
 		case <-l.ctx.Done():
 			return nil
 		case <-ticker.C:
-			if quiet {
-				err = l.transmit(wire.AppendHeartbeat(buf))
+			if !l.spoke.Swap(false) {
+				l.peer.enqueue(wire.Frame{}, nil)
 			}
-			quiet = true
 		case <-l.wake:
-			batch, quiet = l.peer.take(l, batch), false
-			buf, err = l.writeBatch(batch, buf)
-			clear(batch)
-			if batch = batch[:0]; cap(batch) > keptMail {
-				batch = nil
+			for done := false; !done; done = l.peer.finish(l) {
+				if err := l.writeQueue(l.socket.flush); err != nil {
+					return err
+				}
 			}
 		}
 	}
-	return err
 }
 
-// writeBatch returns the buffer, empty, for the next batch.
-func (l *link) writeBatch(batch []wire.Frame, buf []byte) (_ []byte, err error) {
+// writeQueue encodes the waiting frames, and has flush send them piece by piece. The caller has the claim.
+func (l *link) writeQueue(flush func() error) (err error) {
 	n := l.peer.node
-	n.framesSent.Add(uint64(len(batch)))
+	batch, buf := l.peer.take(l, l.spare), l.buf[:0]
 	for i, f := range batch {
-		if buf, err = f.Append(buf); err != nil {
+		if f.Message == nil {
+			buf = wire.AppendHeartbeat(buf)
+		} else if buf, err = f.Append(buf); err != nil {
 			n.log.Error("message not sent", "to", l.peer.id.String(), "error", err)
+		} else {
+			l.spoke.Store(true)
+			n.framesSent.Add(1)
+			n.bytesSent.Add(uint64(wire.HeaderSize + f.Size))
 		}
 		if len(buf) >= writeChunk || i == len(batch)-1 {
-			n.bytesSent.Add(uint64(len(buf)))
-			if err := l.transmit(buf); err != nil {
-				return nil, err
+			if err := l.transmit(buf, flush); err != nil {
+				return err
 			}
 			buf = buf[:0]
 		}
 	}
-	if cap(buf) > 8*writeChunk {
-		buf = nil
+	clear(batch)
+	if l.spare, l.buf = batch[:0], buf; cap(batch) > keptMail || cap(buf) > 8*writeChunk {
+		l.spare, l.buf = nil, nil
 	}
-	return buf, nil
+	if len(batch) == 0 {
+		return flush()
+	}
+	return nil
 }
 
-func (l *link) transmit(data []byte) error {
+func (l *link) transmit(data []byte, flush func() error) error {
 	for chunk := range slices.Chunk(data, 2*writeChunk) {
 		if _, err := l.tls.Write(chunk); err != nil {
 			return err
 		}
-		if err := l.socket.flush(); err != nil {
+		if err := flush(); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ type Stats struct {
 // receiver is what listens at a port.
 type receiver interface {
 	// deliver takes a message. size is 0 for one from this node, which is never refused.
-	deliver(m mail, size int) bool
+	deliver(m mail, size int, later *errands) bool
 }
 
 // Node is one process's actors and connections. It is safe for concurrent use.
@@ -159,24 +159,24 @@ func (n *Node) Learn(node model.NodeID, address string) {
 }
 
 // Post sends a message from port 0, where no answer can arrive.
-func (n *Node) Post(to actor.Addr, msg any) { n.send(0, to, msg) }
+func (n *Node) Post(to actor.Addr, msg any) { n.send(0, to, msg, nil) }
 
-func (n *Node) send(from actor.Port, to actor.Addr, msg any) {
+func (n *Node) send(from actor.Port, to actor.Addr, msg any, later *errands) {
 	if to.Node == n.id {
-		n.dispatch(to.Port, mail{actor.Addr{Node: n.id, Port: from}, msg}, 0)
+		n.dispatch(to.Port, mail{actor.Addr{Node: n.id, Port: from}, msg}, 0, later)
 		return
 	}
 	frame := wire.NewFrame(from, to.Port, msg)
 	if limit := wire.MaxBody(n.id, to.Node); frame.Size > limit {
 		n.log.Error("message too large to send", "to", to.Node.String(), "type", fmt.Sprintf("%T", msg), "bytes", frame.Size, "limit", limit)
-	} else if p, ok := n.peers.Load(to.Node); ok && p.(*peer).enqueue(frame) {
+	} else if p, ok := n.peers.Load(to.Node); ok && p.(*peer).enqueue(frame, later) {
 		return
 	}
 	n.dropped.Add(1)
 }
 
-func (n *Node) dispatch(to actor.Port, m mail, size int) {
-	if r, ok := n.ports.Load(to); ok && !r.(receiver).deliver(m, size) {
+func (n *Node) dispatch(to actor.Port, m mail, size int, later *errands) {
+	if r, ok := n.ports.Load(to); ok && !r.(receiver).deliver(m, size, later) {
 		n.dropped.Add(1)
 	}
 }
@@ -188,7 +188,7 @@ func (n *Node) Call(ctx context.Context, to actor.Addr, request any) (any, error
 	c := &call{node: to.Node, reply: make(chan any, 1)}
 	n.ports.Store(port, c)
 	defer n.ports.Delete(port)
-	n.send(port, to, request)
+	n.send(port, to, request, nil)
 	select {
 	case reply := <-c.reply:
 		return reply, nil
@@ -204,7 +204,7 @@ type call struct {
 	reply chan any
 }
 
-func (c *call) deliver(m mail, _ int) bool {
+func (c *call) deliver(m mail, _ int, _ *errands) bool {
 	if m.from.Node == c.node {
 		offer(c.reply, m.msg)
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	// queueBytes bounds what waits for one peer. One message may pass it, however large.
 	queueBytes = 64 << 20
+	// writeNowBytes is the most that a sender encodes and encrypts itself.
+	writeNowBytes = 64 << 10
 	// connectTimeout is short, since the kernel's own retries slow down during a partition.
 	connectTimeout   = time.Second
 	handshakeTimeout = 10 * time.Second
@@ -49,17 +51,52 @@ func (n *Node) peer(id model.NodeID) *peer {
 	return p.(*peer)
 }
 
-func (p *peer) enqueue(f wire.Frame) bool {
+func (p *peer) enqueue(f wire.Frame, later *errands) bool {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	if p.bytes >= queueBytes || p.link == nil && p.address.Load() == nil {
+		p.mu.Unlock()
 		return false
 	}
 	p.queue, p.bytes = append(p.queue, f), p.bytes+f.Size+mailOverhead
-	if len(p.queue) == 1 {
-		p.kick()
+	idle := p.link == nil || !p.link.claimed
+	p.mu.Unlock()
+	if idle {
+		later.addPeer(p)
 	}
 	return true
+}
+
+func (p *peer) rouse() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kick()
+}
+
+// writeNow sends a short queue from the calling goroutine, as far as the socket
+// takes it without waiting. All else is left to the link's writer.
+func (p *peer) writeNow() {
+	p.mu.Lock()
+	l := p.link
+	if l == nil || l.claimed || len(p.queue) == 0 || p.bytes > writeNowBytes {
+		p.kick()
+		p.mu.Unlock()
+		return
+	}
+	l.claimed = true
+	p.mu.Unlock()
+	if err := l.writeQueue(l.socket.offer); err != nil {
+		l.stop(err)
+	} else if l.socket.pending() || !p.finish(l) {
+		l.wake <- struct{}{}
+	}
+}
+
+// finish gives up the claim on a link and returns true, unless more frames wait for it.
+func (p *peer) finish(l *link) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.claimed = p.link == l && len(p.queue) > 0
+	return !l.claimed
 }
 
 // kick gets the queue moving. The caller holds the lock.
@@ -67,7 +104,10 @@ func (p *peer) kick() {
 	switch {
 	case len(p.queue) == 0:
 	case p.link != nil:
-		offer(p.link.wake, struct{}{})
+		if !p.link.claimed {
+			p.link.claimed = true
+			p.link.wake <- struct{}{}
+		}
 	case p.address.Load() == nil:
 		p.discard()
 	case !p.dialling:

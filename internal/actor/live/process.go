@@ -38,24 +38,33 @@ type process struct {
 	wake    chan struct{}
 	exited  chan struct{}
 	stopped atomic.Bool
+	// brief says that any goroutine may take the actor's turn.
+	brief atomic.Bool
 
 	mu      sync.Mutex
 	mailbox []mail
 	bytes   int
+	// claimed says that some goroutine has the actor's next turn, and poked that a timer or Stop needs another.
+	claimed, poked bool
 	// room is closed when the full mailbox is taken, and giveUp is when connections stop waiting for that.
 	room   chan struct{}
 	giveUp time.Time
 
-	// The rest belongs to the actor's goroutine.
-	timers actor.Agenda[any]
-	rand   *rand.Rand
+	// The rest belongs to whoever has the claim.
+	actor   actor.Actor
+	later   *errands
+	batch   []mail
+	alarm   *time.Timer
+	alarmAt time.Duration
+	timers  actor.Agenda[any]
+	rand    *rand.Rand
 }
 
 // Spawn starts an actor. It replaces any at that port, and begins once that one has ended.
 func (n *Node) Spawn(port actor.Port, start func(actor.Env) actor.Actor) {
 	p := &process{
 		node: n, self: actor.Addr{Node: n.id, Port: port}, wake: make(chan struct{}, 1), exited: make(chan struct{}),
-		rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		claimed: true, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	previous, _ := n.ports.Swap(port, p)
 	old, replaces := previous.(*process)
@@ -76,10 +85,37 @@ func (n *Node) Spawn(port actor.Port, start func(actor.Env) actor.Actor) {
 
 func (p *process) halt() {
 	p.stopped.Store(true)
-	offer(p.wake, struct{}{})
+	p.poke()
 }
 
-func (p *process) deliver(m mail, size int) bool {
+func (p *process) poke() {
+	p.mu.Lock()
+	p.poked = true
+	p.mu.Unlock()
+	p.rouse()
+}
+
+// claim reports whether the actor has something to do, and the caller must now see to it.
+func (p *process) claim() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.claimed || len(p.mailbox) == 0 && !p.poked {
+		return false
+	}
+	p.claimed = true
+	return true
+}
+
+// handOver passes the claim to the actor's own goroutine.
+func (p *process) handOver() { p.wake <- struct{}{} }
+
+func (p *process) rouse() {
+	if p.claim() {
+		p.handOver()
+	}
+}
+
+func (p *process) deliver(m mail, size int, later *errands) bool {
 	p.mu.Lock()
 	for size > 0 && p.bytes >= mailboxBytes {
 		if p.room == nil {
@@ -87,6 +123,7 @@ func (p *process) deliver(m mail, size int) bool {
 		}
 		room, patience := p.room, time.Until(p.giveUp)
 		p.mu.Unlock()
+		p.rouse()
 		if patience <= 0 {
 			return false
 		}
@@ -96,11 +133,11 @@ func (p *process) deliver(m mail, size int) bool {
 		}
 		p.mu.Lock()
 	}
-	first := len(p.mailbox) == 0
+	idle := !p.claimed
 	p.mailbox, p.bytes = append(p.mailbox, m), p.bytes+size
 	p.mu.Unlock()
-	if first {
-		offer(p.wake, struct{}{})
+	if idle {
+		later.addActor(p)
 	}
 	return true
 }
@@ -113,7 +150,7 @@ func (p *process) take(spare []mail) []mail {
 		close(p.room)
 	}
 	batch := p.mailbox
-	p.mailbox, p.bytes, p.room = spare, 0, nil
+	p.mailbox, p.bytes, p.room, p.poked = spare, 0, nil, false
 	return batch
 }
 
@@ -122,31 +159,46 @@ func (p *process) alive() bool { return !p.stopped.Load() && p.node.ctx.Err() ==
 func (p *process) run(start func(actor.Env) actor.Actor) {
 	// The node's context is not selected on, since all actors would contend for its lock.
 	defer context.AfterFunc(p.node.ctx, p.halt)()
-	alarm := time.AfterFunc(time.Hour, func() { offer(p.wake, struct{}{}) })
-	defer alarm.Stop()
+	p.alarm = time.AfterFunc(time.Hour, p.poke)
+	defer p.alarm.Stop()
 	if !p.alive() {
 		return
 	}
-	a := start(p)
-	var batch []mail
-	var alarmAt time.Duration
-	for started := false; p.alive(); started = true {
-		batch = p.take(batch)
-		// Timers come last, so that after a stall an actor hears its peers before it times them out.
-		at, pending := p.timers.Next()
-		for now := p.Uptime(); pending && at <= now; at, pending = p.timers.Next() {
-			batch = append(batch, mail{p.self, p.timers.Pop()})
+	p.actor = start(p)
+	p.actor.Flush()
+	_, brief := p.actor.(actor.Brief)
+	p.brief.Store(brief)
+	var later errands
+	for p.alive() {
+		more := p.turn(&later)
+		later.run()
+		if !more {
+			<-p.wake
 		}
-		if len(batch) > 0 || !started {
-			batch = p.handle(a, batch)
-			continue
-		}
-		if pending && at != alarmAt {
-			alarmAt = at
-			alarm.Reset(at - p.Uptime())
-		}
-		<-p.wake
 	}
+}
+
+// turn lets the actor handle what has come. It keeps the claim, and returns
+// true, if there is more to do or the actor has stopped.
+func (p *process) turn(later *errands) (more bool) {
+	p.later, p.batch = later, p.take(p.batch)
+	// Timers come last, so that after a stall an actor hears its peers before it times them out.
+	at, pending := p.timers.Next()
+	for now := p.Uptime(); pending && at <= now; at, pending = p.timers.Next() {
+		p.batch = append(p.batch, mail{p.self, p.timers.Pop()})
+		p.alarmAt = 0
+	}
+	if len(p.batch) > 0 {
+		p.batch = p.handle(p.actor, p.batch)
+	}
+	if at, pending = p.timers.Next(); pending && at != p.alarmAt {
+		p.alarmAt = at
+		p.alarm.Reset(at - p.Uptime())
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.claimed = len(p.mailbox) > 0 || p.poked || !p.alive()
+	return p.claimed
 }
 
 // handle passes a batch to the actor, and returns an empty slice for the next.
@@ -176,7 +228,7 @@ func (p *process) Now() model.Time { return model.Time(time.Now().UnixNano()) }
 
 func (p *process) Uptime() time.Duration { return time.Since(p.node.began) }
 
-func (p *process) Send(to actor.Addr, msg any) { p.node.send(p.self.Port, to, msg) }
+func (p *process) Send(to actor.Addr, msg any) { p.node.send(p.self.Port, to, msg, p.later) }
 
 func (p *process) After(d time.Duration, msg any) { p.timers.Add(p.Uptime()+d, msg) }
 

@@ -606,7 +606,7 @@ type ProcessState struct {
 	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Domain     Domain                 `protobuf:"varint,3,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
 	Supervisor uint32                 `protobuf:"varint,4,opt,name=supervisor,proto3" json:"supervisor,omitempty"`
-	// "runnable", "running", "failed", or the call that it waits in: "recv", "sleep", "book", "call" or "run".
+	// "runnable", "running", "returned", "failed", or the call that it waits in: "recv", "sleep", "book", "call" or "run".
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The end of its sleep or timeout.
 	Until *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=until,proto3" json:"until,omitempty"`

@@ -65,7 +65,7 @@ func (c *Cell) Inspect() *View {
 		}
 	}
 	for p := range c.processes.all {
-		shown := p.view()
+		shown := p.view(c.m)
 		if p == c.wrecked && len(shown.Stack) == 0 {
 			shown.State, shown.Stack = "failed", c.wreck
 		}
@@ -82,9 +82,9 @@ func (c *Cell) Inspect() *View {
 	return view
 }
 
-func (p *process) view() ProcessView {
+func (p *process) view(machine *vm.Machine) ProcessView {
 	view := ProcessView{
-		PID: p.pid, Name: p.name, Domain: p.domain, Supervisor: p.supervisor, State: "runnable", Until: p.at, Stack: p.thread.Stack(),
+		PID: p.pid, Name: p.name, Domain: p.domain, Supervisor: p.supervisor, State: "runnable", Until: p.at, Stack: machine.Stack(p.thread),
 	}
 	switch p.state {
 	case stateWaiting:

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -120,7 +121,7 @@ func (s *sheet) process(p *reprisev1.ProcessState) {
 		traits += fmt.Sprintf(", supervisor %d", p.Supervisor)
 	}
 	state := p.State
-	if state != "failed" && state != "running" && state != "runnable" {
+	if !slices.Contains([]string{"runnable", "running", "returned", "failed"}, state) {
 		state = "waiting in " + state
 	}
 	if p.Until != nil {

@@ -66,7 +66,7 @@ func describeExplanation(e *reprisev1.Explanation) string {
 		if i == 0 {
 			rows.addEvent("what", step)
 		} else {
-			rows.addEvent("after", step)
+			rows.addEvent("because", step)
 		}
 	}
 	text := rows.String() + "\n"

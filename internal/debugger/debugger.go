@@ -14,8 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/logs"
 	"github.com/reprise-grid/reprise/internal/model"
 )
@@ -40,12 +38,15 @@ func refuse(kind error, format string, args ...any) error {
 	return refusal{kind, fmt.Sprintf(format, args...)}
 }
 
+// Lookup returns a job as it is now, or nil if the viewer may not see it.
+type Lookup func(ctx context.Context, job uint64) (*reprisev1.Job, error)
+
 // Session answers one question for one viewer. The caller checks access to the
-// jobs that the question names, and the session to any other that it comes upon.
+// jobs that the question names, and the session looks up any other that it comes upon.
 type Session struct {
 	src    logs.Source
 	logs   *logs.Service
-	viewer string
+	lookup Lookup
 
 	jobs        map[model.JobID]*reprisev1.Job
 	tracer      tracer
@@ -53,9 +54,9 @@ type Session struct {
 }
 
 // NewSession returns a session that reads src, and its records through a service
-// of that source. An empty viewer is an operator.
-func NewSession(src logs.Source, records *logs.Service, viewer string) *Session {
-	s := &Session{src: src, logs: records, viewer: viewer, jobs: map[model.JobID]*reprisev1.Job{}}
+// of that source.
+func NewSession(src logs.Source, records *logs.Service, lookup Lookup) *Session {
+	s := &Session{src: src, logs: records, lookup: lookup, jobs: map[model.JobID]*reprisev1.Job{}}
 	s.tracer = tracer{src: src, stretches: map[model.CellID]*stretch{}, replayed: &s.done}
 	return s
 }
@@ -65,20 +66,15 @@ func (s *Session) Progress() *reprisev1.Progress {
 	return &reprisev1.Progress{Done: s.done.Load(), Total: s.total.Load()}
 }
 
-// visibleJob returns a job that existed by an epoch, or nil if the viewer may not see it.
-func (s *Session) visibleJob(ctx context.Context, id model.JobID, by model.Epoch) (*reprisev1.Job, error) {
+// visibleJob returns a job, or nil if the viewer may not see it.
+func (s *Session) visibleJob(ctx context.Context, id model.JobID) (job *reprisev1.Job, err error) {
 	job, known := s.jobs[id]
 	if !known {
-		answer, err := s.src.Catalog(ctx, &journalpb.Query{Viewer: s.viewer, Kind: &journalpb.Query_Job{Job: uint64(id)}}, by)
-		if err != nil {
-			return nil, err
+		if job, err = s.lookup(ctx, uint64(id)); err == nil {
+			s.jobs[id] = job
 		}
-		if len(answer.Jobs) == 1 && grid.Visible(answer.Jobs[0], s.viewer) {
-			job = answer.Jobs[0]
-		}
-		s.jobs[id] = job
 	}
-	return job, nil
+	return job, err
 }
 
 // lastEpoch returns the latest epoch that is verified, once that covers all that is known of the job.

@@ -209,6 +209,9 @@ func (p *page) process(view *cell.ProcessView) *reprisev1.ProcessState {
 		Until: timestamp(view.Until), StackDepth: uint32(len(view.Stack)), MailboxSize: uint64(len(view.Mailbox)),
 	}
 	stack := view.Stack
+	if view.State == "running" && len(stack) == 0 {
+		shown.State = "returned"
+	}
 	if len(stack) > 2*stackEnds {
 		stack = slices.Concat(stack[:stackEnds], stack[len(stack)-stackEnds:])
 	}

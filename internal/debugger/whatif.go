@@ -13,8 +13,8 @@ import (
 // MaxWhatIfEpochs is how far past a fault a journal node replays the whole grid: a minute under load.
 const MaxWhatIfEpochs = 6000
 
-// WhatIf replays the grid without a fault, under both containment tests.
-func (s *Session) WhatIf(ctx context.Context, fault *reprisev1.Fault, through model.Epoch) (*reprisev1.Counterfactual, error) {
+// WhatIf replays the grid without a fault, under both containment tests, on about that many cores.
+func (s *Session) WhatIf(ctx context.Context, fault *reprisev1.Fault, through model.Epoch, viewer string, cores int) (*reprisev1.Counterfactual, error) {
 	at := model.Epoch(fault.Epoch)
 	head, err := s.src.Await(ctx, at)
 	if err != nil {
@@ -26,14 +26,14 @@ func (s *Session) WhatIf(ctx context.Context, fault *reprisev1.Fault, through mo
 	} else if through < at || through > latest {
 		return nil, refuse(ErrBadRequest, "the last epoch must be from %d, that of fault %d, to %d", at, fault.Id, latest)
 	}
-	verdicts, err := operator.Containment(ctx, s.src, fault, through, func(done, total uint64) {
+	verdicts, err := operator.ContainmentWith(ctx, s.src, fault, replay.WhatIfOptions{Through: through, Parallel: cores, Progress: func(done, total uint64) {
 		s.done.Store(done)
 		s.total.Store(total)
-	})
+	}})
 	if err != nil {
 		return nil, err
 	}
-	return Counterfactual(fault.Id, through, verdicts, s.viewer), nil
+	return Counterfactual(fault.Id, through, verdicts, viewer), nil
 }
 
 // Counterfactual reports the verdicts of both tests. It names only jobs that the viewer may see.

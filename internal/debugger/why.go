@@ -17,7 +17,7 @@ import (
 const (
 	// maxSteps is how far a chain is followed. Its first and last steps are kept.
 	maxSteps              = 100_000
-	firstSteps, lastSteps = 30, 10
+	firstSteps, lastSteps = 18, 6
 )
 
 // What a chain can end at.
@@ -149,16 +149,41 @@ func (w *walk) record(at spot, item int) move {
 			w.found.Root = rootLimit
 			return nil, nil
 		}
-		if r.GetDelivery().GetKind() == reprisev1.MessageKind_MESSAGE_KIND_FINISH {
-			// Whatever made the job idle is beside the point.
-			began := func(r *reprisev1.Record) bool { return r.GetJob().GetState() == reprisev1.JobState_JOB_STATE_FINISHING }
-			if found, err := w.findLast(w.ctx, at.job, new(uint32(at.cell.Part())), at.Epoch, began); found != nil {
-				return w.record(*found, wholeRecord), err
-			}
+		if next, err := w.shortcut(at, r); next != nil || err != nil {
+			return next, err
 		}
 		cause, err := w.tracer.cause(w.ctx, at, item)
 		return w.cause(at, cause), cmp.Or(err, w.ctx.Err())
 	}
+}
+
+// shortcut returns the next move for a record whose reason is an earlier event,
+// and not the step that happened to meet it. For any other it returns nil.
+func (w *walk) shortcut(at spot, r *reprisev1.Record) (move, error) {
+	reason := cmp.Or(r.GetDelivery().GetError(), r.GetRejection().GetReason())
+	sender := cmp.Or(r.GetDelivery().GetSender(), r.GetRejection().GetSender())
+	switch {
+	case reason == reprisev1.Reason_REASON_LINK_DOWN && sender != 0:
+		return func() (move, error) { return w.linkDown(model.JobID(sender), at.Epoch) }, nil
+	case r.GetDelivery().GetError() == reprisev1.Reason_REASON_RESERVATION_REVOKED:
+		return w.lastRecord(at, revocationOf(sender))
+	case r.GetDelivery().GetKind() == reprisev1.MessageKind_MESSAGE_KIND_FINISH:
+		return w.lastRecord(at, func(r *reprisev1.Record) bool { return r.GetJob().GetState() == reprisev1.JobState_JOB_STATE_FINISHING })
+	}
+	return nil, nil
+}
+
+// lastRecord goes to the last wanted record of a spot's cell through its epoch. It returns nil if there is none.
+func (w *walk) lastRecord(in spot, wanted matcher) (move, error) {
+	found, err := w.findLast(w.ctx, in.job, new(uint32(in.cell.Part())), in.Epoch, wanted)
+	if found == nil {
+		return nil, err
+	}
+	return w.record(*found, wholeRecord), err
+}
+
+func revocationOf(id uint64) matcher {
+	return func(r *reprisev1.Record) bool { return isRevocation(r) && reservationOf(r) == id }
 }
 
 // cause follows a cause within the cell of a spot.
@@ -187,7 +212,7 @@ func (w *walk) cause(in spot, c *cell.Cause) move {
 			return w.decision(in, input.Body, c.Item)
 		case model.KindCrossing:
 			next, err := w.crossing(input, c.Epoch, c.Item)
-			if w.found.Root == rootPrivate && c.Earlier != nil {
+			if w.found.Root == rootPrivate && known(c.Earlier) {
 				// What the service did is hidden, but not the call that it answered.
 				w.found.Root = ""
 				return w.cause(in, c.Earlier), err
@@ -221,7 +246,7 @@ func (w *walk) item(in *model.Input, c *cell.Cause) (move, error) {
 // crossing goes from an arrival stamp to the sender of one of its items, if the viewer may see that job.
 func (w *walk) crossing(stamp *model.Input, arrived model.Epoch, item int) (move, error) {
 	source := model.CellID(stamp.Source)
-	job, err := w.visibleJob(w.ctx, source.Job(), arrived)
+	job, err := w.visibleJob(w.ctx, source.Job())
 	if err != nil {
 		return nil, err
 	} else if job == nil {
@@ -255,7 +280,7 @@ func (w *walk) relate() error {
 	case reprisev1.Reason_REASON_JOB_ENDED:
 		wanted = func(r *reprisev1.Record) bool { return r.GetJob().GetState() > reprisev1.JobState_JOB_STATE_RUNNING }
 	case reprisev1.Reason_REASON_RESERVATION_REVOKED:
-		wanted = func(r *reprisev1.Record) bool { return isRevocation(r) && reservationOf(r) == rejection.Sender }
+		wanted = revocationOf(rejection.Sender)
 	case reprisev1.Reason_REASON_NO_SUCH_PROCESS:
 		wanted = func(r *reprisev1.Record) bool {
 			return r.GetProcess().GetKind() == reprisev1.ProcessEvent_KIND_EXITED && r.GetProcess().Process == rejection.Process

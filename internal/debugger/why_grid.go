@@ -133,8 +133,8 @@ func (w *walk) refusal(in spot, refused *journalpb.Refused) (move, error) {
 		waited := func(r *reprisev1.Record) bool {
 			return r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_WAITING && reservationOf(r) == refused.Id
 		}
-		if found, err := w.findLast(w.ctx, in.job, new(uint32(in.cell.Part())), in.Epoch, waited); found != nil {
-			return w.record(*found, wholeRecord), err
+		if next, err := w.lastRecord(in, waited); next != nil || err != nil {
+			return next, err
 		}
 	}
 	return w.answer(in, refused.Id, "")
@@ -142,7 +142,7 @@ func (w *walk) refusal(in spot, refused *journalpb.Refused) (move, error) {
 
 func (w *walk) linkDown(service model.JobID, epoch model.Epoch) (move, error) {
 	w.addText(epoch, "link_down", "the service, job %d, had ended", service)
-	job, err := w.visibleJob(w.ctx, service, epoch)
+	job, err := w.visibleJob(w.ctx, service)
 	if err != nil {
 		return nil, err
 	} else if job == nil {
@@ -171,7 +171,7 @@ func (w *walk) fault(id uint64, in spot) (move, error) {
 		w.found.Root = rootInput
 		return nil, nil
 	}
-	origin, err := w.visibleJob(w.ctx, model.JobID(f.Affected[0].Job), in.Epoch)
+	origin, err := w.visibleJob(w.ctx, model.JobID(f.Affected[0].Job))
 	if err != nil {
 		return nil, err
 	} else if origin == nil {
@@ -187,8 +187,8 @@ func (w *walk) fault(id uint64, in spot) (move, error) {
 	failed := func(r *reprisev1.Record) bool {
 		return isTermination(r) && r.GetEscalation().Error == g.request.GetEscalate().Error
 	}
-	if found, err := w.findLast(w.ctx, origin, new(uint32(g.sender().Part())), g.input.Epoch, failed); found != nil {
-		return w.record(*found, wholeRecord), err
+	if next, err := w.lastRecord(spot{job: origin, cell: g.sender()}.at(g.input.Epoch, 0), failed); next != nil || err != nil {
+		return next, err
 	}
 	return w.crossing(&g.input, g.epoch, g.item)
 }

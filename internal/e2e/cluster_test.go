@@ -22,6 +22,7 @@ func TestOneCluster(t *testing.T) {
 		{"examples give their known answers", examplesAnswer},
 		{"a job is messaged, followed and ended", conversation},
 		{"failures exit with 1", failures},
+		{"the debugger explains a failure", debugging},
 		{"saved files read like clean ones", savedFiles},
 		{"researchers see only their own", accessRules},
 		{"an outage has a scope", outage},

@@ -11,8 +11,14 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
-func (g *Gateway) debugger(ctx context.Context) *debugger.Session {
-	return debugger.NewSession(g.history, g.records.logs, access.CallerOf(ctx).Viewer())
+func (g *Gateway) debugger() *debugger.Session {
+	return debugger.NewSession(g.history, g.records.logs, func(ctx context.Context, id uint64) (*reprisev1.Job, error) {
+		job, err := g.job(ctx, id)
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return nil, nil
+		}
+		return job, public(ctx, err)
+	})
 }
 
 // Inspect shows a job's processes at a past moment.
@@ -21,7 +27,7 @@ func (g *Gateway) Inspect(ctx context.Context, r *connect.Request[reprisev1.Insp
 	if err != nil {
 		return err
 	}
-	session := g.debugger(ctx)
+	session := g.debugger()
 	progress := func() *reprisev1.InspectResponse { return &reprisev1.InspectResponse{Progress: session.Progress()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.InspectResponse, error) {
 		inspection, err := session.Inspect(ctx, job, r.Msg)
@@ -35,7 +41,7 @@ func (g *Gateway) Why(ctx context.Context, r *connect.Request[reprisev1.WhyReque
 	if err != nil {
 		return err
 	}
-	session := g.debugger(ctx)
+	session := g.debugger()
 	progress := func() *reprisev1.WhyResponse { return &reprisev1.WhyResponse{Progress: session.Progress()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.WhyResponse, error) {
 		explanation, err := session.Why(ctx, job, r.Msg)
@@ -53,7 +59,7 @@ func (g *Gateway) Diff(ctx context.Context, r *connect.Request[reprisev1.DiffReq
 	if err != nil {
 		return err
 	}
-	session := g.debugger(ctx)
+	session := g.debugger()
 	progress := func() *reprisev1.DiffResponse { return &reprisev1.DiffResponse{Progress: session.Progress()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.DiffResponse, error) {
 		comparison, err := session.Diff(ctx, job, other, r.Msg)
@@ -72,10 +78,10 @@ func (g *Gateway) WhatIf(ctx context.Context, r *connect.Request[reprisev1.WhatI
 	} else if len(listed.Msg.Faults) == 0 {
 		return refuse(connect.CodeNotFound, "there is no fault %d that %s may see; `reprise faults` lists them", r.Msg.Fault, access.CallerOf(ctx).User)
 	}
-	session := g.debugger(ctx)
+	session := g.debugger()
 	progress := func() *reprisev1.WhatIfResponse { return &reprisev1.WhatIfResponse{Progress: session.Progress()} }
 	return runReplay(ctx, g, g.records.whatIfs, stream, progress, func(ctx context.Context) (*reprisev1.WhatIfResponse, error) {
-		counterfactual, err := session.WhatIf(ctx, listed.Msg.Faults[0], model.Epoch(r.Msg.ThroughEpoch))
+		counterfactual, err := session.WhatIf(ctx, listed.Msg.Faults[0], model.Epoch(r.Msg.ThroughEpoch), access.CallerOf(ctx).Viewer(), int(spareCores()))
 		return &reprisev1.WhatIfResponse{Counterfactual: counterfactual}, err
 	})
 }

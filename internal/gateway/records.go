@@ -124,7 +124,7 @@ func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.W
 func replayError(err error) error {
 	_, diverged := errors.AsType[replay.DivergedError](err)
 	switch {
-	case errors.Is(err, cluster.ErrUnavailable):
+	case errors.Is(err, cluster.ErrUnavailable), connect.CodeOf(err) == connect.CodeUnavailable:
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, logs.ErrBadQuery):
 		return firstInvalid(err)

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/logs"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/wal"
 )
@@ -53,7 +54,7 @@ type fixture struct {
 	folder string
 	log    *wal.Log
 	// source reads the log.
-	source history.Source
+	source logs.Source
 }
 
 func must(t testing.TB, err error) {

@@ -64,13 +64,17 @@ func CheckpointBefore(ctx context.Context, src history.Source, epoch model.Epoch
 // it through an epoch, or with 0, through the latest. progress may be nil.
 func Containment(ctx context.Context, src history.Source, fault *reprisev1.Fault, through model.Epoch,
 	progress func(done, total uint64)) ([]*replay.Containment, error) {
-	from, err := CheckpointBefore(ctx, src, model.Epoch(fault.Epoch))
-	if err != nil {
+	return ContainmentWith(ctx, src, fault, replay.WhatIfOptions{Through: through, Progress: progress})
+}
+
+// ContainmentWith is Containment with further options. It sets their Test and From.
+func ContainmentWith(ctx context.Context, src history.Source, fault *reprisev1.Fault, options replay.WhatIfOptions) (verdicts []*replay.Containment, err error) {
+	if options.From, err = CheckpointBefore(ctx, src, model.Epoch(fault.Epoch)); err != nil {
 		return nil, err
 	}
-	var verdicts []*replay.Containment
 	for _, test := range []replay.Test{replay.KeepCrossings, replay.DeriveCrossings} {
-		verdict, err := replay.WhatIf(ctx, src, fault.Id, replay.WhatIfOptions{Test: test, From: from, Through: through, Progress: progress})
+		options.Test = test
+		verdict, err := replay.WhatIf(ctx, src, fault.Id, options)
 		if err != nil {
 			return nil, fmt.Errorf("containment test %d of fault %d: %w", test, fault.Id, err)
 		}

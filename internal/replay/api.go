@@ -72,6 +72,8 @@ type WhatIfOptions struct {
 	From model.Epoch
 	// Through is the last epoch. 0 means the latest whose hash is saved.
 	Through model.Epoch
+	// Parallel is the most shards that run at once. 0 sets no limit.
+	Parallel int
 	// Progress, if set, is called as epochs are compared, one call at a time.
 	Progress func(compared, total uint64)
 }

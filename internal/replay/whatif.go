@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,7 +28,7 @@ func WhatIf(ctx context.Context, src history.Source, fault uint64, options WhatI
 		return nil, err
 	}
 	reader.carried, reader.bins, reader.binOf = true, model.ShardsPerLane, model.CellID.Shard
-	w := &whatIf{reader: reader, courier: newCourier(reader, options.Test == DeriveCrossings)}
+	w := &whatIf{reader: reader, parallel: cmp.Or(options.Parallel, -1), courier: newCourier(reader, options.Test == DeriveCrossings)}
 	if err := w.load(ctx); err != nil {
 		return nil, err
 	}
@@ -64,6 +65,8 @@ type whatIf struct {
 	shards  []*imaginedShard
 	courier *courier
 	judge   *judge
+	// parallel limits the shards that run at once, unless it is negative.
+	parallel int
 }
 
 type imaginedShard struct {
@@ -258,6 +261,7 @@ func (w *whatIf) push(s *imaginedShard, awaited map[model.CellID]model.CellID) e
 
 func (w *whatIf) runBusy(ctx context.Context, shards []*imaginedShard) error {
 	var group errgroup.Group
+	group.SetLimit(w.parallel)
 	for _, s := range shards {
 		if s.busy {
 			group.Go(func() error { return runDry(ctx, s.set) })

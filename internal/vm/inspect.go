@@ -13,13 +13,18 @@ type Frame struct {
 type Variable struct{ Name, Value string }
 
 // Stack describes the open calls of t, outermost first. It changes nothing.
-func (t *Thread) Stack() []Frame {
+func (t *Thread) Stack() []Frame { return t.describe(t.status != Paused) }
+
+// Stack is Thread.Stack for a caller that may be inside one of t's host calls.
+func (m *Machine) Stack(t *Thread) []Frame { return t.describe(t.status != Paused || t == m.running) }
+
+func (t *Thread) describe(inInstruction bool) []Frame {
 	stack := make([]Frame, len(t.frames))
 	for i, f := range t.frames {
 		p := f.fn.proto
 		// The last frame of a paused thread is between two instructions; any
 		// other frame is in the middle of the one before.
-		stack[i] = f.describe(i < len(t.frames)-1 || t.status != Paused)
+		stack[i] = f.describe(i < len(t.frames)-1 || inInstruction)
 		add := func(name string, v Value) {
 			if v.Kind() == kindCell {
 				v = v.seq().elems[0]

@@ -44,7 +44,8 @@ func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Durati
 	attempts, cancel := context.WithTimeout(ctx, c.retryFor+expected)
 	defer cancel()
 	var (
-		n        = len(c.apis)
+		apis     = c.apis()
+		n        = len(apis)
 		answers  = make(chan answer, n)
 		busy     = make([]bool, n)
 		next     = int(c.preferred.Load())
@@ -66,7 +67,7 @@ func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Durati
 				busy[endpoint] = true
 				go func() {
 					began := time.Now()
-					response, err := method(c.apis[endpoint], attempts, request(c, req))
+					response, err := method(apis[endpoint], attempts, request(c, req))
 					answers <- answer{endpoint, time.Since(began), response, err}
 				}()
 				launch.Reset(hedge)
@@ -112,7 +113,7 @@ func (r *retries) after(err error) (time.Duration, error) {
 		return 0, err
 	}
 	r.failures++
-	n := len(r.client.apis)
+	n := len(r.client.apis())
 	if r.failures >= 2*n && !r.client.reached.Load() {
 		return 0, fmt.Errorf("cannot reach the cluster at %s: %w; start it with `reprise up`, or check %s",
 			strings.Join(r.client.config.Endpoints, ", "), err, ConfigEnv)

@@ -42,7 +42,7 @@ type Client struct {
 type cluster struct {
 	config    Config
 	transport *http.Transport
-	apis      []API
+	endpoints atomic.Pointer[endpoints]
 	// preferred is the endpoint that last answered first.
 	preferred atomic.Int32
 	// latency is a moving average of the time to an answer, in nanoseconds.
@@ -72,11 +72,8 @@ func New(config Config) (*Client, error) {
 	}}
 	c := &Client{cluster: shared, retryFor: defaultRetryFor}
 	c.http = &http.Client{Transport: authorizer{shared, ""}}
-	for _, endpoint := range config.Endpoints {
-		shared.apis = append(shared.apis, reprisev1connect.NewRepriseServiceClient(c.http, strings.TrimRight(endpoint, "/"),
-			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil)))
-	}
-	shared.preferred.Store(rand.Int32N(int32(len(shared.apis))))
+	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
+	shared.preferred.Store(rand.Int32N(int32(len(config.Endpoints))))
 	return c, nil
 }
 
@@ -96,8 +93,12 @@ func (c *Client) RetryingFor(d time.Duration) *Client {
 	return &derived
 }
 
-// Config returns the configuration that the client was made from.
-func (c *Client) Config() Config { return c.config }
+// Config returns the configuration that the client was made from, with the endpoints as the cluster last gave them.
+func (c *Client) Config() Config {
+	config := c.config
+	config.Endpoints = c.endpoints.Load().urls
+	return config
+}
 
 // HTTP returns an HTTP client that trusts the cluster and presents the token.
 // Use it only for the cluster's endpoints.
@@ -105,7 +106,8 @@ func (c *Client) HTTP() *http.Client { return c.http }
 
 // Endpoints lists the endpoints, starting with the one that last answered first.
 func (c *Client) Endpoints() []string {
-	all, first := c.config.Endpoints, c.preferred.Load()
+	all := c.endpoints.Load().urls
+	first := int(c.preferred.Load()) % len(all)
 	return append(all[first:len(all):len(all)], all[:first]...)
 }
 
@@ -140,6 +142,7 @@ func (a authorizer) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := a.transport.RoundTrip(r)
 	if err == nil {
 		a.reached.Store(true)
+		a.learn(response.Header.Get(endpointsHeader))
 	}
 	return response, err
 }

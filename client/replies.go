@@ -32,7 +32,7 @@ type inbox struct {
 }
 
 func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) error {
-	listeners := min(replyListeners, len(s.client.apis))
+	listeners := min(replyListeners, len(s.client.apis()))
 	s.replies = &inbox{onReply: onReply, seen: map[uint64]map[uint32][]uint64{}, endpoints: slices.Repeat([]int{-1}, listeners)}
 	listening := make(chan struct{}, listeners)
 	for listener := range listeners {
@@ -76,7 +76,8 @@ func (b *inbox) move(listener int, rotation func() int) int {
 	defer b.state.Unlock()
 	b.endpoints[listener] = -1
 	endpoint := rotation()
-	for slices.Contains(b.endpoints, endpoint) {
+	// The cluster may have shrunk to fewer nodes than there are listeners.
+	for tries := len(b.endpoints); tries > 0 && slices.Contains(b.endpoints, endpoint); tries-- {
 		endpoint = rotation()
 	}
 	b.endpoints[listener] = endpoint

@@ -26,7 +26,7 @@ func (c *Client) rotation() func() int {
 	next := int(c.preferred.Load()) - 1
 	return func() int {
 		next++
-		return next % len(c.apis)
+		return next % len(c.apis())
 	}
 }
 
@@ -76,7 +76,8 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 func (s subscription[Req, Res]) once(ctx context.Context, c *Client) (heard bool, refused, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := s.method(c.apis[s.pick()], ctx, request(c, s.resume()))
+	apis := c.apis()
+	stream, err := s.method(apis[s.pick()%len(apis)], ctx, request(c, s.resume()))
 	if err != nil {
 		return false, nil, err
 	}

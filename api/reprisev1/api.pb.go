@@ -1054,10 +1054,12 @@ func (x *RepliesRequest) GetSession() string {
 	return ""
 }
 
-// The first response is empty, and says that the session is listening.
+// The first response has no replies, and says that the session is listening.
 type RepliesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	// In the first response: the address by which Sent records name this session.
+	Address       uint64 `protobuf:"fixed64,2,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,6 +1099,13 @@ func (x *RepliesResponse) GetReplies() []*Reply {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *RepliesResponse) GetAddress() uint64 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
 }
 
 type LogsRequest struct {
@@ -2116,7 +2125,9 @@ func (x *CheckpointResponse) GetEpoch() uint64 {
 }
 
 type GetClusterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also ask every node about itself. Operators only.
+	WithNodes     bool `protobuf:"varint,1,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2151,13 +2162,24 @@ func (*GetClusterRequest) Descriptor() ([]byte, []int) {
 	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
+func (x *GetClusterRequest) GetWithNodes() bool {
+	if x != nil {
+		return x.WithNodes
+	}
+	return false
+}
+
 type GetClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Hashes are saved through this epoch.
-	VerifiedEpoch uint64        `protobuf:"varint,2,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
-	Lanes         []*LaneStatus `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	Problems      []string      `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	VerifiedEpoch   uint64        `protobuf:"varint,2,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
+	Lanes           []*LaneStatus `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Problems        []string      `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	Nodes           []*NodeStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	TopologyVersion uint64        `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	// The version in force.
+	Semantics     uint32 `protobuf:"varint,7,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2220,6 +2242,27 @@ func (x *GetClusterResponse) GetProblems() []string {
 	return nil
 }
 
+func (x *GetClusterResponse) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetSemantics() uint32 {
+	if x != nil {
+		return x.Semantics
+	}
+	return 0
+}
+
 type LaneStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -2232,10 +2275,16 @@ type LaneStatus struct {
 	CheckpointEpoch uint64         `protobuf:"varint,6,opt,name=checkpoint_epoch,json=checkpointEpoch,proto3" json:"checkpoint_epoch,omitempty"`
 	Shards          []*ShardStatus `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Counted since the lane began.
-	Inputs        uint64 `protobuf:"varint,8,opt,name=inputs,proto3" json:"inputs,omitempty"`
-	Crossings     uint64 `protobuf:"varint,9,opt,name=crossings,proto3" json:"crossings,omitempty"`
-	Bytes         uint64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	CarriedBytes  uint64 `protobuf:"varint,11,opt,name=carried_bytes,json=carriedBytes,proto3" json:"carried_bytes,omitempty"`
+	Inputs       uint64 `protobuf:"varint,8,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	Crossings    uint64 `protobuf:"varint,9,opt,name=crossings,proto3" json:"crossings,omitempty"`
+	Bytes        uint64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	CarriedBytes uint64 `protobuf:"varint,11,opt,name=carried_bytes,json=carriedBytes,proto3" json:"carried_bytes,omitempty"`
+	// The replicas that the lane should have. They differ from its voters while it moves.
+	WantedReplicas []string `protobuf:"bytes,12,rep,name=wanted_replicas,json=wantedReplicas,proto3" json:"wanted_replicas,omitempty"`
+	// The topology that its leader knows.
+	TopologyVersion uint64 `protobuf:"varint,13,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	// Set with with_nodes, if the cluster has an archive.
+	ArchivedEpoch uint64 `protobuf:"varint,14,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2343,6 +2392,27 @@ func (x *LaneStatus) GetBytes() uint64 {
 func (x *LaneStatus) GetCarriedBytes() uint64 {
 	if x != nil {
 		return x.CarriedBytes
+	}
+	return 0
+}
+
+func (x *LaneStatus) GetWantedReplicas() []string {
+	if x != nil {
+		return x.WantedReplicas
+	}
+	return nil
+}
+
+func (x *LaneStatus) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *LaneStatus) GetArchivedEpoch() uint64 {
+	if x != nil {
+		return x.ArchivedEpoch
 	}
 	return 0
 }
@@ -2503,7 +2573,9 @@ type ReplicaStatus struct {
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Healthy bool                   `protobuf:"varint,2,opt,name=healthy,proto3" json:"healthy,omitempty"`
 	// Entries behind the leader.
-	Lag           uint64 `protobuf:"varint,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	Lag uint64 `protobuf:"varint,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	// It is still being filled, and has no vote.
+	Learner       bool `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2557,6 +2629,13 @@ func (x *ReplicaStatus) GetLag() uint64 {
 		return x.Lag
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
 }
 
 type ShardStatus struct {
@@ -3488,7 +3567,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -3553,9 +3632,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\"*\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\">\n" +
+	"\asession\x18\x01 \x01(\tR\asession\"X\n" +
 	"\x0fRepliesResponse\x12+\n" +
-	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\xae\x01\n" +
+	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\x06R\aaddress\"\xae\x01\n" +
 	"\vLogsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
@@ -3622,13 +3702,18 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x13\n" +
 	"\x11CheckpointRequest\"*\n" +
 	"\x12CheckpointResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x13\n" +
-	"\x11GetClusterRequest\"\x9b\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"2\n" +
+	"\x11GetClusterRequest\x12\x1d\n" +
+	"\n" +
+	"with_nodes\x18\x01 \x01(\bR\twithNodes\"\x92\x02\n" +
 	"\x12GetClusterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0everified_epoch\x18\x02 \x01(\x04R\rverifiedEpoch\x12,\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x16.reprise.v1.LaneStatusR\x05lanes\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\"\xf9\x02\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\x12,\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x16.reprise.v1.NodeStatusR\x05nodes\x12)\n" +
+	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1c\n" +
+	"\tsemantics\x18\a \x01(\rR\tsemantics\"\xf4\x03\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
@@ -3642,7 +3727,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\tcrossings\x18\t \x01(\x04R\tcrossings\x12\x14\n" +
 	"\x05bytes\x18\n" +
 	" \x01(\x04R\x05bytes\x12#\n" +
-	"\rcarried_bytes\x18\v \x01(\x04R\fcarriedBytes\"\x16\n" +
+	"\rcarried_bytes\x18\v \x01(\x04R\fcarriedBytes\x12'\n" +
+	"\x0fwanted_replicas\x18\f \x03(\tR\x0ewantedReplicas\x12)\n" +
+	"\x10topology_version\x18\r \x01(\x04R\x0ftopologyVersion\x12%\n" +
+	"\x0earchived_epoch\x18\x0e \x01(\x04R\rarchivedEpoch\"\x16\n" +
 	"\x14ListNodeUsageRequest\"D\n" +
 	"\x15ListNodeUsageResponse\x12+\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x15.reprise.v1.NodeUsageR\x05nodes\"\xa2\x01\n" +
@@ -3652,11 +3740,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"started_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
-	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\"O\n" +
+	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\"i\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x10\n" +
-	"\x03lag\x18\x03 \x01(\x04R\x03lag\"\xa6\x01\n" +
+	"\x03lag\x18\x03 \x01(\x04R\x03lag\x12\x18\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xa6\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aworkers\x18\x02 \x03(\tR\aworkers\x12%\n" +
@@ -3711,7 +3800,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x18\n" +
-	"\x16SetMaintenanceResponse2\x95\x11\n" +
+	"\x16SetMaintenanceResponse2\xee\x11\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -3737,7 +3826,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
 	"\n" +
-	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponse\x12T\n" +
+	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponse\x12W\n" +
+	"\x0eChangeTopology\x12!.reprise.v1.ChangeTopologyRequest\x1a\".reprise.v1.ChangeTopologyResponse\x12T\n" +
 	"\rListNodeUsage\x12 .reprise.v1.ListNodeUsageRequest\x1a!.reprise.v1.ListNodeUsageResponse\x12?\n" +
 	"\x06WhoAmI\x12\x19.reprise.v1.WhoAmIRequest\x1a\x1a.reprise.v1.WhoAmIResponse\x12N\n" +
 	"\vCreateToken\x12\x1e.reprise.v1.CreateTokenRequest\x1a\x1f.reprise.v1.CreateTokenResponse\x12K\n" +
@@ -3834,15 +3924,18 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Device)(nil),                   // 69: reprise.v1.Device
 	(*Reservation)(nil),              // 70: reprise.v1.Reservation
 	(*Fault)(nil),                    // 71: reprise.v1.Fault
-	(*durationpb.Duration)(nil),      // 72: google.protobuf.Duration
-	(*InspectRequest)(nil),           // 73: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 74: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 75: reprise.v1.DiffRequest
-	(*WhatIfRequest)(nil),            // 76: reprise.v1.WhatIfRequest
-	(*InspectResponse)(nil),          // 77: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 78: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 79: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 80: reprise.v1.WhatIfResponse
+	(*NodeStatus)(nil),               // 72: reprise.v1.NodeStatus
+	(*durationpb.Duration)(nil),      // 73: google.protobuf.Duration
+	(*InspectRequest)(nil),           // 74: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 75: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 76: reprise.v1.DiffRequest
+	(*WhatIfRequest)(nil),            // 77: reprise.v1.WhatIfRequest
+	(*ChangeTopologyRequest)(nil),    // 78: reprise.v1.ChangeTopologyRequest
+	(*InspectResponse)(nil),          // 79: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 80: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 81: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 82: reprise.v1.WhatIfResponse
+	(*ChangeTopologyResponse)(nil),   // 83: reprise.v1.ChangeTopologyResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	64, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -3867,86 +3960,89 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	71, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
 	32, // 20: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
 	40, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	44, // 22: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	45, // 23: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	43, // 24: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	67, // 25: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	48, // 26: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	48, // 27: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	72, // 28: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	72, // 29: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	55, // 30: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	55, // 31: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	72, // 32: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	67, // 33: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	58, // 34: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	67, // 35: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	67, // 36: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	0,  // 37: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 38: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 39: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 40: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 41: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 42: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12, // 43: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15, // 44: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18, // 45: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20, // 46: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	23, // 47: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	25, // 48: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	27, // 49: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	29, // 50: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	31, // 51: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 52: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	73, // 53: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	74, // 54: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	75, // 55: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	76, // 56: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	36, // 57: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	38, // 58: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	41, // 59: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	46, // 60: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	49, // 61: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	51, // 62: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	53, // 63: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	56, // 64: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	59, // 65: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	61, // 66: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 67: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 68: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 69: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 70: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 71: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 72: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 73: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 74: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 75: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 76: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 77: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 78: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 79: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 80: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 81: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 82: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	77, // 83: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	78, // 84: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	79, // 85: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	80, // 86: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	37, // 87: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	39, // 88: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	42, // 89: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	47, // 90: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	50, // 91: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	52, // 92: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	54, // 93: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	57, // 94: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	60, // 95: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	62, // 96: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	67, // [67:97] is the sub-list for method output_type
-	37, // [37:67] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	72, // 22: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	44, // 23: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	45, // 24: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	43, // 25: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	67, // 26: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	48, // 27: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	48, // 28: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	73, // 29: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	73, // 30: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	55, // 31: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	55, // 32: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	73, // 33: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	67, // 34: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	58, // 35: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	67, // 36: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	67, // 37: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	0,  // 38: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,  // 39: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,  // 40: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,  // 41: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,  // 42: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 43: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12, // 44: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15, // 45: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18, // 46: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20, // 47: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	23, // 48: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	25, // 49: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	27, // 50: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	29, // 51: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	31, // 52: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	34, // 53: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	74, // 54: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	75, // 55: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	76, // 56: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	77, // 57: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	36, // 58: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	38, // 59: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	78, // 60: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	41, // 61: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	46, // 62: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	49, // 63: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	51, // 64: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	53, // 65: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	56, // 66: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	59, // 67: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	61, // 68: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 69: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 70: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 71: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 72: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 73: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 74: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 75: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 76: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 77: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 78: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 79: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 80: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 81: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 82: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 83: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 84: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	79, // 85: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	80, // 86: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	81, // 87: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	82, // 88: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	37, // 89: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	39, // 90: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	83, // 91: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	42, // 92: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	47, // 93: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	50, // 94: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	52, // 95: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	54, // 96: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	57, // 97: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	60, // 98: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	62, // 99: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	69, // [69:100] is the sub-list for method output_type
+	38, // [38:69] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3954,6 +4050,7 @@ func file_reprise_v1_api_proto_init() {
 	if File_reprise_v1_api_proto != nil {
 		return
 	}
+	file_reprise_v1_cluster_proto_init()
 	file_reprise_v1_debug_proto_init()
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_types_proto_init()

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -21,7 +22,7 @@ func MeshPolicy(from pki.Identity, _ actor.Port, msg proto.Message) error {
 		return nil
 	}
 	switch m := msg.(type) {
-	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.DeviceControlled:
+	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.DeviceControlled, *reprisev1.NodeStatus:
 		return nil
 	case *meshpb.Listen:
 		for _, address := range m.Addresses {

@@ -43,9 +43,19 @@ type Archiver struct {
 	// archived and released count the segments that are known to be in the
 	// archive, and those that the log has let go.
 	archived, released uint64
+	// noted is archived when epoch was last set.
+	noted uint64
 
 	mu      sync.Mutex
 	problem error
+	epoch   model.Epoch
+}
+
+// Epoch returns the epoch through which the archive is known to hold the lane.
+func (a *Archiver) Epoch() model.Epoch {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epoch
 }
 
 // Problem returns why archiving is not getting on, or nil.
@@ -108,7 +118,21 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 			a.archived++
 		}
 	}
-	return busy, errors.Join(err, a.compact(ctx))
+	return busy, errors.Join(err, a.noteEpoch(), a.compact(ctx))
+}
+
+func (a *Archiver) noteEpoch() error {
+	if a.archived == a.noted || a.archived == 0 || a.archived > a.Index.Closed() {
+		return nil
+	}
+	last, err := a.Index.Summary(a.archived - 1)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.noted, a.epoch = a.archived, model.Epoch(last.End.Epoch)
+	return nil
 }
 
 func (a *Archiver) archive(ctx context.Context, number uint64) error {

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"io"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +37,7 @@ func newNodeCommand() *cobra.Command {
 				}
 				options.Dial[id] = address
 			}
-			options.Log = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", options.ID.String())
+			options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
 			ctx, stop := context.WithCancel(command.Context())
 			defer stop()
 			if stopWithStdin {
@@ -55,6 +54,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&path, "cluster", config.FileName, "the cluster's configuration file")
 	flags.StringVar(&options.DataDir, "data", "", "the node's data folder (default: as in the configuration)")
 	flags.StringVar(&options.ListenHost, "listen", "", "the host that a journal node listens on (default: that of its address)")
+	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"vote although peers cannot show this disk to be current; confirmed inputs may be lost")

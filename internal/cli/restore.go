@@ -60,7 +60,9 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	}
 	var journals []string
 	for _, j := range cluster.Journals {
-		journals = append(journals, j.Name)
+		if !j.Added {
+			journals = append(journals, j.Name)
+		}
 	}
 	if len(names) == 0 {
 		names = journals

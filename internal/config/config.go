@@ -4,17 +4,18 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/lane"
 	"github.com/reprise-grid/reprise/internal/model"
 )
@@ -29,8 +30,10 @@ type Cluster struct {
 
 	Lanes    int `toml:"lanes" comment:"The shape that the cluster is founded with. Never edit these or the founding journal nodes afterwards."`
 	Replicas int `toml:"replicas"`
+	// Semantics is the version that the cluster was founded with. 0 means 1.
+	Semantics uint32 `toml:"semantics,omitempty"`
 
-	Workers int `toml:"workers" comment:"How many workers 'reprise up' starts. Any node with a worker's certificate can join."`
+	Workers int `toml:"workers" comment:"How many workers it was founded with. Any node with a worker's certificate can join."`
 
 	Epoch           Duration `toml:"epoch,omitempty"`
 	CheckpointEvery Duration `toml:"checkpoint_every,omitempty"`
@@ -40,22 +43,28 @@ type Cluster struct {
 	Archive string `toml:"archive,omitempty"`
 	// KeepLocal is how long journal nodes keep what is archived; 0 means the default.
 	KeepLocal Duration `toml:"keep_local,omitempty"`
+	// ScrubEvery is how often a journal node reads its whole log, looking for damage; 0 means the default.
+	ScrubEvery Duration `toml:"scrub_every,omitempty"`
+	// Metrics is where each node serves metrics and health checks; empty means a free port on loopback.
+	Metrics string `toml:"metrics,omitempty"`
 
 	OperatorTokenHash string `toml:"operator_token_hash" comment:"The SHA-256 of the first operator's token."`
 
 	Journals []Journal `toml:"journal"`
 	Agents   []Agent   `toml:"agent,omitempty"`
 
-	// dir is the folder of the file.
-	dir string
+	// dir is the folder of the file, and file its name if that is not the usual one.
+	dir, file string
 }
 
-// Journal is one founding journal node.
+// Journal is one journal node.
 type Journal struct {
 	Name string `toml:"name"`
 	// Mesh and API are the addresses at which others reach it.
 	Mesh string `toml:"mesh"`
 	API  string `toml:"api"`
+	// Added marks a node that joined after the founding. Its entry only helps others to find the cluster.
+	Added bool `toml:"added,omitempty"`
 }
 
 // Agent is one provider of simulated devices. Its certificate names the provider.
@@ -86,7 +95,7 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster's configuration: %w; `reprise up` or `reprise init` writes one", err)
 	}
-	c := &Cluster{dir: filepath.Dir(path)}
+	c := &Cluster{dir: filepath.Dir(path), file: filepath.Base(path)}
 	err = toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).DisallowUnknownFields().Decode(c)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return nil, fmt.Errorf("%s has an unknown setting:\n%s", path, unknown.String())
@@ -105,7 +114,7 @@ func Load(path string) (*Cluster, error) {
 }
 
 // Path returns where the file is.
-func (c *Cluster) Path() string { return filepath.Join(c.dir, FileName) }
+func (c *Cluster) Path() string { return filepath.Join(c.dir, cmp.Or(c.file, FileName)) }
 
 // Save writes the file into its folder.
 func (c *Cluster) Save() error {
@@ -120,19 +129,20 @@ func (c *Cluster) Save() error {
 }
 
 func (c *Cluster) validate() error {
+	founders := len(slices.DeleteFunc(slices.Clone(c.Journals), func(j Journal) bool { return j.Added }))
 	switch {
-	case len(c.Journals) == 0:
+	case founders == 0:
 		return errors.New("a cluster needs at least one journal node")
 	case c.Lanes < 1 || c.Lanes > model.MaxLanes:
 		return fmt.Errorf("lanes is %d; it must be from 1 to %d", c.Lanes, model.MaxLanes)
-	case c.Replicas < 1 || c.Replicas > len(c.Journals):
-		return fmt.Errorf("replicas is %d; it must be from 1 to the number of journal nodes, %d", c.Replicas, len(c.Journals))
+	case c.Replicas < 1 || c.Replicas > founders:
+		return fmt.Errorf("replicas is %d; it must be from 1 to the number of founding journal nodes, %d", c.Replicas, founders)
 	case c.Workers < 2:
 		return fmt.Errorf("workers is %d; every cell runs on two, so at least 2 are needed", c.Workers)
 	case c.Epoch != 0 && (c.Epoch < Duration(time.Millisecond) || c.Epoch > Duration(250*time.Millisecond)):
 		return errors.New("epoch must be from 1ms to 250ms")
-	case c.CheckpointEvery < 0 || c.TelemetryMiB < 0 || c.KeepLocal < 0:
-		return errors.New("checkpoint_every, telemetry_mib and keep_local cannot be negative")
+	case c.CheckpointEvery < 0 || c.TelemetryMiB < 0 || c.KeepLocal < 0 || c.ScrubEvery < 0:
+		return errors.New("checkpoint_every, telemetry_mib, keep_local and scrub_every cannot be negative")
 	}
 	seen := map[string]bool{}
 	named := func(name string, role model.Role) error {
@@ -143,6 +153,9 @@ func (c *Cluster) validate() error {
 		return nil
 	}
 	var errs []error
+	if _, _, err := net.SplitHostPort(c.Metrics); c.Metrics != "" && err != nil {
+		errs = append(errs, fmt.Errorf(`metrics must be like ":7402" or "10.0.0.5:7402": %w`, err))
+	}
 	for _, j := range c.Journals {
 		_, _, meshErr := net.SplitHostPort(j.Mesh)
 		_, _, apiErr := net.SplitHostPort(j.API)
@@ -171,35 +184,14 @@ func (c *Cluster) ArchiveLocation() string {
 }
 
 // DataDir returns a node's own folder.
-func (c *Cluster) DataDir(id model.NodeID) string { return filepath.Join(c.Resolve(c.Data), id.String()) }
+func (c *Cluster) DataDir(id model.NodeID) string {
+	return filepath.Join(c.Resolve(c.Data), id.String())
+}
 
 // ID returns the node that a validated name stands for.
 func ID(name string) model.NodeID {
 	id, _ := model.ParseNode(name)
 	return id
-}
-
-// Nodes lists the nodes that the file names, journal nodes first.
-func (c *Cluster) Nodes() (nodes []model.NodeID) {
-	for _, j := range c.Journals {
-		nodes = append(nodes, ID(j.Name))
-	}
-	for i := range c.Workers {
-		nodes = append(nodes, model.NodeOf(model.Worker, i+1))
-	}
-	for _, a := range c.Agents {
-		nodes = append(nodes, ID(a.Name))
-	}
-	return nodes
-}
-
-// Topology returns the one that the cluster was founded with.
-func (c *Cluster) Topology() *journalpb.Topology {
-	var nodes []*journalpb.JournalNode
-	for _, j := range c.Journals {
-		nodes = append(nodes, &journalpb.JournalNode{Id: uint32(ID(j.Name)), MeshAddress: j.Mesh, ApiAddress: j.API})
-	}
-	return lane.FirstTopology(nodes, c.Lanes, c.Replicas)
 }
 
 // LaneSettings returns the settings of the cluster's lanes.

@@ -18,7 +18,9 @@ const (
 	signingKeyFile = "signing.key"
 )
 
-func (c *Cluster) credential(name string) string { return filepath.Join(c.Resolve(c.Credentials), name) }
+func (c *Cluster) credential(name string) string {
+	return filepath.Join(c.Resolve(c.Credentials), name)
+}
 
 func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
 	if pair.Cert, err = os.ReadFile(c.credential(name + ".crt")); err == nil {

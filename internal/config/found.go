@@ -25,6 +25,7 @@ func Found(dir string, c *Cluster, providers []string) error {
 	if _, err := os.Stat(c.Path()); err == nil {
 		return fmt.Errorf("%s already exists; choose another folder", c.Path())
 	}
+	c.Semantics = model.Semantics
 	token := pki.NewToken()
 	c.OperatorTokenHash = pki.HashToken(token).String()
 	if err := c.validate(); err != nil {

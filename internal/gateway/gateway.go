@@ -39,6 +39,8 @@ type Config struct {
 	SigningKey ed25519.PrivateKey
 	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
 	Problems func() []string
+	// Removed, if set, reports whether a node's certificate is to be refused.
+	Removed func(model.NodeID) bool
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }
@@ -48,6 +50,9 @@ type Gateway struct {
 	node     *live.Node
 	history  logs.Source
 	problems func() []string
+	removed  func(model.NodeID) bool
+	log      *slog.Logger
+	metrics  callMetrics
 	signer   ed25519.PrivateKey
 	uplink   *uplink.Uplink
 	tokens   *access.Tokens
@@ -65,6 +70,7 @@ func Start(config Config) *Gateway {
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, signer: config.SigningKey,
+		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
 		records: newRecords(config.History), mux: http.NewServeMux(), stop: stop,
 	}
@@ -77,12 +83,12 @@ func Start(config Config) *Gateway {
 	go g.known.follow(ctx, g.uplink.Jobs)
 
 	options := append(codecs(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(errorCodes{}),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{}),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
 	// The cluster's status is most wanted when there is no majority to confirm a token.
-	g.mux.Handle(path, g.tokens.Authenticate(g.door.guard(api), reprisev1connect.RepriseServiceGetClusterProcedure))
+	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure))
 
 	g.server = &http.Server{
 		Handler: g.mux, BaseContext: func(net.Listener) context.Context { return ctx },
@@ -92,7 +98,7 @@ func Start(config Config) *Gateway {
 			SendPingTimeout: 30 * time.Second, WriteByteTimeout: time.Minute,
 		},
 		// The server logs only what clients do wrong, such as a failed handshake.
-		ErrorLog: slog.NewLogLogger(cmp.Or(config.Log, slog.Default()).Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 	}
 	return g
 }
@@ -118,7 +124,7 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 		service.ServeHTTP(w, r)
 	}))
 	g.mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
-		if peer, err := pki.Peer(r.TLS); err == nil && peer.Node.Role() == model.Journal {
+		if peer, err := pki.Peer(r.TLS); err == nil && peer.Node.Role() == model.Journal && (g.removed == nil || !g.removed(peer.Node)) {
 			service.ServeHTTP(w, r)
 		} else {
 			forOperators.ServeHTTP(w, r)

@@ -26,6 +26,8 @@ type Config struct {
 	Log      wal.Options
 	// TelemetryBytes bounds the cache of the grid's records; 0 means the default.
 	TelemetryBytes int64
+	// OnTopology, if set, is told of each topology that the node adopts. It must not block.
+	OnTopology func(*journalpb.Topology)
 }
 
 // Node is a journal node, as the rest of its process sees it. It implements history.Journal.
@@ -46,7 +48,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("opening the journal: %w", err)
 	}
 	n := &Node{cfg: cfg, log: log, topology: cfg.Topology, views: map[model.LaneID]*lane.View{}}
-	if saved := loadTopology(cfg.Disk); saved.GetVersion() > cfg.Topology.Version {
+	if saved := LoadTopology(cfg.Disk); saved.GetVersion() > cfg.Topology.Version {
 		n.topology = saved
 	}
 	return n, nil

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -27,13 +28,17 @@ type supervisor struct {
 	*Node
 	env   actor.Env
 	relay relay
+
+	hosting     bool
+	gridRecords *telemetry.Store
+	departures  map[model.LaneID]departure
 }
 
 type tick struct{}
 
 // Start is the start function of the node's actor at PortMain.
 func (n *Node) Start(env actor.Env) actor.Actor {
-	s := &supervisor{Node: n, env: env}
+	s := &supervisor{Node: n, env: env, departures: map[model.LaneID]departure{}}
 	wal.Start(env, n.log)
 	s.adopt(n.Topology())
 	env.Send(env.Self(), tick{})
@@ -57,7 +62,15 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 				s.env.Log().Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
 			}
 		}
+	case *reprisev1.LaneStatus:
+		if from.Node.Role() == model.Journal {
+			s.considerLeaving(m)
+		}
+	case laneDropped:
+		s.departures[m.lane] = departure{dropped: true}
+		s.adopt(s.Topology())
 	case tick:
+		s.askAboutLeaving()
 		s.relay.expire(s.env.Uptime())
 		nodes := s.Topology().Nodes
 		peer := model.NodeID(nodes[s.env.Rand().IntN(len(nodes))].Id)
@@ -68,34 +81,65 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 
 func (s *supervisor) Flush() { s.relay.flush(s.env) }
 
-// adopt starts the lanes that are new to this node. One that has moved away
+// adopt starts the lanes that are new to this node. One that is moving away
 // keeps running, since it may be needed until its successor has caught up.
 func (s *supervisor) adopt(topology *journalpb.Topology) {
 	for _, node := range topology.Nodes {
 		s.env.Learn(model.NodeID(node.Id), node.MeshAddress)
 	}
-	running, stored := s.Lanes(), s.log.Lanes()
+	running := s.Lanes()
 	for i, config := range topology.Lanes {
 		id := model.LaneID(i)
 		if slices.Contains(running, id) {
 			s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, topology)
-		} else if slices.Contains(config.Replicas, uint32(s.cfg.ID)) || slices.Contains(stored, id) {
-			s.startLane(id, topology)
+		} else if s.mayBeMember(id, config) {
+			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id)}
+			s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
 			running = append(running, id)
+			delete(s.departures, id)
 		}
 	}
+	if s.cfg.OnTopology != nil {
+		s.cfg.OnTopology(topology)
+	}
+	s.hostGrid(s.wanted(topology.Lanes[model.ControlLane]) && slices.Contains(running, model.ControlLane))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.topology, s.lanes = topology, running
 }
 
-func (s *supervisor) startLane(id model.LaneID, topology *journalpb.Topology) {
-	cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id)}
-	if id == model.ControlLane {
-		store := telemetry.Start(s.env, s.cfg.Disk, s.cfg.TelemetryBytes)
-		s.env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return gridhost.New(env, store) })
+func (s *supervisor) wanted(config *journalpb.LaneConfig) bool {
+	return slices.Contains(config.Replicas, uint32(s.cfg.ID))
+}
+
+// mayBeMember reports whether a lane that is not running needs to. Its peers
+// wait to hear from every voter, even from one that is leaving and has lost its disk.
+func (s *supervisor) mayBeMember(id model.LaneID, config *journalpb.LaneConfig) bool {
+	switch d := s.departures[id]; {
+	case d.dropping:
+		return false
+	case s.wanted(config):
+		return true
+	default:
+		return !d.dropped && (s.log.Last(id) > 0 || config.Leaving == uint32(s.cfg.ID))
 	}
-	s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
+}
+
+// hostGrid starts or stops the node's copy of the grid.
+func (s *supervisor) hostGrid(host bool) {
+	if host == s.hosting {
+		return
+	}
+	if s.hosting = host; !host {
+		s.env.Spawn(actor.PortGrid, vacate)
+		return
+	}
+	if s.gridRecords == nil {
+		s.gridRecords = telemetry.Start(s.env, s.cfg.Disk, s.cfg.TelemetryBytes)
+	}
+	store := s.gridRecords
+	s.env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return gridhost.New(env, store) })
+	s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(model.ControlLane)}, lane.TellLeadership{})
 }
 
 // SaveTopology gives a node's disk the topology that it starts with, unless it is configured with a later one.
@@ -103,8 +147,8 @@ func SaveTopology(fs disk.FS, topology *journalpb.Topology) error {
 	return disk.WriteChecked(fs, topologyFile, model.Marshal(topology))
 }
 
-// loadTopology returns nil if the file is missing or damaged: peers have it too.
-func loadTopology(fs disk.FS) *journalpb.Topology {
+// LoadTopology returns what SaveTopology saved, or nil if the file is missing or damaged: peers have it too.
+func LoadTopology(fs disk.FS) *journalpb.Topology {
 	var topology journalpb.Topology
 	if saved, err := disk.ReadChecked(fs, topologyFile); err != nil || proto.Unmarshal(saved, &topology) != nil {
 		return nil

@@ -106,10 +106,15 @@ func (l *leader) receive(from actor.Addr, msg any) {
 
 // mayRunCopies reports whether a node's digests count. A node that has left the control lane may not know it yet.
 func (l *leader) mayRunCopies(node model.NodeID) bool {
+	return node.Role() == l.copyRole() && (l.ID != model.ControlLane || slices.Contains(l.Topology.Lanes[l.ID].Replicas, uint32(node)))
+}
+
+// copyRole is the role of the nodes that run the lane's shards.
+func (l *leader) copyRole() model.Role {
 	if l.ID == model.ControlLane {
-		return slices.Contains(l.Topology.Lanes[l.ID].Replicas, uint32(node))
+		return model.Journal
 	}
-	return node.Role() == model.Worker
+	return model.Worker
 }
 
 func (l *leader) flush() {

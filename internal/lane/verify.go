@@ -80,7 +80,7 @@ func (l *leader) evict(shard int, loss agreement.Loss) {
 		divergence.Cell = uint64(loss.Cell)
 	}
 	l.env.Log().Error("a copy diverged and was outvoted", "lane", l.ID, "shard", shard,
-		"node", loss.Node, "epoch", loss.Epoch, "cell", model.CellID(divergence.Cell))
+		"copy", loss.Node, "epoch", loss.Epoch, "cell", model.CellID(divergence.Cell))
 	l.add(&model.Input{Kind: model.KindEviction, Source: loss.Session, Body: model.Marshal(divergence)})
 	l.duties.outvoted(divergence)
 }

@@ -1,14 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"path/filepath"
-	"slices"
+	"sync"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/access"
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/live"
 	"github.com/reprise-grid/reprise/internal/disk"
@@ -16,27 +18,31 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journalnode"
+	"github.com/reprise-grid/reprise/internal/monitor"
 	"github.com/reprise-grid/reprise/internal/pki"
 )
 
-func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs disk.FS) error {
+func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
+	if findJournal(members.Topology(), o.ID) == nil {
+		if err := o.join(ctx, credentials, members); err != nil || ctx.Err() != nil {
+			return err
+		}
+		o.keepIn(fs)(members.Topology())
+	}
+	self := findJournal(members.Topology(), o.ID)
 	settings := o.Cluster.LaneSettings()
 	settings.AcceptLoss = o.AcceptLoss
 	journal, err := journalnode.Open(journalnode.Config{
-		ID: o.ID, Topology: o.Cluster.Topology(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
+		ID: o.ID, Topology: members.Topology(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
+		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) },
 	})
 	if err != nil {
 		return err
 	}
 	defer journal.Close()
-	nodes := journal.Topology().Nodes
-	at := slices.IndexFunc(nodes, func(n *journalpb.JournalNode) bool { return n.Id == uint32(o.ID) })
-	if at < 0 {
-		return fmt.Errorf("%s is not a journal node of this cluster", o.ID)
-	}
 
-	meshConfig := o.meshConfig(credentials)
-	meshConfig.Listen = o.listenAddress(nodes[at].MeshAddress)
+	meshConfig := o.meshConfig(credentials, members)
+	meshConfig.Listen = o.listenAddress(self.MeshAddress)
 	mesh, err := live.Start(meshConfig)
 	if err != nil {
 		return err
@@ -54,6 +60,12 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs
 		return err
 	}
 	defer history.Close()
+	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, acceptLoss: o.AcceptLoss}
+	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 
 	bootstrap, err := pki.ParseTokenHash(o.Cluster.OperatorTokenHash)
 	if err != nil {
@@ -65,16 +77,21 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs
 	}
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: signingKey, History: history.Source(),
-		Problems: history.Problems, Log: o.Log,
+		Problems: health.problems, Removed: members.Removed, Log: o.Log,
 	})
 	defer api.Close()
 	api.MountInternal(history.Handler())
+	watcher.Register(api.Metrics()...)
+	watcher.Checks(api.Mux(), false)
 
 	ctx, stop := context.WithCancelCause(ctx)
+	var scrubbing sync.WaitGroup
+	defer scrubbing.Wait()
 	defer stop(nil)
+	scrubbing.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
 	failed := make(chan error, 1)
 	go func() {
-		failed <- serve(o, credentials, api, o.listenAddress(nodes[at].ApiAddress))
+		failed <- serve(o, credentials, api, o.listenAddress(self.ApiAddress))
 		stop(nil)
 	}()
 	err = wait(ctx, mesh)

@@ -4,6 +4,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/monitor"
 	"github.com/reprise-grid/reprise/internal/pki"
 	"github.com/reprise-grid/reprise/internal/worker"
 )
@@ -35,7 +37,11 @@ type Options struct {
 	AcceptLoss bool
 	// SlowDiskFile, if set, names a file while whose existence the node's disk is slowed.
 	SlowDiskFile string
-	Log        *slog.Logger
+	// Metrics, if set, replaces the address for metrics in the configuration.
+	Metrics string
+	// Release names the build.
+	Release string
+	Log     *slog.Logger
 }
 
 // Run runs the node until the context ends or the node fails.
@@ -64,18 +70,24 @@ func Run(ctx context.Context, o Options) error {
 			return err == nil
 		})
 	}
-	switch o.ID.Role() {
+	switch members := o.members(fs); o.ID.Role() {
 	case model.Journal:
-		return runJournal(ctx, o, credentials, fs)
+		err = runJournal(ctx, o, credentials, members, fs)
 	case model.Worker:
-		return runWorker(ctx, o, credentials, fs)
+		err = runWorker(ctx, o, credentials, members, fs)
 	default:
-		return runAgent(ctx, o, credentials)
+		err = runAgent(ctx, o, credentials, members, fs)
 	}
+	// Removal is no failure, so that a service manager does not start the node again.
+	if errors.Is(err, monitor.ErrRemoved) {
+		o.Log.Warn(err.Error())
+		return nil
+	}
+	return err
 }
 
-func (o *Options) meshConfig(credentials *pki.Credentials) live.Config {
-	return live.Config{TLS: credentials, Pinned: o.Dial, Allow: access.MeshPolicy, Log: o.Log}
+func (o *Options) meshConfig(credentials *pki.Credentials, members *access.Members) live.Config {
+	return live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, Log: o.Log}
 }
 
 func wait(ctx context.Context, mesh *live.Node) error {
@@ -87,30 +99,50 @@ func wait(ctx context.Context, mesh *live.Node) error {
 	}
 }
 
-func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, fs disk.FS) error {
-	mesh, err := live.Start(o.meshConfig(credentials))
+// watch monitors a worker or an agent until it stops.
+func (o *Options) watch(ctx context.Context, config monitor.Config, fs disk.FS) error {
+	config.Keep = o.keepIn(fs)
+	_, stop, err := o.startMonitor(config)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	return wait(ctx, config.Mesh)
+}
+
+func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
+	mesh, err := live.Start(o.meshConfig(credentials, members))
 	if err != nil {
 		return err
 	}
 	defer mesh.Close()
 	mesh.Spawn(actor.PortUsage, newMeter)
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
-		return worker.New(env, worker.Config{Topology: o.Cluster.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20})
+		return worker.New(env, worker.Config{Topology: members.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20})
 	})
-	return wait(ctx, mesh)
+	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members, Probe: probeWorker(mesh, fs)}, fs)
 }
 
-// StartAgent puts a driver's devices into a cluster. The caller closes the node.
+// StartAgent puts a driver's devices into a cluster, with no data folder and no metrics. The caller closes the node.
 func StartAgent(o Options, credentials *pki.Credentials, driver agent.Driver) (*live.Node, error) {
-	mesh, err := live.Start(o.meshConfig(credentials))
+	members := access.NewMembers(o.Cluster.Topology())
+	mesh, err := o.startAgent(credentials, members, driver)
+	if err == nil {
+		monitor.Start(monitor.Config{Mesh: mesh, Members: members, Seeds: o.seeds(), Release: o.Release})
+	}
+	return mesh, err
+}
+
+func (o *Options) startAgent(credentials *pki.Credentials, members *access.Members, driver agent.Driver) (*live.Node, error) {
+	mesh, err := live.Start(o.meshConfig(credentials, members))
 	if err != nil {
 		return nil, err
 	}
-	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.New(env, o.Cluster.Topology(), driver) })
+	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.New(env, members.Topology(), driver) })
 	return mesh, nil
 }
 
-func runAgent(ctx context.Context, o Options, credentials *pki.Credentials) error {
+func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
 	at := slices.IndexFunc(o.Cluster.Agents, func(a config.Agent) bool { return config.ID(a.Name) == o.ID })
 	if at < 0 {
 		return fmt.Errorf("%s has no [[agent]] named %s", o.Cluster.Path(), o.ID)
@@ -124,10 +156,10 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials) erro
 		return err
 	}
 	defer driver.Close()
-	mesh, err := StartAgent(o, credentials, driver)
+	mesh, err := o.startAgent(credentials, members, driver)
 	if err != nil {
 		return err
 	}
 	defer mesh.Close()
-	return wait(ctx, mesh)
+	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members}, fs)
 }

@@ -90,7 +90,7 @@ func (r *Router) Refresh() {
 // Receive takes Leader and Topology messages, and reports whether msg was one.
 // It also learns from a NOT_LEADER reply, which it leaves to its user.
 func (r *Router) Receive(from actor.Addr, msg any) bool {
-	if from.Node.Role() != model.Journal {
+	if from.Node.Role() != model.Journal && from.Node != r.env.Self().Node {
 		return false
 	}
 	switch m := msg.(type) {

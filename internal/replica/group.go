@@ -43,6 +43,9 @@ type Config struct {
 	Applied uint64
 	// Preferred, if not 0, is the node that should lead while it is healthy.
 	Preferred model.NodeID
+	// Begun says that the lane is known to hold entries. Its founders may have left it and dropped
+	// their logs, so their being empty is then no reason to begin it again.
+	Begun bool
 	// AcceptLoss is the operator's override. It lets a bare majority of replicas go on
 	// from the best log among them, even though that may lack committed entries.
 	AcceptLoss bool

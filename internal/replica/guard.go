@@ -129,7 +129,7 @@ func (g *Group) checkGuard() {
 	}
 	g.wakeBy(gd.probeAt)
 
-	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.mayHaveGrown(c) {
+	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.mayHaveGrown(c) && !g.sawOnlyLeavers(c) {
 		g.fence(c.floor)
 	}
 	// An unheard voter may still be collecting a majority that counts a promise of the previous run. A vote
@@ -154,6 +154,9 @@ func (g *Group) mayHaveGrown(c census) bool {
 	return len(c.members.GetVoters()) == 1 && isVoter(c.members, g.self) && g.now < g.guard.started+voteLifetime &&
 		slices.ContainsFunc(g.wanted, func(node model.NodeID) bool { return node != g.self && g.peer(node).report == nil })
 }
+
+// sawOnlyLeavers reports whether a census found no entry of a lane that is known to have some.
+func (g *Group) sawOnlyLeavers(c census) bool { return g.config.Begun && c.floor.log.index == 0 }
 
 func (g *Group) probeForFloor() {
 	gd := &g.guard
@@ -230,7 +233,7 @@ func (g *Group) Waiting() string {
 	}
 	const override = "or accept that saved inputs may be lost, and restart the remaining replicas with the override"
 	c := g.takeCensus(0)
-	if c.lost >= majority(c.members) || len(c.unheard) == 0 && !c.coversEveryMajority() {
+	if c.lost >= majority(c.members) || len(c.unheard) == 0 && (!c.coversEveryMajority() || g.sawOnlyLeavers(c)) {
 		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), override)
 	}
 	if len(c.unheard) == 0 {

@@ -183,9 +183,10 @@ func (g *Group) successor(keepingUp map[model.NodeID]bool) model.NodeID {
 			return node
 		}
 	}
-	if !g.isWanted(g.self) && g.allWantedVote() {
+	// The rest of the cluster talks only to wanted replicas, so any of them leads better, even before the newcomer votes.
+	if !g.isWanted(g.self) {
 		for _, node := range g.wanted {
-			if keepingUp[node] {
+			if keepingUp[node] && isVoter(g.members, node) {
 				return node
 			}
 		}

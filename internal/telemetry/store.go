@@ -38,6 +38,9 @@ type Stats struct {
 	DiskBytes int64
 }
 
+// GetStats asks the actor at the same node's PortTelemetry for its Stats.
+type GetStats struct{}
+
 // Stats returns the store's counters.
 func (s *Store) Stats() Stats {
 	return Stats{Written: s.written.Load(), Dropped: s.dropped.Load(), DiskBytes: s.diskBytes.Load()}
@@ -91,6 +94,8 @@ func (f *front) Receive(from actor.Addr, msg any) {
 		if from.Node.Role() == model.Journal {
 			f.fetch(from, msg)
 		}
+	case GetStats:
+		f.env.Send(from, f.store.Stats())
 	case fetchDone:
 		f.diskFetches--
 		f.progressAt = f.env.Uptime()

@@ -90,6 +90,8 @@ func (l *lane) replay(r record, segment uint64) bool {
 			return false
 		}
 		l.rebase(r.index, r.term, members)
+	case kindDrop:
+		*l = lane{state: State{Term: l.state.Term, Vote: l.state.Vote}}
 	default:
 		return false
 	}

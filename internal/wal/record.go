@@ -26,6 +26,7 @@ const (
 	kindBase // the log now starts after this index and term
 	kindIndex
 	kindSnapshot
+	kindDrop // the lane has no entries and no snapshot any more
 	kindLimit
 )
 

@@ -17,6 +17,8 @@ const maxSegmentEntries = 1 << 16
 // Write asks the writer to make a change to one lane durable. It answers with a Written.
 type Write struct {
 	Lane model.LaneID
+	// Drop empties a lane that has moved to other nodes. Nothing else may be set with it.
+	Drop bool
 	// Snapshot, if newer than the lane's, replaces the entries through its index. Later entries
 	// stay if the lane holds that very entry, which makes this the way to compact too.
 	Snapshot *Snapshot
@@ -92,6 +94,9 @@ func (l *Log) append(batch []record) error {
 func (l *Log) prepare(writes []*Write) (batch []record, err error) {
 	bases := map[model.LaneID]uint64{}
 	for _, w := range writes {
+		if w.Drop {
+			batch = append(batch, record{kind: kindDrop, lane: w.Lane})
+		}
 		if s := w.Snapshot; s != nil && s.Index > max(l.peek(w.Lane).base, bases[w.Lane]) {
 			bases[w.Lane] = s.Index
 			r := record{kind: kindSnapshot, lane: w.Lane, index: s.Index, term: s.Term, body: s.Data}
@@ -128,6 +133,9 @@ func (l *Log) publish(batch []record, writes []*Write) (rebased bool) {
 	for _, w := range writes {
 		if lane := l.peek(w.Lane); w.Snapshot != nil && w.Snapshot.Index == lane.base {
 			lane.snapshotData, rebased = w.Snapshot.Data, true
+		}
+		if w.Drop {
+			l.patches, rebased = slices.DeleteFunc(l.patches, func(p patchFile) bool { return p.lane == w.Lane }), true
 		}
 	}
 	l.trimTails()

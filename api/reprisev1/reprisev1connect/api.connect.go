@@ -86,6 +86,9 @@ const (
 	// RepriseServiceGetClusterProcedure is the fully-qualified name of the RepriseService's GetCluster
 	// RPC.
 	RepriseServiceGetClusterProcedure = "/reprise.v1.RepriseService/GetCluster"
+	// RepriseServiceChangeTopologyProcedure is the fully-qualified name of the RepriseService's
+	// ChangeTopology RPC.
+	RepriseServiceChangeTopologyProcedure = "/reprise.v1.RepriseService/ChangeTopology"
 	// RepriseServiceListNodeUsageProcedure is the fully-qualified name of the RepriseService's
 	// ListNodeUsage RPC.
 	RepriseServiceListNodeUsageProcedure = "/reprise.v1.RepriseService/ListNodeUsage"
@@ -149,6 +152,8 @@ type RepriseServiceClient interface {
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
+	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
+	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
 	// Reports the processor time and memory of each journal node, and of each worker that runs a shard. Operators only.
 	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
@@ -309,6 +314,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("GetCluster")),
 			connect.WithClientOptions(opts...),
 		),
+		changeTopology: connect.NewClient[reprisev1.ChangeTopologyRequest, reprisev1.ChangeTopologyResponse](
+			httpClient,
+			baseURL+RepriseServiceChangeTopologyProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ChangeTopology")),
+			connect.WithClientOptions(opts...),
+		),
 		listNodeUsage: connect.NewClient[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse](
 			httpClient,
 			baseURL+RepriseServiceListNodeUsageProcedure,
@@ -384,6 +395,7 @@ type repriseServiceClient struct {
 	whatIf           *connect.Client[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
+	changeTopology   *connect.Client[reprisev1.ChangeTopologyRequest, reprisev1.ChangeTopologyResponse]
 	listNodeUsage    *connect.Client[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse]
 	whoAmI           *connect.Client[reprisev1.WhoAmIRequest, reprisev1.WhoAmIResponse]
 	createToken      *connect.Client[reprisev1.CreateTokenRequest, reprisev1.CreateTokenResponse]
@@ -504,6 +516,11 @@ func (c *repriseServiceClient) GetCluster(ctx context.Context, req *connect.Requ
 	return c.getCluster.CallUnary(ctx, req)
 }
 
+// ChangeTopology calls reprise.v1.RepriseService.ChangeTopology.
+func (c *repriseServiceClient) ChangeTopology(ctx context.Context, req *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
+	return c.changeTopology.CallUnary(ctx, req)
+}
+
 // ListNodeUsage calls reprise.v1.RepriseService.ListNodeUsage.
 func (c *repriseServiceClient) ListNodeUsage(ctx context.Context, req *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error) {
 	return c.listNodeUsage.CallUnary(ctx, req)
@@ -583,6 +600,8 @@ type RepriseServiceHandler interface {
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
+	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
+	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
 	// Reports the processor time and memory of each journal node, and of each worker that runs a shard. Operators only.
 	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
@@ -739,6 +758,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("GetCluster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceChangeTopologyHandler := connect.NewUnaryHandler(
+		RepriseServiceChangeTopologyProcedure,
+		svc.ChangeTopology,
+		connect.WithSchema(repriseServiceMethods.ByName("ChangeTopology")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceListNodeUsageHandler := connect.NewUnaryHandler(
 		RepriseServiceListNodeUsageProcedure,
 		svc.ListNodeUsage,
@@ -833,6 +858,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
 			repriseServiceGetClusterHandler.ServeHTTP(w, r)
+		case RepriseServiceChangeTopologyProcedure:
+			repriseServiceChangeTopologyHandler.ServeHTTP(w, r)
 		case RepriseServiceListNodeUsageProcedure:
 			repriseServiceListNodeUsageHandler.ServeHTTP(w, r)
 		case RepriseServiceWhoAmIProcedure:
@@ -944,6 +971,10 @@ func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.R
 
 func (UnimplementedRepriseServiceHandler) GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetCluster is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ChangeTopology is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error) {

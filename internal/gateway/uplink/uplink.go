@@ -63,6 +63,22 @@ func Start(node *live.Node, topology *journalpb.Topology, tokensChanged func()) 
 // Topology returns the newest topology seen.
 func (u *Uplink) Topology() *journalpb.Topology { return u.topology.Load() }
 
+// Learn takes a topology, if it is newer.
+func (u *Uplink) Learn(topology *journalpb.Topology) {
+	if u.raise(topology) {
+		u.node.Post(u.self, topology)
+	}
+}
+
+func (u *Uplink) raise(topology *journalpb.Topology) bool {
+	for known := u.Topology(); known.Version < topology.GetVersion(); known = u.Topology() {
+		if u.topology.CompareAndSwap(known, topology) {
+			return true
+		}
+	}
+	return false
+}
+
 // carrier is the actor.
 type carrier struct {
 	uplink  *Uplink
@@ -79,7 +95,7 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 		return
 	}
 	if c.router.Receive(from, msg) {
-		c.uplink.topology.Store(c.router.Topology())
+		c.uplink.raise(c.router.Topology())
 		return
 	}
 	switch m := msg.(type) {

@@ -27,10 +27,12 @@ type Topology struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Nodes   []*JournalNode         `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Lanes   []*LaneConfig          `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	// Workers that should run nothing.
-	DrainedWorkers []uint32 `protobuf:"varint,4,rep,packed,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
+	// Workers and journal nodes that should be given nothing.
+	Drained []uint32 `protobuf:"varint,4,rep,packed,name=drained,proto3" json:"drained,omitempty"`
 	// The version of the rules that seals put in force. 0 means 1.
-	Semantics     uint32 `protobuf:"varint,5,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	Semantics uint32 `protobuf:"varint,5,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	// Nodes whose certificates are refused.
+	Removed       []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,9 +88,9 @@ func (x *Topology) GetLanes() []*LaneConfig {
 	return nil
 }
 
-func (x *Topology) GetDrainedWorkers() []uint32 {
+func (x *Topology) GetDrained() []uint32 {
 	if x != nil {
-		return x.DrainedWorkers
+		return x.Drained
 	}
 	return nil
 }
@@ -98,6 +100,13 @@ func (x *Topology) GetSemantics() uint32 {
 		return x.Semantics
 	}
 	return 0
+}
+
+func (x *Topology) GetRemoved() []uint32 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
 }
 
 type JournalNode struct {
@@ -167,7 +176,11 @@ type LaneConfig struct {
 	// The nodes that it began with.
 	Founders []uint32 `protobuf:"varint,2,rep,packed,name=founders,proto3" json:"founders,omitempty"`
 	// The lane's first marker is for the epoch after this one.
-	AfterEpoch    uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// Its replicas have changed, so it holds entries: founders with empty logs must not begin it again.
+	Moved bool `protobuf:"varint,4,opt,name=moved,proto3" json:"moved,omitempty"`
+	// The node that was last dropped from the replicas. It may still be a voter.
+	Leaving       uint32 `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +232,20 @@ func (x *LaneConfig) GetFounders() []uint32 {
 func (x *LaneConfig) GetAfterEpoch() uint64 {
 	if x != nil {
 		return x.AfterEpoch
+	}
+	return 0
+}
+
+func (x *LaneConfig) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
+func (x *LaneConfig) GetLeaving() uint32 {
+	if x != nil {
+		return x.Leaving
 	}
 	return 0
 }
@@ -825,24 +852,27 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xd8\x01\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xe3\x01\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
-	"\x05lanes\x18\x03 \x03(\v2\x1e.reprise.journal.v1.LaneConfigR\x05lanes\x12'\n" +
-	"\x0fdrained_workers\x18\x04 \x03(\rR\x0edrainedWorkers\x12\x1c\n" +
-	"\tsemantics\x18\x05 \x01(\rR\tsemantics\"a\n" +
+	"\x05lanes\x18\x03 \x03(\v2\x1e.reprise.journal.v1.LaneConfigR\x05lanes\x12\x18\n" +
+	"\adrained\x18\x04 \x03(\rR\adrained\x12\x1c\n" +
+	"\tsemantics\x18\x05 \x01(\rR\tsemantics\x12\x18\n" +
+	"\aremoved\x18\x06 \x03(\rR\aremoved\"a\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
 	"\vapi_address\x18\x03 \x01(\tR\n" +
-	"apiAddress\"e\n" +
+	"apiAddress\"\x95\x01\n" +
 	"\n" +
 	"LaneConfig\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +
 	"\bfounders\x18\x02 \x03(\rR\bfounders\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
-	"afterEpoch\"w\n" +
+	"afterEpoch\x12\x14\n" +
+	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x18\n" +
+	"\aleaving\x18\x05 \x01(\rR\aleaving\"w\n" +
 	"\aDigests\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +

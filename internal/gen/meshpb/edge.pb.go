@@ -1011,10 +1011,12 @@ func (*GetSealed) Descriptor() ([]byte, []int) {
 }
 
 type Sealed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ChainedEpoch  uint64                 `protobuf:"varint,2,opt,name=chained_epoch,json=chainedEpoch,proto3" json:"chained_epoch,omitempty"`
-	Problems      []string               `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Epoch        uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ChainedEpoch uint64                 `protobuf:"varint,2,opt,name=chained_epoch,json=chainedEpoch,proto3" json:"chained_epoch,omitempty"`
+	Problems     []string               `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Set in the answer to GetSealed.
+	Topology      *journalpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1068,13 @@ func (x *Sealed) GetChainedEpoch() uint64 {
 func (x *Sealed) GetProblems() []string {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *Sealed) GetTopology() *journalpb.Topology {
+	if x != nil {
+		return x.Topology
 	}
 	return nil
 }
@@ -1270,11 +1279,12 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x0etokens_changed\x18\x04 \x01(\bR\rtokensChanged\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
-	"\tGetSealed\"_\n" +
+	"\tGetSealed\"\x99\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rchained_epoch\x18\x02 \x01(\x04R\fchainedEpoch\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"G\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\x128\n" +
+	"\btopology\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"G\n" +
 	"\vSetTopology\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"K\n" +
 	"\rControlDevice\x12:\n" +
@@ -1336,13 +1346,14 @@ var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	25, // 4: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
 	26, // 5: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
 	27, // 6: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	28, // 7: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	29, // 8: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	28, // 7: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	28, // 8: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	29, // 9: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }

@@ -7,6 +7,8 @@
 package meshpb
 
 import (
+	reprisev1 "github.com/reprise-grid/reprise/api/reprisev1"
+	journalpb "github.com/reprise-grid/reprise/internal/gen/journalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -58,13 +60,165 @@ func (*GetUsage) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{0}
 }
 
+// To a journal node's monitor, which answers with NodeStatuses.
+type GetNodeStatuses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNodeStatuses) Reset() {
+	*x = GetNodeStatuses{}
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNodeStatuses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNodeStatuses) ProtoMessage() {}
+
+func (x *GetNodeStatuses) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNodeStatuses.ProtoReflect.Descriptor instead.
+func (*GetNodeStatuses) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{1}
+}
+
+type NodeStatuses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Own   *reprisev1.NodeStatus  `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
+	// The workers and agents that have reported to it lately.
+	Others        []*reprisev1.NodeStatus `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatuses) Reset() {
+	*x = NodeStatuses{}
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatuses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatuses) ProtoMessage() {}
+
+func (x *NodeStatuses) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatuses.ProtoReflect.Descriptor instead.
+func (*NodeStatuses) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeStatuses) GetOwn() *reprisev1.NodeStatus {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *NodeStatuses) GetOthers() []*reprisev1.NodeStatus {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+// Answers the reprise.v1.NodeStatus that each node keeps sending to journal nodes' monitors.
+type StatusNoted struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the sender's is older.
+	Topology *journalpb.Topology `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The sender is no longer a member of the cluster.
+	Removed       bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusNoted) Reset() {
+	*x = StatusNoted{}
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusNoted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusNoted) ProtoMessage() {}
+
+func (x *StatusNoted) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusNoted.ProtoReflect.Descriptor instead.
+func (*StatusNoted) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StatusNoted) GetTopology() *journalpb.Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *StatusNoted) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 var File_reprise_mesh_v1_usage_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/mesh/v1/usage.proto\x12\x0freprise.mesh.v1\"\n" +
+	"\x1breprise/mesh/v1/usage.proto\x12\x0freprise.mesh.v1\x1a\x1dreprise/journal/v1/lane.proto\x1a\x18reprise/v1/cluster.proto\"\n" +
 	"\n" +
-	"\bGetUsageB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\bGetUsage\"\x11\n" +
+	"\x0fGetNodeStatuses\"h\n" +
+	"\fNodeStatuses\x12(\n" +
+	"\x03own\x18\x01 \x01(\v2\x16.reprise.v1.NodeStatusR\x03own\x12.\n" +
+	"\x06others\x18\x02 \x03(\v2\x16.reprise.v1.NodeStatusR\x06others\"a\n" +
+	"\vStatusNoted\x128\n" +
+	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremovedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_usage_proto_rawDescOnce sync.Once
@@ -78,16 +232,24 @@ func file_reprise_mesh_v1_usage_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_usage_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_reprise_mesh_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_mesh_v1_usage_proto_goTypes = []any{
-	(*GetUsage)(nil), // 0: reprise.mesh.v1.GetUsage
+	(*GetUsage)(nil),             // 0: reprise.mesh.v1.GetUsage
+	(*GetNodeStatuses)(nil),      // 1: reprise.mesh.v1.GetNodeStatuses
+	(*NodeStatuses)(nil),         // 2: reprise.mesh.v1.NodeStatuses
+	(*StatusNoted)(nil),          // 3: reprise.mesh.v1.StatusNoted
+	(*reprisev1.NodeStatus)(nil), // 4: reprise.v1.NodeStatus
+	(*journalpb.Topology)(nil),   // 5: reprise.journal.v1.Topology
 }
 var file_reprise_mesh_v1_usage_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: reprise.mesh.v1.NodeStatuses.own:type_name -> reprise.v1.NodeStatus
+	4, // 1: reprise.mesh.v1.NodeStatuses.others:type_name -> reprise.v1.NodeStatus
+	5, // 2: reprise.mesh.v1.StatusNoted.topology:type_name -> reprise.journal.v1.Topology
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_usage_proto_init() }
@@ -101,7 +263,7 @@ func file_reprise_mesh_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_usage_proto_rawDesc), len(file_reprise_mesh_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

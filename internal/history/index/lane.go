@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path"
 	"sync"
 	"time"
 
@@ -139,6 +140,16 @@ func (l *Lane) Reach(ctx context.Context, index uint64) error {
 			return err
 		}
 	}
+}
+
+// Delete removes the index's files. Run must have returned.
+func (l *Lane) Delete() error {
+	dir := path.Dir(l.fileName(0))
+	names, err := l.FS.List(dir)
+	for _, name := range names {
+		err = errors.Join(err, l.FS.Remove(path.Join(dir, name)))
+	}
+	return err
 }
 
 func (l *Lane) fileName(segment uint64) string {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -149,6 +150,14 @@ func (k *Keeper) Problems() []string {
 	return problems
 }
 
+// Archived returns the epoch through which this node knows the archive to hold a lane.
+func (k *Keeper) Archived(lane model.LaneID) model.Epoch {
+	if r := k.replica(lane); r != nil && r.archiver != nil {
+		return r.archiver.Epoch()
+	}
+	return 0
+}
+
 func (k *Keeper) replica(lane model.LaneID) *replica {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
@@ -173,9 +182,24 @@ func (k *Keeper) follow(ctx context.Context, lanes []model.LaneID) {
 	}
 	k.mu.Unlock()
 	for _, r := range dropped {
-		r.running.Wait()
+		if r.running.Wait(); ctx.Err() == nil {
+			k.discard(r)
+		}
 	}
 }
+
+// discard deletes the files of a lane that has moved to other nodes.
+func (k *Keeper) discard(r *replica) {
+	err := r.index.Delete()
+	if r.catalog != nil {
+		err = errors.Join(err, os.RemoveAll(k.catalogPath()))
+	}
+	if err != nil {
+		k.config.Log.Warn("cannot delete the index of a lane that has moved away", "lane", r.index.Lane, "error", err)
+	}
+}
+
+func (k *Keeper) catalogPath() string { return filepath.Join(k.config.Dir, "catalog.db") }
 
 func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	ctx, stop := context.WithCancel(ctx)
@@ -189,7 +213,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 		return r
 	}
 	if id == model.ControlLane {
-		r.catalog = catalog.New(filepath.Join(k.config.Dir, "catalog.db"), k.source, k.config.Log)
+		r.catalog = catalog.New(k.catalogPath(), k.source, k.config.Log)
 		r.running.Go(func() { r.catalog.Run(ctx) })
 	}
 	if k.archive != nil {

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+)
+
+// endpointsHeader holds the version of a cluster's topology, and then each journal node's URL.
+const endpointsHeader = "Reprise-Endpoints"
+
+// endpoints is one list of a cluster's journal nodes. It never changes.
+type endpoints struct {
+	version uint64
+	urls    []string
+	apis    []API
+}
+
+func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
+	e, operator := &endpoints{version: version, urls: urls}, &http.Client{Transport: authorizer{c, ""}}
+	for _, url := range urls {
+		e.apis = append(e.apis, reprisev1connect.NewRepriseServiceClient(operator, strings.TrimRight(url, "/"),
+			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil)))
+	}
+	return e
+}
+
+func (c *cluster) apis() []API { return c.endpoints.Load().apis }
+
+// learn follows the cluster as its journal nodes are replaced. A client that
+// uses none of the cluster's own addresses goes through a proxy, and keeps to that.
+func (c *cluster) learn(header string) {
+	digits, list, _ := strings.Cut(header, " ")
+	version, err := strconv.ParseUint(digits, 10, 64)
+	known := c.endpoints.Load()
+	if err != nil || version <= known.version {
+		return
+	}
+	urls := strings.Fields(list)
+	direct := slices.ContainsFunc(known.urls, func(url string) bool { return slices.Contains(urls, strings.TrimRight(url, "/")) })
+	if !direct || (Config{Endpoints: urls}).validate() != nil {
+		urls = known.urls
+	}
+	c.endpoints.CompareAndSwap(known, c.newEndpoints(version, urls))
+}

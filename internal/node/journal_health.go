@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/actor/live"
+	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journalnode"
+	"github.com/reprise-grid/reprise/internal/lane"
+	"github.com/reprise-grid/reprise/internal/monitor"
+)
+
+const (
+	defaultScrubEvery = 24 * time.Hour
+	// firstScrubAfter leaves the disk to a node that is catching up after a start.
+	firstScrubAfter = 10 * time.Minute
+)
+
+// journalHealth finds out how a journal node is.
+type journalHealth struct {
+	mesh    *live.Node
+	journal *journalnode.Node
+	history *keeper.Keeper
+	fs      disk.FS
+	// acceptLoss is the override, which should not outlast the emergency.
+	acceptLoss bool
+	// damage is what the last scrub could not get repaired.
+	damage atomic.Pointer[error]
+}
+
+func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus) {
+	lanes, topology := slices.Sorted(slices.Values(h.journal.Lanes())), h.journal.Topology()
+	status.Replicas = make([]*reprisev1.LocalReplica, len(lanes))
+	var asking sync.WaitGroup
+	for i, id := range lanes {
+		asking.Go(func() {
+			replica, answered := monitor.Ask[*reprisev1.LocalReplica](ctx, h.mesh, actor.LanePort(id), lane.Describe{})
+			if !answered {
+				replica = &reprisev1.LocalReplica{Lane: uint32(id), Waiting: "too busy to answer"}
+			}
+			replica.ArchivedEpoch, status.Replicas[i] = uint64(h.history.Archived(id)), replica
+		})
+	}
+	asking.Wait()
+	for id, config := range topology.Lanes {
+		at := slices.IndexFunc(status.Replicas, func(r *reprisev1.LocalReplica) bool { return int(r.Lane) == id })
+		switch {
+		case !slices.Contains(config.Replicas, uint32(h.mesh.ID())):
+		case at < 0:
+			monitor.NotReady(status, fmt.Sprintf("lane %d has not started", id))
+		case status.Replicas[at].Waiting != "":
+			monitor.NotReady(status, fmt.Sprintf("lane %d: %s", id, status.Replicas[at].Waiting))
+		case status.Replicas[at].Leader == "":
+			monitor.NotReady(status, fmt.Sprintf("lane %d has no leader that it can hear", id))
+		}
+	}
+	if status.DiskFreeBytes = freeBytes(h.fs); !h.journal.Log().Writable() {
+		monitor.NotReady(status, fmt.Sprintf("its disk is full or failing, with %d MiB free; free some space, or replace the disk", status.DiskFreeBytes>>20))
+	}
+	if h.acceptLoss {
+		status.Problems = append(status.Problems, status.Node+": it runs with --accept-loss; restart it without that once its lanes have leaders")
+	}
+	status.Problems = append(status.Problems, h.problems()...)
+}
+
+// problems lists what needs an operator, but does not keep the node from working.
+func (h *journalHealth) problems() []string {
+	problems := h.history.Problems()
+	if damage := h.damage.Load(); damage != nil && *damage != nil {
+		problems = append(problems, fmt.Sprintf("%s: %v", h.mesh.ID(), *damage))
+	}
+	return problems
+}
+
+// scrub looks for damage on the disk until the context ends.
+func (h *journalHealth) scrub(ctx context.Context, every time.Duration, log *slog.Logger) {
+	for history.Sleep(ctx, min(every, firstScrubAfter)); ctx.Err() == nil; history.Sleep(ctx, every) {
+		repairs, err := h.journal.Scrub(ctx)
+		h.damage.Store(&err)
+		if repairs > 0 || err != nil {
+			log.Warn("the scrub found damage; check this disk", "repairs", repairs, "error", err)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/actor/live"
+	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/monitor"
+	"github.com/reprise-grid/reprise/internal/worker"
+)
+
+// defaultMetrics is a free port that only this machine can reach. `reprise cluster --json` shows it.
+const defaultMetrics = "127.0.0.1:0"
+
+// startMonitor watches the node, and serves its metrics and health checks until stop is called.
+func (o *Options) startMonitor(config monitor.Config) (m *monitor.Monitor, stop func(), err error) {
+	listener, err := net.Listen("tcp", cmp.Or(o.Metrics, o.Cluster.Metrics, defaultMetrics))
+	if err != nil {
+		return nil, nil, fmt.Errorf("opening the metrics port: %w; give this node another with --metrics", err)
+	}
+	config.Seeds, config.Release, config.Address = o.seeds(), o.Release, reachableAt(listener.Addr().(*net.TCPAddr))
+	m = monitor.Start(config)
+	server := &http.Server{Handler: m.Handler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+	go func() { _ = server.Serve(listener) }() // It ends only when closed.
+	o.Log.Info("started", "release", o.Release, "metrics", config.Address)
+	return m, func() { server.Close() }, nil
+}
+
+// reachableAt names this machine in place of "all interfaces".
+func reachableAt(address *net.TCPAddr) string {
+	if host, err := os.Hostname(); err == nil && address.IP.IsUnspecified() {
+		return net.JoinHostPort(host, fmt.Sprint(address.Port))
+	}
+	return address.String()
+}
+
+func freeBytes(fs disk.FS) uint64 {
+	free, _ := fs.Free() // A disk that cannot say has none.
+	return uint64(max(free, 0))
+}
+
+func probeWorker(mesh *live.Node, fs disk.FS) func(context.Context, *reprisev1.NodeStatus) {
+	return func(ctx context.Context, status *reprisev1.NodeStatus) {
+		copies, answered := monitor.Ask[int](ctx, mesh, actor.PortMain, worker.CountCopies{})
+		status.Copies, status.DiskFreeBytes = uint32(copies), freeBytes(fs)
+		if !answered {
+			monitor.NotReady(status, "it is too busy to answer")
+		}
+	}
+}

@@ -39,7 +39,8 @@ answer is the same bytes whether or not that replica has compacted.
 Decisions need only the grid, and the control lane is archived whole for that reason: it was 1.4 MB of that run's
 121 MB. A message needs its sender, and the sender's senders, so it costs a replay of the whole grid between two
 checkpoints. On that run, restored, the median job replayed in 237 ms against 11 ms from the log. The logs of the whole
-grid took 40 s against 4 s, because each of 32 shards started replays of its own; readers of one lane now share them.
+grid took 40 s against 4 s, because each of 32 shards started replays of its own; now that readers of one lane share
+them, it takes 6.0 s against 3.4 s.
 
 ## Where a restore ends
 

@@ -58,8 +58,11 @@ Single runs on that data, over TLS, on a busy machine:
 | Whole grid, 64,232 blocks, 156 MB, 70% cached | 7.7 s |
 | The same, all derived | 4.0 s |
 
-Deriving everything beat the partly filled cache, which we did not expect. Replays of the 32 shards run side by side,
-while after the first fetch of a window the cache is asked one shard at a time. Fetching ahead is the next thing to try.
+Deriving everything beat the partly filled cache, which we did not expect. We blamed the fetches, which go to one shard
+at a time after a window's first, and built fetching ahead. It gave 5.3 and 6.1 s against 6.0 and 6.2 s, so we took it
+out again. The likelier cause is that the cluster had been restarted, which loses each cache's last page: every shard
+then misses its last few blocks, and their replays start one after another. A query that stops short of those pages took
+1.4 and 1.3 s with 70% cached, against 2.1 s twice with nothing cached.
 Derived blocks are not written back to the cache, so a second query pays again.
 
 Decoding every record only for the server to encode it again is avoided too. A block is already protobuf, so for binary

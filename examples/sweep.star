@@ -1,0 +1,39 @@
+# Sweeps the angle of a rotation, with the points shared among several devices.
+#
+#   reprise submit examples/sweep.star --wait
+#
+# The chance of reading 1 is sin²(theta / 2).
+
+RABI = """
+OPENQASM 3.0;
+input float[64] theta;
+qubit q;
+bit c;
+rx(theta) q;
+c = measure q;
+"""
+
+SHOTS = 2000
+
+def scan(angles):
+    window = book("quantum", 2.0)
+    if not window.ok:
+        fail("no window:", window.error)
+    points = []
+    for theta in angles:
+        outcome = run(window, RABI, shots = SHOTS, inputs = {"theta": theta})
+        if not outcome.ok:
+            fail("no result:", outcome.error)
+        points.append([theta, outcome.value["counts"].get("1", 0) / SHOTS])
+    release(window)
+    return points
+
+def main(args):
+    count, devices = args.get("points", 16), args.get("devices", 2)
+    angles = [math.tau * i / count for i in range(count)]
+    for i in range(devices):
+        spawn(scan, angles[i::devices], domain = "quantum", watch = True)
+    points = sorted([point for _ in range(devices) for point in recv(kind = "exit").value])
+    emit_each("theta", [theta for theta, _ in points])
+    emit_each("excited", [share for _, share in points])
+    return {"points": points}

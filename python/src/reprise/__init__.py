@@ -1,0 +1,43 @@
+"""The Python client of Reprise. Start with :func:`connect`, or with :mod:`reprise.qiskit`."""
+
+from .admin import Admin
+from .client import Client, connect
+from .config import Config
+from .errors import ApiError, ConfigError, DeviceError, JobEnded, JobFailed, NotFound, RepriseError, Unavailable
+from .job import Job
+from .messages import Connection, Reply
+from .records import Record
+from .session import Batch, Command, Outcome, Session, Window
+from .views import Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
+
+__all__ = [
+    "Admin",
+    "ApiError",
+    "Batch",
+    "Client",
+    "Command",
+    "Config",
+    "ConfigError",
+    "Connection",
+    "Device",
+    "DeviceError",
+    "Divergence",
+    "Fault",
+    "Job",
+    "JobEnded",
+    "JobFailed",
+    "NotFound",
+    "Outcome",
+    "Record",
+    "Replay",
+    "Reply",
+    "RepriseError",
+    "Reservation",
+    "Session",
+    "State",
+    "Status",
+    "Unavailable",
+    "Usage",
+    "Window",
+    "connect",
+]

@@ -1,0 +1,208 @@
+"""Speaks the Connect protocol in JSON, and fails over between journal nodes.
+
+Everything sent through here must be safe to repeat, since a request that failed may have been saved.
+"""
+
+import json
+import random
+import ssl
+import struct
+import time
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager
+
+import httpx
+
+from ._wire import Json
+from .config import Config
+from .errors import ApiError, ConfigError, NotFound, Unavailable
+
+_FRAME_HEADER = struct.Struct(">BI")
+_END_OF_STREAM = 2
+_TRANSIENT_CODES = frozenset({"unavailable", "aborted", "deadline_exceeded", "canceled"})
+# A healthy node answers in milliseconds, so a silent one is soon left. The wait doubles with each
+# round of silence, so that a slow cluster still gets to finish.
+_FIRST_PATIENCE_S = 2.0
+_MIN_PAUSE_S, _MAX_PAUSE_S = 0.005, 0.25
+
+
+class Transient(Exception):
+    """The same request may yet succeed, here or at another node."""
+
+    def __init__(self, message: str, pause_s: float | None = None) -> None:
+        super().__init__(message)
+        self.pause_s = pause_s
+
+
+RETRYABLE = (Transient, httpx.TransportError)
+
+
+class Transport:
+    """The connections of one client. It is safe for concurrent use."""
+
+    def __init__(self, config: Config, user: str | None, retry_for_s: float) -> None:
+        try:
+            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            tls.load_verify_locations(cadata=config.ca)
+        except (ssl.SSLError, ValueError, TypeError) as error:
+            raise ConfigError(f'"ca" is not a PEM certificate ({error}); copy client.json again') from error
+        headers = {b"Authorization": f"Bearer {config.token}".encode(), b"Accept-Encoding": b"identity"}
+        if user is not None:
+            headers[b"Reprise-User"] = user.encode()
+        # Each open stream holds a connection, so the pool has no limit of its own.
+        self._http = httpx.Client(verify=tls, headers=headers, limits=httpx.Limits(max_keepalive_connections=32))
+        self.endpoints = config.endpoints
+        self.retry_for_s = retry_for_s
+        self.preferred = 0
+        self.reached = False
+
+    def close(self) -> None:
+        self._http.close()
+
+    @property
+    def closed(self) -> bool:
+        return self._http.is_closed
+
+    def call(self, method: str, request: Json, takes_s: float = 0) -> Json:
+        """Makes a unary call, for which a healthy node may need ``takes_s`` seconds."""
+        body, attempts = _encode(request), Attempts(self, takes_s)
+        while True:
+            try:
+                with self._post(method, "application/json", body, attempts) as response:
+                    answer: Json = json.loads(response.read())
+                    return answer
+            except RETRYABLE as error:
+                attempts.failed(error)
+
+    def stream(self, method: str, request: Callable[[], Json], takes_s: float = 0) -> Generator[Json, None, None]:
+        """Yields a stream's responses. Whenever it breaks, ``request`` says where to go on."""
+        attempts = Attempts(self, takes_s)
+        while True:
+            try:
+                with self.open_stream(method, request(), attempts) as response:
+                    for message in read_frames(response):
+                        yield message
+                        attempts.progressed()
+                return
+            except RETRYABLE as error:
+                attempts.failed(error)
+
+    @contextmanager
+    def open_stream(self, method: str, request: Json, attempts: "Attempts") -> Iterator[httpx.Response]:
+        body = _encode(request)
+        with self._post(method, "application/connect+json", _FRAME_HEADER.pack(0, len(body)) + body, attempts) as got:
+            yield got
+
+    @contextmanager
+    def _post(self, method: str, content_type: str, body: bytes, attempts: "Attempts") -> Iterator[httpx.Response]:
+        url = f"{attempts.endpoint.rstrip('/')}/reprise.v1.RepriseService/{method}"
+        headers = {"Content-Type": content_type}
+        with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
+            self.reached = True
+            if response.status_code != httpx.codes.OK:
+                raise _refusal(_error_of(response), response.headers.get("Retry-After-Ms"))
+            yield response
+
+
+class Attempts:
+    """Chooses the node and the pace for each attempt of one call, and ends them in time."""
+
+    def __init__(self, transport: Transport, takes_s: float) -> None:
+        self._transport = transport
+        self._takes_s = takes_s
+        self._node = transport.preferred
+        self.progressed()
+
+    def progressed(self) -> None:
+        self._failures = self._silences = 0
+        self._give_up_at = time.monotonic() + self._transport.retry_for_s + self._takes_s
+
+    @property
+    def endpoint(self) -> str:
+        return self._transport.endpoints[self._node]
+
+    @property
+    def timeout(self) -> httpx.Timeout:
+        patience = _FIRST_PATIENCE_S * 2 ** (self._silences // len(self._transport.endpoints))
+        left = max(self._give_up_at - time.monotonic(), _MAX_PAUSE_S)
+        return httpx.Timeout(min(patience, left), read=min(patience + self._takes_s, left))
+
+    def failed(self, error: Exception) -> None:
+        """Returns when it is time for the next attempt, or raises why there is none."""
+        transport, nodes = self._transport, len(self._transport.endpoints)
+        cause = f"{self.endpoint}: {error or type(error).__name__}"
+        if _is_untrusted(error):
+            raise ConfigError(f"{cause}; the configuration is another cluster's, or is out of date") from error
+        self._failures += 1
+        self._silences += isinstance(error, httpx.TimeoutException)
+        if self._failures >= 2 * nodes and not transport.reached:
+            advice = "start it with `reprise up`, or check REPRISE_CONFIG"
+            raise Unavailable("unavailable", f"cannot reach the cluster ({cause}); {advice}") from None
+        pause = self._pause(error)
+        if time.monotonic() + pause >= self._give_up_at:
+            advice = "`reprise cluster` shows what is unhealthy"
+            raise Unavailable(
+                "unavailable", f"gave up after {transport.retry_for_s:g} s ({cause}); {advice}"
+            ) from None
+        self._node = transport.preferred = (self._node + 1) % nodes
+        time.sleep(pause)
+
+    def _pause(self, error: Exception) -> float:
+        if isinstance(error, Transient) and error.pause_s is not None:
+            return error.pause_s * random.uniform(1, 1.25)
+        beyond_first_round = self._failures - len(self._transport.endpoints)
+        if beyond_first_round < 0:
+            return 0
+        return min(_MIN_PAUSE_S * (1 << min(beyond_first_round, 8)), _MAX_PAUSE_S) * random.uniform(0.5, 1)
+
+
+def read_frames(response: httpx.Response) -> Iterator[Json]:
+    """Yields the messages of a streaming response, and raises its error."""
+    buffer, ended = bytearray(), False
+    for chunk in response.iter_raw():
+        buffer += chunk
+        while len(buffer) >= _FRAME_HEADER.size:
+            flags, size = _FRAME_HEADER.unpack_from(buffer)
+            end = _FRAME_HEADER.size + size
+            if len(buffer) < end:
+                break
+            message = json.loads(buffer[_FRAME_HEADER.size : end])
+            del buffer[:end]
+            if not flags & _END_OF_STREAM:
+                yield message
+            elif "error" in message:
+                raise _refusal(message["error"], message.get("metadata", {}).get("Retry-After-Ms", [None])[0])
+            else:
+                # Reading on to the body's end lets the connection be used again.
+                ended = True
+    if not ended:
+        raise Transient("the stream broke off")
+
+
+def _encode(request: Json) -> bytes:
+    return json.dumps(request, separators=(",", ":"), ensure_ascii=False).encode()
+
+
+def _error_of(response: httpx.Response) -> Json:
+    if response.headers.get("Content-Type", "").startswith("application/json"):
+        error: Json = json.loads(response.read())
+        return error
+    # A load balancer answered, or something that is no journal node.
+    code = "unavailable" if response.is_server_error else "unimplemented"
+    return {"code": code, "message": f"HTTP {response.status_code} from {response.url}"}
+
+
+def _refusal(error: Json, retry_after_ms: str | None) -> Exception:
+    code = error.get("code", "unknown")
+    message = str(error.get("message", code))
+    if retry_after_ms is not None:
+        return Transient(message, int(retry_after_ms) / 1000)
+    if code in _TRANSIENT_CODES:
+        return Transient(message)
+    return NotFound(code, message) if code == "not_found" else ApiError(code, message)
+
+
+def _is_untrusted(error: BaseException | None) -> bool:
+    while error is not None and not isinstance(error, ssl.SSLCertVerificationError):
+        error = error.__cause__ or error.__context__
+    return error is not None

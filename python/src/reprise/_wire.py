@@ -1,0 +1,83 @@
+"""Converts between Python's values and the API's JSON."""
+
+import base64
+import json
+import math
+import time
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+Json = dict[str, Any]
+Seconds = float | timedelta
+
+MAX_PAYLOAD_BYTES = 4 << 20
+
+
+def encode_json(value: object) -> str:
+    """Encodes a value as programs read it. NumPy's arrays and numbers become plain ones."""
+    return json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain)
+
+
+def _plain(value: object) -> object:
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    raise TypeError(f"a {type(value).__name__} cannot be sent; use numbers, strings, lists and dicts")
+
+
+def encode_payload(value: object) -> dict[str, str]:
+    content = value if isinstance(value, bytes) else encode_json(value).encode()
+    if len(content) > MAX_PAYLOAD_BYTES:
+        raise ValueError(f"a message of {len(content)} bytes is over the limit of {MAX_PAYLOAD_BYTES}; split it")
+    return {"raw": base64.b64encode(content).decode()} if isinstance(value, bytes) else {"json": content.decode()}
+
+
+def decode_payload(payload: Json | None) -> Any:
+    match payload:
+        case {"json": text}:
+            return json.loads(text)
+        case {"raw": text}:
+            return base64.b64decode(text)
+    return None
+
+
+def enum_name(value: str | None, prefix: str) -> str | None:
+    return value.removeprefix(prefix).lower() if value else None
+
+
+def in_utc(moment: datetime) -> datetime:
+    if moment.utcoffset() is None:
+        raise ValueError(f"{moment} has no time zone; give it a tzinfo, or call .astimezone() for local time")
+    return moment.astimezone(UTC)
+
+
+def parse_time(text: str | None) -> datetime | None:
+    return datetime.fromisoformat(text) if text else None
+
+
+def seconds_of(length: Seconds) -> float:
+    seconds = length.total_seconds() if isinstance(length, timedelta) else float(length)
+    if not 0 <= seconds < math.inf:
+        raise ValueError(f"{length} is not a length of time; give 0 seconds or more")
+    return seconds
+
+
+def encode_duration(length: Seconds) -> str:
+    return f"{seconds_of(length):.9f}s"
+
+
+def parse_duration(text: str | None) -> timedelta:
+    return timedelta(seconds=float((text or "0s").removesuffix("s")))
+
+
+class Deadline:
+    """The end of a wait. A timeout of None never ends."""
+
+    def __init__(self, timeout: Seconds | None) -> None:
+        self._end = math.inf if timeout is None else time.monotonic() + seconds_of(timeout)
+
+    def remaining(self, at_most: float) -> float:
+        return max(0.0, min(at_most, self._end - time.monotonic()))
+
+    @property
+    def passed(self) -> bool:
+        return time.monotonic() >= self._end

@@ -1,0 +1,45 @@
+"""What only operators may do."""
+
+import secrets
+from collections.abc import Sequence
+from datetime import datetime
+
+from ._transport import Transport
+from ._wire import Seconds, encode_duration, in_utc, seconds_of
+
+
+class Admin:
+    """Shares out device time, and controls simulated devices. A ``device`` may be a whole provider."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def set_quota(self, project: str, allowance: Seconds, *, period: Seconds = 0, members: Sequence[str] = ()) -> None:
+        """Sets the device time that a project may book in each period, or with no period, in all."""
+        amounts = {"allowance": encode_duration(allowance), "period": encode_duration(period)}
+        self._transport.call("SetQuota", {"quota": {"project": project, "members": members} | amounts})
+
+    def remove_quota(self, project: str) -> None:
+        self._transport.call("SetQuota", {"quota": {"project": project}, "remove": True})
+
+    def add_maintenance(self, device: str, start: datetime, end: datetime, *, name: str | None = None) -> str:
+        """Keeps new bookings off a device, and returns the name by which to undo that."""
+        name = name or secrets.token_hex(4)
+        span = {"start": in_utc(start).isoformat(), "end": in_utc(end).isoformat()}
+        self._transport.call("SetMaintenance", {"requestId": name, "device": device} | span)
+        return name
+
+    def remove_maintenance(self, device: str, name: str) -> None:
+        self._transport.call("SetMaintenance", {"requestId": name, "device": device})
+
+    def fail(self, device: str, seconds: Seconds = 0) -> None:
+        """Takes a simulated device down for that long, or until it is restored."""
+        for_ms = round(seconds_of(seconds) * 1000)
+        self._transport.call("ControlDevice", {"target": device, "action": "fail", "forMs": for_ms})
+
+    def restore(self, device: str) -> None:
+        self._transport.call("ControlDevice", {"target": device, "action": "restore"})
+
+    def tune(self, device: str, **settings: float) -> None:
+        """Changes a simulated device's settings, such as ``readout_error``."""
+        self._transport.call("ControlDevice", {"target": device, "action": "set", "settings": settings})

@@ -1,0 +1,201 @@
+"""The entry point: a client of one cluster."""
+
+import os
+import re
+import secrets
+from collections.abc import Iterator, Mapping, Sequence
+from datetime import datetime
+from importlib.resources import files
+from pathlib import Path
+from typing import Literal, Self, TypedDict, Unpack
+
+from ._transport import Transport
+from ._wire import Json, Seconds, encode_json, in_utc, seconds_of
+from .admin import Admin
+from .config import Config
+from .errors import DeviceError, JobFailed, NotFound
+from .job import Job
+from .session import Batch, Session
+from .views import Device, Fault, Reservation, State, Status, Usage
+
+_SESSION_PROGRAM = "session.star"
+_PAGE = 1000
+_LARGEST_PAGE = 10_000
+
+
+class JobOptions(TypedDict, total=False):
+    """The fields of the API's JobSpec."""
+
+    name: str
+    parts: int
+    on_fault: Literal["retry", "abort", "abort_owner"]
+    group: str
+    project: str
+    serves: str
+    allow: Sequence[str]
+    links: Sequence[str]
+    replaces: int
+    spare_time: bool
+    seed: int
+    shared_with: Sequence[str]
+    millicores: int
+    memory_mib: int
+
+
+def connect(
+    config: Config | str | os.PathLike[str] | None = None, *, user: str | None = None, retry_for: Seconds = 30
+) -> "Client":
+    """Returns a client of the cluster in a client.json; see :meth:`Config.load`.
+
+    An operator may act for a ``user``. A call that keeps failing is given up after ``retry_for``.
+    """
+    return Client(Transport(config if isinstance(config, Config) else Config.load(config), user, seconds_of(retry_for)))
+
+
+class Client:
+    """A connection to a cluster, from :func:`connect`. It is safe for concurrent use."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self.admin = Admin(transport)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections. Jobs and sessions run on."""
+        self._transport.close()
+
+    def submit(
+        self,
+        path: str | os.PathLike[str] | None = None,
+        args: Mapping[str, object] | None = None,
+        *,
+        source: str | None = None,
+        request_id: str | None = None,
+        **options: Unpack[JobOptions],
+    ) -> Job:
+        """Starts a job from a Starlark file, or from ``source``. Raises JobFailed if it is refused.
+
+        Retries make one job. To get that across restarts of this process too, pass a ``request_id``.
+        """
+        if path is not None and source is None:
+            filename, source = Path(path).name, Path(path).read_text(encoding="utf-8-sig")
+        elif path is None and source is not None:
+            filename = "main.star"
+        else:
+            raise TypeError("give either the path of a program, or source=")
+        return self._submit(filename, source, args or {}, request_id, options)
+
+    def _submit(
+        self, filename: str, source: str, args: Mapping[str, object], request_id: str | None, options: JobOptions
+    ) -> Job:
+        if unknown := options.keys() - JobOptions.__optional_keys__:
+            raise TypeError(f"{min(unknown)} is not an option; use {', '.join(JobOptions.__annotations__)}")
+        spec: Json = {"name": Path(filename).stem, **options, "args_json": encode_json(dict(args))}
+        spec["on_fault"] = "ON_FAULT_" + options.get("on_fault", "retry").upper()
+        request = {"requestId": request_id or secrets.token_hex(16), "filename": filename, "source": source}
+        status = Status._parse(self._transport.call("Submit", request | {"spec": spec})["job"])
+        if status.state == State.REFUSED:
+            raise JobFailed(status)
+        return Job(self._transport, status)
+
+    def job(self, id: int) -> Job:
+        """Finds a job again, running or long ended."""
+        return Job(self._transport, Status._parse(self._transport.call("GetJob", {"job": id})["job"]))
+
+    def jobs(self, *, owner: str = "", live_only: bool = False) -> Iterator[Status]:
+        """Yields the jobs that the caller may see, newest first."""
+        return map(Status._parse, self._pages("ListJobs", "jobs", {"owner": owner, "liveOnly": live_only}))
+
+    def session(
+        self,
+        device: str = "quantum",
+        seconds: Seconds = 60,
+        *,
+        idle: Seconds = 30,
+        expire: Seconds = 3600,
+        **options: Unpack[JobOptions],
+    ) -> Session:
+        """Opens a session on a device, or on any of the domain ``quantum`` or ``analog``.
+
+        From its first command it holds a window of ``seconds``, and books another whenever one ends or
+        is revoked. After ``idle`` without a request it detaches: it gives the window back until the next
+        request. After ``expire`` more, it ends.
+        """
+        rules = {"renew": True, "at": None, "idle": seconds_of(idle), "expire": seconds_of(expire)}
+        return self._open_session(device, seconds, rules, options)
+
+    def book(
+        self,
+        device: str,
+        seconds: Seconds,
+        *,
+        at: datetime | None = None,
+        expire: Seconds = 60,
+        **options: Unpack[JobOptions],
+    ) -> Session:
+        """Books the next free window, or the one that starts ``at``. Raises DeviceError if it is refused.
+
+        The session keeps that one window to its end, used or not, and never books another.
+        """
+        rules = {"renew": False, "at": at and in_utc(at).timestamp(), "expire": seconds_of(expire)}
+        session = self._open_session(device, seconds, rules, options)
+        try:
+            session.hold()
+        except (DeviceError, KeyboardInterrupt):
+            session.cancel()
+            raise
+        return session
+
+    def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
+        if seconds_of(seconds) == 0:
+            raise ValueError("a window needs more than 0 seconds")
+        domain = device if device in ("quantum", "analog") else self.device(device).domain
+        args = {"device": device, "domain": domain, "seconds": seconds_of(seconds), **rules}
+        source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
+        return Session(self._transport, self._submit(_SESSION_PROGRAM, source, args, None, options), reattached=False)
+
+    def attach(self, id: int) -> Session:
+        """Finds a session again, to go on with it or to read its batches."""
+        return Session(self._transport, self.job(id), reattached=True)
+
+    def batch(self, id: str) -> Batch:
+        """Finds a batch again, finished or not."""
+        parts = re.fullmatch(r"([0-9]+)-([0-9a-f]+)", id)
+        if not parts:
+            raise ValueError(f"{id!r} is not the id of a batch, which looks like '12-9f3c0d1e5a7b'")
+        session, tag = self.attach(int(parts[1])), int(parts[2], 16)
+        return Batch(session, tag, session._answers(tag))
+
+    def devices(self) -> list[Device]:
+        return [Device._parse(device) for device in self._transport.call("ListDevices", {}).get("devices", ())]
+
+    def device(self, name: str) -> Device:
+        devices = {device.name: device for device in self.devices()}
+        if name not in devices:
+            raise NotFound("not_found", f"there is no device {name!r}; Client.devices() lists them")
+        return devices[name]
+
+    def reservations(self, *, device: str = "", job: int = 0) -> list[Reservation]:
+        """Reads the calendar, maintenance included, up to 10,000 entries."""
+        response = self._transport.call("ListReservations", {"device": device, "job": job, "limit": _LARGEST_PAGE})
+        return [Reservation._parse(entry) for entry in response.get("reservations", ())]
+
+    def usage(self) -> dict[str, Usage]:
+        """Reads the quotas of the caller's projects, by name. A project without a quota is not listed."""
+        listed = map(Usage._parse, self._transport.call("ListUsage", {}).get("usage", ()))
+        return {usage.project: usage for usage in listed}
+
+    def faults(self, *, job: int = 0) -> Iterator[Fault]:
+        """Yields faults, or those whose scope names a job, newest first."""
+        return map(Fault._parse, self._pages("ListFaults", "faults", {"job": job}))
+
+    def _pages(self, method: str, field: str, request: Json) -> Iterator[Json]:
+        before = 0
+        while page := self._transport.call(method, request | {"before": before, "limit": _PAGE}).get(field):
+            yield from page
+            before = page[-1]["id"]

@@ -1,0 +1,69 @@
+"""The errors that this package raises, besides ValueError, TypeError and TimeoutError."""
+
+from .views import Status
+
+
+class RepriseError(Exception):
+    """The base of all the others."""
+
+
+class ConfigError(RepriseError):
+    """The client configuration is missing or wrong."""
+
+
+class ApiError(RepriseError):
+    """The cluster refused a request. ``code`` is the API's, such as ``invalid_argument``."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+class NotFound(ApiError):
+    """There is no such thing, or it is another researcher's."""
+
+
+class Unavailable(ApiError):
+    """Retries ran out. The request may or may not have been saved."""
+
+
+class JobEnded(RepriseError):
+    """The job is over, so what was waited for will never come."""
+
+    def __init__(self, status: Status) -> None:
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        cause = self.status.error or self.status.reason
+        return f"job {self.status.id} has ended ({self.status.state})" + (f": {cause}" if cause else "")
+
+
+class JobFailed(JobEnded):
+    """The job was refused, or ended in any state but succeeded."""
+
+
+class DeviceError(RepriseError):
+    """A booking or a command failed. ``error`` is what a program would see, such as ``quota``."""
+
+    def __init__(self, what: str, error: str) -> None:
+        super().__init__(what, error)
+        self.error = error
+
+    def __str__(self) -> str:
+        advice = _ADVICE.get(self.error)
+        return f"{self.args[0]}: {self.error}" + (f" ({advice})" if advice else "")
+
+
+_ADVICE = {
+    "quota": "the project has too little device time left; see Client.usage(), or book fewer seconds",
+    "time_taken": "that time is booked or under maintenance; see Client.reservations()",
+    "late": "the stated time has passed, or is less than 50 ms away",
+    "no_such_device": "see Client.devices()",
+    "window_ended": "the window closed first; book more seconds",
+    "revoked": "a device fault took the window; see Client.faults()",
+}

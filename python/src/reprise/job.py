@@ -1,0 +1,97 @@
+"""A handle on a job."""
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+from ._transport import Transport
+from ._wire import Deadline, Json, Seconds
+from .errors import JobFailed, RepriseError
+from .messages import Connection, Sender
+from .records import LogReader, Record, records_of
+from .views import Replay, State, Status
+
+if TYPE_CHECKING:
+    import pyarrow
+
+# A wait is cut into polls of this length, which bounds how long a silent node goes unnoticed.
+_POLL_S = 2.0
+# A replay may queue behind others before it reports any progress.
+_REPLAY_QUEUE_S = 60.0
+
+
+class Job:
+    """A job in the cluster. It runs on without this object, and ``Client.job(id)`` finds it again."""
+
+    def __init__(self, transport: Transport, status: Status) -> None:
+        self._transport = transport
+        self._status = status
+        self._sender = Sender(transport, status.id)
+        self.id = status.id
+
+    def __repr__(self) -> str:
+        return f"<Job {self.id} {self._status.name!r}>"
+
+    def status(self) -> Status:
+        """Reads the job's present state."""
+        return self._update("GetJob")
+
+    def wait(self, timeout: Seconds | None = None) -> Status:
+        """Waits for a final state. A TimeoutError leaves the job running."""
+        deadline = Deadline(timeout)
+        while not self._status.state.final:
+            wait_s = deadline.remaining(_POLL_S)
+            status = self._update("GetJob", {"waitMs": round(wait_s * 1000)}, wait_s)
+            if deadline.passed and not status.state.final:
+                waiting = f", and waits for {status.waiting_for}" if status.waiting_for else ""
+                raise TimeoutError(f"job {self.id} is still {status.state}{waiting}")
+        return self._status
+
+    def result(self, timeout: Seconds | None = None) -> Any:
+        """Waits, and returns what ``main`` returned. Raises JobFailed unless the job succeeded."""
+        status = self.wait(timeout)
+        if status.state != State.SUCCEEDED:
+            raise JobFailed(status)
+        return status.result
+
+    def cancel(self) -> Status:
+        """Stops the job. It reads ``cancelling`` until every part has stopped, and may yet succeed."""
+        return self._update("Cancel")
+
+    def finish(self) -> Status:
+        """Lets the job drain, and then sends its processes ``finish``."""
+        return self._update("Finish")
+
+    def share(self, *researchers: str) -> Status:
+        """Lets others read, message, cancel and replay the job."""
+        return self._update("Share", {"with": researchers})
+
+    def send(self, value: object, *, part: int = 0, key: int = 0, tag: int = 0) -> None:
+        """Sends a message that wants no reply, and returns once it is saved."""
+        self._sender.send([value], part, key, tag, want_reply=False)
+
+    def connect(self, part: int = 0) -> Connection:
+        """Opens a two-way connection to one part."""
+        return Connection(self._transport, self.id, part, self.status)
+
+    def records(self, *kinds: str, follow: bool = False) -> Iterator[Record]:
+        """Yields the job's records so far, of these kinds or all. With ``follow``, goes on until it ends."""
+        for block in LogReader(self._transport, self.id, kinds).blocks(follow=follow):
+            yield from records_of(block)
+
+    def telemetry(self, *names: str) -> "pyarrow.Table":
+        """Returns what the job has emitted so far, under these names or any. Needs pyarrow."""
+        from ._arrow import table_of
+
+        return table_of(LogReader(self._transport, self.id, ["telemetry"]).blocks(), names)
+
+    def replay(self) -> Replay:
+        """Runs the job again from the journal, without devices, and compares it with the live run."""
+        *_, verdict = {}, *self._transport.stream("ReplayJob", lambda: {"job": self.id}, _REPLAY_QUEUE_S)
+        if not verdict.get("done"):
+            raise RepriseError(f"the replay of job {self.id} ended without a verdict; try it again")
+        return Replay._parse(verdict)
+
+    def _update(self, method: str, request: Json | None = None, takes_s: float = 0) -> Status:
+        response = self._transport.call(method, {"job": self.id} | (request or {}), takes_s)
+        self._status = status = Status._parse(response["job"])
+        return status

@@ -1,0 +1,108 @@
+"""The BackendV2."""
+
+import copy
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any, Self, Unpack
+
+from qiskit import QuantumCircuit
+from qiskit.circuit import get_control_flow_name_mapping
+from qiskit.circuit.library import get_standard_gate_name_mapping
+from qiskit.providers import BackendV2, Options
+from qiskit.transpiler import Target
+
+from .._wire import Seconds
+from ..client import Client, JobOptions, connect
+from ..errors import NotFound
+from ..session import Session
+from .export import command_of
+from .job import RepriseJob
+
+
+def get_backend(
+    device: str = "quantum", *, client: Client | None = None, seconds: Seconds = 60, **options: Unpack[JobOptions]
+) -> "RepriseBackend":
+    """Returns a backend for one quantum device, or for whichever is free first.
+
+    It books windows of ``seconds``, and gives back what it does not use. ``options`` apply to its jobs.
+    """
+    return RepriseBackend(client or connect(), device, seconds, options)
+
+
+class RepriseBackend(BackendV2):
+    """Each ``run`` books its own time, unless the backend comes from :meth:`session`."""
+
+    def __init__(self, client: Client, device: str, seconds: Seconds, job_options: JobOptions) -> None:
+        super().__init__(
+            name=f"reprise:{device}", description="A quantum device of a Reprise grid", backend_version="1"
+        )
+        sizes = [
+            each.size for each in client.devices() if each.domain == "quantum" and device in ("quantum", each.name)
+        ]
+        if not sizes:
+            raise NotFound("not_found", f"there is no quantum device {device!r}; Client.devices() lists them")
+        self._target = _target(min(sizes))
+        self._device = device
+        self._seconds = seconds
+        self._job_options = job_options
+        self.client = client
+        self.held: Session | None = None
+        """The session in which this backend runs, if any."""
+
+    @classmethod
+    def _default_options(cls) -> Options:
+        return Options(shots=1024, memory=False, seed_simulator=None)
+
+    @property
+    def target(self) -> Target:
+        return self._target
+
+    @property
+    def max_circuits(self) -> None:
+        return None
+
+    def __deepcopy__(self, memo: dict[int, object]) -> Self:
+        """Libraries copy backends with their settings. The copy shares the connections."""
+        twin = copy.copy(self)
+        twin._options = copy.deepcopy(self.options, memo)
+        return twin
+
+    @contextmanager
+    def session(self, *, idle: Seconds = 30, expire: Seconds = 3600) -> Iterator[Self]:
+        """Yields a backend whose runs share one reservation; see ``Client.session``."""
+        with self.client.session(self._device, self._seconds, idle=idle, expire=expire, **self._job_options) as session:
+            bound = copy.deepcopy(self)
+            bound.held = session
+            yield bound
+
+    def run(self, run_input: QuantumCircuit | Iterable[QuantumCircuit], **options: Any) -> RepriseJob:
+        """Submits circuits, with the options ``shots`` and ``memory``."""
+        if unknown := options.keys() - set(self.options):
+            raise TypeError(f"{min(unknown)} is not an option of this backend; use shots or memory")
+        chosen = dict(self.options) | {name: value for name, value in options.items() if value is not None}
+        if chosen["seed_simulator"] is not None:
+            raise ValueError("a device cannot be seeded; to see the same samples again, use retrieve_job")
+        circuits = [run_input] if isinstance(run_input, QuantumCircuit) else list(run_input)
+        commands = [command_of(circuit) for circuit in circuits]
+        session = self.held or self.client.session(self._device, self._seconds, expire=60, **self._job_options)
+        try:
+            batch = session.submit(commands, shots=chosen["shots"], stream=bool(chosen["memory"]))
+        finally:
+            if session is not self.held:
+                session.close()
+        return RepriseJob(self, batch, [circuit.metadata for circuit in circuits])
+
+    def retrieve_job(self, job_id: str) -> RepriseJob:
+        """Finds a job again by its ``job_id()``. The circuits' ``metadata`` is not kept."""
+        return RepriseJob(self, self.client.batch(job_id))
+
+
+def _target(qubits: int) -> Target:
+    """Every standard gate, between any qubits."""
+    target = Target(num_qubits=qubits)
+    for name, gate in get_standard_gate_name_mapping().items():
+        if name != "global_phase":
+            target.add_instruction(gate, name=name)
+    for name, operation in get_control_flow_name_mapping().items():
+        target.add_instruction(operation, name=name)
+    return target

@@ -1,0 +1,55 @@
+"""Turns a circuit into a command."""
+
+from qiskit import QuantumCircuit, qasm3
+from qiskit.circuit import ControlFlowOp, ForLoopOp
+
+from .._wire import Json
+from ..session import Command
+
+
+def command_of(circuit: QuantumCircuit) -> Command:
+    """The label holds what is needed to read the outcome, so that any process can retrieve it."""
+    if not isinstance(circuit, QuantumCircuit):
+        raise TypeError(f"a backend runs QuantumCircuits, not a {type(circuit).__name__}")
+    if circuit.num_parameters:
+        names = ", ".join(parameter.name for parameter in circuit.parameters[:5])
+        raise ValueError(f"circuit {circuit.name!r} has unbound parameters ({names}); call assign_parameters")
+    try:
+        text = qasm3.dumps(_with_listed_countdowns(circuit), allow_aliasing=True)
+    except qasm3.QASM3ExporterError as error:
+        raise ValueError(f"circuit {circuit.name!r} cannot run as it is ({error}); transpile it first") from error
+    label: Json = {
+        "name": circuit.name,
+        "creg_sizes": [[register.name, register.size] for register in circuit.cregs],
+        "memory_slots": circuit.num_clbits,
+    }
+    declared = _declaration_order(circuit)
+    if declared != sorted(declared):
+        label["declared"] = declared
+    return Command(text, label=label)
+
+
+def _declaration_order(circuit: QuantumCircuit) -> list[int]:
+    """The index of each classical bit, in the order in which the exporter declares them."""
+    places = [circuit.find_bit(bit) for bit in circuit.clbits]
+    if any(len(place.registers) > 1 for place in places):
+        return [place.index for place in places]
+    loose = [place.index for place in places if not place.registers]
+    return loose + [circuit.find_bit(bit).index for register in circuit.cregs for bit in register]
+
+
+def _with_listed_countdowns(circuit: QuantumCircuit) -> QuantumCircuit:
+    """Qiskit 2.5 exports a descending range with two passes too many. It exports a list correctly."""
+    if not circuit.has_control_flow_op():
+        return circuit
+    fixed = circuit.copy_empty_like()
+    for instruction in circuit.data:
+        operation = instruction.operation
+        if isinstance(operation, ControlFlowOp):
+            operation = operation.replace_blocks([_with_listed_countdowns(block) for block in operation.blocks])
+        if isinstance(operation, ForLoopOp):
+            indices, variable, body = operation.params
+            if isinstance(indices, range) and indices.step < 0:
+                operation = ForLoopOp(tuple(indices), variable, body)
+        fixed.append(instruction.replace(operation=operation))
+    return fixed

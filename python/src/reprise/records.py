@@ -1,0 +1,94 @@
+"""Reads a job's verified records."""
+
+import re
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from datetime import datetime
+from functools import cache
+from typing import Any
+
+from ._transport import Transport
+from ._wire import Json, decode_payload
+
+# A node that derives records again may be silent for this long.
+_DERIVING_S = 3.0
+
+# JSON carries 64-bit numbers as text.
+_INTEGERS = frozenset(
+    {"address", "cell", "command", "end", "epoch", "fault", "fingerprint", "id", "job", "number", "parent"}
+    | {"process", "reservation", "sender", "start", "supervisor", "tag", "ints"}
+)
+_PAYLOADS = frozenset({"payload", "result", "value"})
+_ENUMS = frozenset({"action", "domain", "error", "kind", "reason", "state"})
+_ENUM_VALUE = re.compile(r"(?:MESSAGE_KIND|JOB_STATE|ACTION|DOMAIN|KIND|REASON)_([A-Z_]+)")
+
+
+@dataclass(frozen=True)
+class Record:
+    """One thing that a job did.
+
+    ``kind`` and the keys of ``fields`` are the names in record.proto. As there, a field that is 0,
+    false or empty is left out. Enums are in lower case, and payloads are decoded.
+    """
+
+    epoch: int
+    time: datetime
+    part: int
+    kind: str
+    fields: dict[str, Any]
+
+
+class LogReader:
+    """Reads a job's blocks once each and in order, however often the stream breaks."""
+
+    def __init__(self, transport: Transport, job: int, kinds: Sequence[str]) -> None:
+        self._transport = transport
+        self._query = {"job": job, "kinds": list(kinds)}
+        self.through_epoch = 0
+        """Everything up to and including this epoch has been read."""
+
+    def blocks(self, through_epoch: int = 0, follow: bool = False) -> Iterator[Json]:
+        """Reads on to an epoch; with 0, to the latest verified one, or with ``follow``, to the job's end."""
+        # The blocks of an epoch can span responses, and a stream resumes only between epochs.
+        held: list[Json] = []
+
+        def request() -> Json:
+            held.clear()
+            return self._query | {"fromEpoch": self.through_epoch + 1, "throughEpoch": through_epoch, "follow": follow}
+
+        if 0 < through_epoch <= self.through_epoch:
+            return
+        for response in self._transport.stream("Logs", request, _DERIVING_S):
+            held += response.get("blocks", ())
+            complete = int(response.get("throughEpoch", 0))
+            yield from (block for block in held if int(block["epoch"]) <= complete)
+            held[:] = (block for block in held if int(block["epoch"]) > complete)
+            self.through_epoch = max(self.through_epoch, complete)
+            if 0 < through_epoch <= complete:
+                return
+
+
+def records_of(block: Json) -> Iterator[Record]:
+    epoch, time, part = int(block["epoch"]), datetime.fromisoformat(block["time"]), block.get("part", 0)
+    for record in block["records"]:
+        for kind, fields in record.items():
+            yield Record(epoch, time, part, kind, {_snake(key): _plain(key, value) for key, value in fields.items()})
+
+
+@cache
+def _snake(name: str) -> str:
+    return re.sub("[A-Z]", lambda letter: "_" + letter[0].lower(), name)
+
+
+def _plain(key: str, value: Any) -> Any:
+    if isinstance(value, list):
+        return [_plain(key, element) for element in value]
+    if key in _PAYLOADS:
+        return decode_payload(value)
+    if key in _INTEGERS:
+        return int(value)
+    if key == "floats":
+        return float(value)
+    if key in _ENUMS and (name := _ENUM_VALUE.fullmatch(value)):
+        return name[1].lower()
+    return value

@@ -1,0 +1,193 @@
+"""What the cluster says about jobs, devices and quotas. Every time is an aware datetime in UTC."""
+
+import base64
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from enum import StrEnum
+from typing import Any, Self
+
+from ._wire import Json, decode_payload, enum_name, parse_duration, parse_time
+
+
+class State(StrEnum):
+    """A job's state. It equals its name in lower case."""
+
+    RUNNING = "running"
+    FINISHING = "finishing"
+    CANCELLING = "cancelling"
+    TERMINATING = "terminating"
+    SUCCEEDED = "succeeded"
+    FAILED = "failed"
+    CANCELLED = "cancelled"
+    TERMINATED = "terminated"
+    REFUSED = "refused"
+
+    @property
+    def final(self) -> bool:
+        """A final state never changes."""
+        return self not in (State.RUNNING, State.FINISHING, State.CANCELLING, State.TERMINATING)
+
+
+@dataclass(frozen=True)
+class Status:
+    """A job at one moment. ``waiting_for`` says why it has no device time just now."""
+
+    id: int
+    name: str
+    owner: str
+    state: State
+    result: Any
+    reason: str | None
+    error: str | None
+    waiting_for: str | None
+    faults: tuple[int, ...]
+    submitted_at: datetime | None
+    ended_at: datetime | None
+    start_epoch: int
+    end_epoch: int
+    program_hash: str
+
+    @classmethod
+    def _parse(cls, job: Json) -> Self:
+        return cls(
+            id=int(job["id"]),
+            name=job.get("spec", {}).get("name", ""),
+            owner=job["owner"],
+            state=State(job["state"].removeprefix("JOB_STATE_").lower()),
+            result=decode_payload(job.get("result")),
+            reason=enum_name(job.get("reason"), "REASON_"),
+            error=job.get("error"),
+            waiting_for=job.get("waitingFor"),
+            faults=tuple(map(int, job.get("faults", ()))),
+            submitted_at=parse_time(job.get("submittedAt")),
+            ended_at=parse_time(job.get("endedAt")),
+            start_epoch=int(job.get("startEpoch", 0)),
+            end_epoch=int(job.get("endEpoch", 0)),
+            program_hash=base64.b64decode(job.get("programHash", "")).hex(),
+        )
+
+
+@dataclass(frozen=True)
+class Device:
+    """A device. ``size`` counts its qubits or oscillators."""
+
+    name: str
+    domain: str
+    size: int
+    down: bool
+    booked_until: datetime | None
+
+    @classmethod
+    def _parse(cls, device: Json) -> Self:
+        return cls(
+            name=device["name"],
+            domain=enum_name(device.get("domain"), "DOMAIN_") or "compute",
+            size=device.get("size", 0),
+            down=device.get("down", False),
+            booked_until=parse_time(device.get("bookedUntil")),
+        )
+
+
+@dataclass(frozen=True)
+class Reservation:
+    """An entry of the calendar. ``job`` is None for maintenance and for other researchers' time."""
+
+    device: str
+    start: datetime
+    end: datetime
+    state: str
+    job: int | None
+
+    @classmethod
+    def _parse(cls, entry: Json) -> Self:
+        return cls(
+            device=entry["device"],
+            start=datetime.fromisoformat(entry["start"]),
+            end=datetime.fromisoformat(entry["end"]),
+            state=entry["state"],
+            job=int(entry.get("job", 0)) or None,
+        )
+
+
+@dataclass(frozen=True)
+class Usage:
+    """A project's quota of device time. Without a ``period``, usage is never reset."""
+
+    project: str
+    members: tuple[str, ...]
+    allowance: timedelta
+    used: timedelta
+    period: timedelta | None
+    period_end: datetime | None
+
+    @classmethod
+    def _parse(cls, usage: Json) -> Self:
+        quota = usage["quota"]
+        return cls(
+            project=quota["project"],
+            members=tuple(quota.get("members", ())),
+            allowance=parse_duration(quota.get("allowance")),
+            used=parse_duration(usage.get("used")),
+            period=parse_duration(quota.get("period")) or None,
+            period_end=parse_time(usage.get("periodEnd")),
+        )
+
+
+@dataclass(frozen=True)
+class Fault:
+    """A fault. ``affected`` maps each job that the caller may see to what was done to it."""
+
+    id: int
+    at: datetime | None
+    reason: str | None
+    detail: str
+    devices: tuple[str, ...]
+    affected: dict[int, str | None]
+
+    @classmethod
+    def _parse(cls, fault: Json) -> Self:
+        return cls(
+            id=int(fault["id"]),
+            at=parse_time(fault.get("at")),
+            reason=enum_name(fault.get("reason"), "REASON_"),
+            detail=fault.get("detail", ""),
+            devices=tuple(fault.get("devices", ())),
+            affected={int(hit["job"]): enum_name(hit.get("action"), "ACTION_") for hit in fault.get("affected", ())},
+        )
+
+
+@dataclass(frozen=True)
+class Divergence:
+    """The earliest record of a part on which a replay and the live run disagree."""
+
+    epoch: int
+    part: int
+    index: int
+    recorded: str
+    replayed: str
+
+    @classmethod
+    def _parse(cls, found: Json) -> Self:
+        epoch, part, index = (int(found.get(field, 0)) for field in ("epoch", "part", "index"))
+        return cls(epoch, part, index, found.get("recorded", ""), found.get("replayed", ""))
+
+
+@dataclass(frozen=True)
+class Replay:
+    """The verdict of a replay. ``hash`` is the head of the job's hash chain, in hexadecimal."""
+
+    epochs: int
+    hash: str
+    divergences: tuple[Divergence, ...]
+
+    @property
+    def identical(self) -> bool:
+        return not self.divergences
+
+    @classmethod
+    def _parse(cls, verdict: Json) -> Self:
+        return cls(
+            epochs=int(verdict.get("epochsVerified", 0)),
+            hash=base64.b64decode(verdict.get("hash", "")).hex(),
+            divergences=tuple(map(Divergence._parse, verdict.get("divergences", ()))),
+        )

@@ -26,17 +26,20 @@ type Env struct {
 	Observer Observer
 
 	// Scratch space, which spares each of many idle cells its own.
+	machines vm.Scratch
 	args     arguments
 	scratch  []byte
+	saving   []byte
 	crossing model.Input
 	messages []*message
 	blocks   [][]byte
 }
 
 const (
-	pooledMessages = 1024
-	pooledBlocks   = 256
-	pooledBytes    = 256 << 10 // the largest buffer worth keeping
+	pooledMessages  = 1024
+	pooledBlocks    = 256
+	pooledBytes     = 256 << 10 // the largest buffer worth keeping
+	pooledSaveBytes = 4 << 20
 )
 
 // Cell is one part of one job. Before its Start decision and after its end it
@@ -257,7 +260,7 @@ func (c *Cell) takeInput() {
 }
 
 func (c *Cell) machineConfig() vm.Config {
-	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Owner: c}
+	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Owner: c}
 }
 
 // countMemory reports all that the cell keeps on its program's behalf.

@@ -79,7 +79,9 @@ func (w *chaos) meddle() {
 	decision := new(journalpb.Decision)
 	id := w.anyCell()
 	switch roll := w.rng.IntN(100); {
-	case roll < 15 && len(w.windows) > 0:
+	case roll < 15 && len(w.windows) == 0:
+		return
+	case roll < 15:
 		window := w.windows[max(0, len(w.windows)-1-w.rng.IntN(5))]
 		id, decision.Kind = window.cell, &journalpb.Decision_Fault{Fault: &journalpb.FaultNotice{
 			Fault: uint64(w.epoch), Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Devices: []string{"p/q"}, Revoked: []uint64{window.id},
@@ -181,4 +183,35 @@ func (w *chaos) consider(id model.CellID, request *journalpb.Request) {
 		Id: book.Id, Device: "p/q", Domain: reprisev1.Domain_DOMAIN_QUANTUM, Agent: uint32(agent),
 		Start: int64(w.now), End: int64(w.now) + 4*book.Duration,
 	}}})
+}
+
+// The tests that compare runs prove little unless the runs reach the rare paths.
+func TestChaosReachesEveryKindOfEvent(t *testing.T) {
+	seen := map[string]int{}
+	for seed := range uint64(10) {
+		for _, b := range runChaos(t, seed).blocks {
+			for _, r := range decode(t, b) {
+				switch kind := r.Kind.(type) {
+				case *reprisev1.Record_Delivery:
+					seen[kind.Delivery.Kind.String()]++
+				case *reprisev1.Record_Rejection:
+					seen[kind.Rejection.Reason.String()]++
+				case *reprisev1.Record_Escalation:
+					seen[kind.Escalation.Action.String()+" "+kind.Escalation.Reason.String()]++
+				}
+			}
+		}
+	}
+	for _, event := range []string{
+		"MESSAGE_KIND_MESSAGE", "MESSAGE_KIND_RESULT", "MESSAGE_KIND_CLIENT", "MESSAGE_KIND_CALL", "MESSAGE_KIND_ANSWER",
+		"MESSAGE_KIND_TIMEOUT", "MESSAGE_KIND_FAULT", "MESSAGE_KIND_FINISH", "MESSAGE_KIND_WINDOW", "MESSAGE_KIND_EXIT",
+		"REASON_DOMAIN_BREACH", "REASON_JOB_ENDED", "REASON_LATE", "REASON_LINK_DOWN", "REASON_MALFORMED", "REASON_NO_SUCH_PROCESS",
+		"REASON_RESERVATION_REVOKED", "REASON_UNKNOWN_RESERVATION", "REASON_WINDOW_ENDED",
+		"ACTION_NOTIFY REASON_DEVICE_CRASH", "ACTION_RESTART REASON_LIMIT", "ACTION_RESTART REASON_PROGRAM_ERROR",
+		"ACTION_TERMINATE REASON_CANCELLED", "ACTION_TERMINATE REASON_DEVICE_CRASH",
+	} {
+		if seen[event] < 10 {
+			t.Errorf("%s came %d times", event, seen[event])
+		}
+	}
 }

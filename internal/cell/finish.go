@@ -121,6 +121,7 @@ func (c *Cell) windDown() {
 	c.tell(&journalpb.Request{Kind: &journalpb.Request_Ended{Ended: &journalpb.Ended{State: e.state, Result: e.result}}})
 	c.flushRequests(true)
 	c.job = job{}
+	c.env.machines.Forget()
 }
 
 func (c *Cell) terminate(p *process, e *ending) {

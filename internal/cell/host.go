@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -16,20 +17,20 @@ var host = vm.NewHost(
 	passive("parts", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.parts)), nil }),
 	passive("now", "", func(c *Cell, _ *arguments) (vm.Value, error) { return timeValue(c.now), nil }),
 	passive("pid", "part, n", hostPID),
-	passive("emit", "name, value", hostEmit),
-	passive("emit_each", "name, values", hostEmitEach),
+	borrowing(passive("emit", "name, value", hostEmit)),
+	borrowing(passive("emit_each", "name, values", hostEmitEach)),
 	passive("print", "*, **", hostPrint),
 
 	active("spawn", "fn, *, **", hostSpawn),
 	active("supervisor", "restarts?, within?, strategy?, parent?", hostSupervisor),
 	active("at_exit", "fn", hostAtExit),
 	active("sleep", "seconds", hostSleep),
-	active("send", "pid, value, tag?, key?, origin?", hostSend),
+	borrowing(active("send", "pid, value, tag?, key?, origin?", hostSend)),
 	active("recv", "timeout?, kind?", hostRecv),
 	active("listen", "pids", hostListen),
-	active("reply", "origin, value?, tag?", hostReply),
-	active("call", "link, value, key?, tag?, timeout?", hostCall),
-	active("request", "link, value, key?, tag?, origin?", hostRequest),
+	borrowing(active("reply", "origin, value?, tag?", hostReply)),
+	borrowing(active("call", "link, value, key?, tag?, timeout?", hostCall)),
+	borrowing(active("request", "link, value, key?, tag?, origin?", hostRequest)),
 	active("book", "device, seconds, at?, avoid?, to?, wait?", hostBook),
 	active("release", "reservation", hostRelease),
 	active("run", "reservation, command, shots?, inputs?, stream?, wait?", hostRun),
@@ -42,6 +43,12 @@ func passive(name, params string, fn hostFunc) vm.HostFunc { return define(name,
 
 // active defines a function for processes only: not for the top level, nor for at_exit.
 func active(name, params string, fn hostFunc) vm.HostFunc { return define(name, params, fn, true) }
+
+// borrowing marks a function that keeps only copies or encodings of its arguments.
+func borrowing(f vm.HostFunc) vm.HostFunc {
+	f.Borrows = true
+	return f
+}
 
 func define(name, params string, fn hostFunc, active bool) vm.HostFunc {
 	return vm.HostFunc{Name: name, Params: params, Fn: func(call *vm.Call) (vm.Value, error) {
@@ -190,7 +197,7 @@ func hostSend(c *Cell, a *arguments) (vm.Value, error) {
 		e.kind, e.rareEffect = effectSendFar, new(rareEffect)
 		e.data, err = c.encode(a.at(1))
 	} else {
-		packed, err = c.m.Pack(a.at(1))
+		packed, err = a.call.Pack(1)
 	}
 	if err != nil {
 		return vm.None, err
@@ -232,12 +239,19 @@ func (c *Cell) localPIDs(a *arguments, param string, v vm.Value) []uint64 {
 		a.err = c.m.Charge(int64(len(list)) * fuelVisit)
 	}
 	var pids []uint64
+	if a.err == nil && len(list) > 0 {
+		pids = make([]uint64, 0, len(list))
+	}
+	each := "each of " + param
 	for i := 0; i < len(list) && a.err == nil; i++ {
-		pid := uint64(a.int("each of "+param, list[i]))
+		pid := uint64(a.int(each, list[i]))
 		if partOf(pid) != uint64(c.id.Part()) {
 			a.fail(vm.CodeValue, "%s must name processes of this part, and %d is not one", param, int64(pid))
 		}
 		pids = append(pids, pid)
+	}
+	if slices.Equal(pids, c.listeners) {
+		return c.listeners // which nothing changes in place; many reservations may name the same long list
 	}
 	return pids
 }

@@ -62,6 +62,8 @@ const (
 	fuelRare     = 400
 	fuelOutput   = 500
 	fuelCrossing = 1000
+	// fuelCrossingByte is high because every replica of a shared lane writes the byte to disk.
+	fuelCrossingByte = 16
 	// fuelRequest is high because all jobs share the grid.
 	fuelRequest = 20_000
 )

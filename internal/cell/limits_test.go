@@ -3,6 +3,7 @@ package cell_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -154,7 +155,7 @@ func TestCompileNeedsMain(t *testing.T) {
 }
 
 func TestCancelNeedsNoFuel(t *testing.T) {
-	l := started(t, "def main(args):\n    at_exit(lambda: mix(1, 1000000))\n    mix(1, 20000000)\n    emit('never', 1)", &reprisev1.JobSpec{Millicores: 1})
+	l := started(t, "def main(args):\n    at_exit(lambda: mix(1, 1000000))\n    mix(words(1), 20000000)\n    emit('never', 1)", &reprisev1.JobSpec{Millicores: 1})
 	l.run()
 	if wake := l.set.Wake(); wake < l.now+model.Time(10*time.Second) {
 		t.Fatalf("the cell should be deep in debt, but wakes after %v", time.Duration(wake-l.now))
@@ -260,5 +261,33 @@ def main(args):
 	l.end()
 	if early, late := len(l.checkpoints[200]), len(l.checkpoints[1000]); late > early*11/10 || l.count(record.KindReservation) < 2000 {
 		t.Fatalf("the state grew from %d to %d bytes, over %d reservation events", early, late, l.count(record.KindReservation))
+	}
+}
+
+// While live data stays over the limit, every use of the machine counts all of it again.
+func TestAJobOverItsLimitIsCountedOnlyAFewTimes(t *testing.T) {
+	fuel := func(processes int) int64 {
+		l := started(t, fmt.Sprintf(`
+def idle():
+    at_exit(lambda: emit("bye", 1))
+    recv(kind = "finish")
+def grow():
+    while True:
+        send(1, [[i] for i in range(100)])
+        recv(timeout = 0)
+def main(args):
+    for _ in range(%d):
+        spawn(idle)
+    spawn(grow, supervisor = supervisor(restarts = 1000))
+    at_exit(lambda: emit("bye", 0))
+    recv()
+`, processes), &reprisev1.JobSpec{MemoryMib: 16})
+		if _, failure := l.outcome(1 << 40); failure.GetReason() != reprisev1.Reason_REASON_LIMIT {
+			t.Fatalf("ended with %v", failure)
+		}
+		return l.set.Fuel()
+	}
+	if few, many := fuel(2), fuel(2000); many > 2*few || few > 200_000_000 {
+		t.Errorf("ending took %d fuel with 2 processes, and %d with 2000", few, many)
 	}
 }

@@ -35,6 +35,7 @@ const noLink = 1<<(64-ticketNumberBits) - 1
 type incomingCall struct {
 	caller   model.CellID
 	number   uint64
+	tag      int64 // goes back with the answer, to name it where its caller has gone
 	deadline model.Time
 	taken    bool
 	taker    uint64
@@ -127,7 +128,7 @@ func (c *Cell) takeAnswer(from model.CellID, e *envelope) {
 		if !c.live {
 			reason = reprisev1.Reason_REASON_JOB_ENDED
 		}
-		c.logRejection(&reprisev1.Rejection{Process: c.mainPID(), Kind: kindAnswer, Sender: uint64(from.Job()), Reason: reason})
+		c.logRejection(&reprisev1.Rejection{Process: c.mainPID(), Kind: kindAnswer, Sender: uint64(from.Job()), Tag: e.tag, Reason: reason})
 		return
 	}
 	calls := &c.links[index].calls
@@ -157,7 +158,7 @@ func (c *Cell) takeCall(from model.CellID, e *envelope) {
 	m := c.newMessage(message{kind: kindCall, sender: uint64(from.Job()), tag: e.tag, key: e.key})
 	if c.live { // otherwise the grid tells the caller that the link is down
 		c.lastCall++
-		c.calls.add(c.lastCall, &incomingCall{caller: from, number: e.to, deadline: c.now + callLifetime})
+		c.calls.add(c.lastCall, &incomingCall{caller: from, number: e.to, tag: e.tag, deadline: c.now + callLifetime})
 		m.origin = c.originOf(c.lastCall)
 	}
 	c.arrive(pick(c.listeners, uint64(e.key), c.mainPID()), m, e.content, asValue, c.refusal())
@@ -176,7 +177,7 @@ func (c *Cell) answer(origin int64, content []byte, reason reprisev1.Reason) boo
 		return false
 	}
 	c.calls.remove(id)
-	c.mail(call.caller, &envelope{kind: kindAnswer, reason: reason, to: call.number, content: content})
+	c.mail(call.caller, &envelope{kind: kindAnswer, reason: reason, to: call.number, tag: call.tag, content: content})
 	return true
 }
 

@@ -36,7 +36,9 @@ func (c *Cell) logRejection(r *reprisev1.Rejection) {
 }
 
 func (c *Cell) logEscalation(e *reprisev1.Escalation) {
-	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Escalation{Escalation: e}})
+	c.spend(fuelRare)
+	c.records = record.AppendEscalation(c.records, e)
+	c.observe()
 }
 
 func (c *Cell) logSent(s *reprisev1.Sent) {

@@ -43,7 +43,7 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 	before := len(p.body)
 	p.body, p.causes = e.append(p.body), c.withCause(p.causes)
 	c.sentBytes += len(p.body) - before
-	c.spend(fuelMessage)
+	c.spend(fuelMessage + fuelCrossingByte*int64(len(p.body)-before))
 	if len(p.body) >= maxCrossingBytes || len(c.parcels) > maxOpenCrossings {
 		c.flushParcels()
 	}

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"bytes"
 	"cmp"
 	"container/heap"
 	"encoding/binary"
@@ -18,15 +19,47 @@ var errInconsistent = errors.New("the cell's state is inconsistent")
 // maxCounter keeps loaded counters and times far from overflow.
 const maxCounter = 1 << 62
 
-// Save returns the state of a live cell between two epochs. Equal cells give equal bytes.
-func (c *Cell) Save() []byte {
-	// The machine cannot be restored without its memory limit, so that comes first.
-	k := &codec{encoder: c.m.NewEncoder(binary.AppendUvarint(nil, uint64(c.memoryMiB)))}
-	c.walk(k)
-	return k.encoder.Finish()
+// Saver saves a live cell between two epochs, a few processes at a time, so that a
+// wide cell holds up no other. Equal cells give equal bytes. Until it has finished,
+// the cell must not be run or given anything.
+type Saver struct {
+	c     *Cell
+	codec codec
+	next  int // row of the process table
 }
 
-// Load restores a cell that Save saved.
+// NewSaver returns a Saver that has written nothing yet.
+func (c *Cell) NewSaver() *Saver { return &Saver{c: c} }
+
+// Next returns the next piece of the state, of about that many bytes, and whether it is the last.
+func (s *Saver) Next(size int) (piece []byte, last bool) {
+	c, k := s.c, &s.codec
+	if k.encoder == nil {
+		// The machine cannot be restored without its memory limit, so that comes first.
+		k.encoder = c.m.NewEncoder(binary.AppendUvarint(c.env.saving[:0], uint64(c.memoryMiB)))
+		c.walkShared(k)
+		k.count(c.processes.len())
+	} else {
+		k.encoder.Divert(c.env.saving[:0])
+	}
+	for ; s.next < len(c.processes.rows) && k.encoder.Len() < size; s.next++ {
+		if p := c.processes.rows[s.next].value; p != nil {
+			numbers(k, &p.pid)
+			c.walkProcess(k, p)
+		}
+	}
+	if last = s.next == len(c.processes.rows); last {
+		c.walkSchedule(k)
+	}
+	piece = k.encoder.Divert(nil)
+	if cap(piece) > pooledSaveBytes {
+		return piece, last
+	}
+	c.env.saving = piece
+	return bytes.Clone(piece), last
+}
+
+// Load restores a cell from the pieces of a Saver, joined.
 func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, error) {
 	memoryMiB, n := binary.Uvarint(state)
 	if n <= 0 || memoryMiB == 0 || memoryMiB > MaxMemoryMiB {
@@ -40,7 +73,12 @@ func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, err
 	}
 	c.m = decoder.Machine()
 	k := &codec{decoder: decoder}
-	c.walk(k)
+	c.walkShared(k)
+	rows(k, &c.processes, c.mainPID()+c.spawned, func(pid uint64, p *process) {
+		c.walkProcess(k, p)
+		k.require(p.pid == pid)
+	})
+	c.walkSchedule(k)
 	if k.invalid {
 		return nil, cmp.Or(decoder.Err(), errInconsistent)
 	}
@@ -53,7 +91,8 @@ func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, err
 	return c, nil
 }
 
-func (c *Cell) walk(k *codec) {
+// walkShared covers what comes before the processes.
+func (c *Cell) walkShared(k *codec) {
 	bounded(k, &c.parts, c.id.Part()+1, model.MaxParts)
 	bounded(k, &c.lanes, 1, model.MaxLanes)
 	bounded(k, &c.millicores, 1, MaxMillicores)
@@ -93,11 +132,6 @@ func (c *Cell) walk(k *codec) {
 	})
 	c.walkLinks(k)
 	c.walkReservations(k)
-	rows(k, &c.processes, c.mainPID()+c.spawned, func(pid uint64, p *process) {
-		c.walkProcess(k, p)
-		k.require(p.pid == pid)
-	})
-	c.walkSchedule(k)
 }
 
 func (c *Cell) walkLinks(k *codec) {
@@ -117,6 +151,7 @@ func (c *Cell) walkLinks(k *codec) {
 	rows(k, &c.calls, c.lastCall+1, func(_ uint64, call *incomingCall) {
 		numbers(k, &call.caller)
 		numbers(k, &call.number, &call.taker)
+		numbers(k, &call.tag)
 		numbers(k, &call.deadline)
 		k.flags(&call.taken)
 	})

@@ -63,21 +63,19 @@ func endlessStep(p *process) *vm.Error {
 func (c *Cell) wake(p *process) {
 	c.spend(fuelWake)
 	c.cause = p.cause
-	answer := p.answer
 	if m := p.handed; m != nil {
 		c.logDelivery(p, m)
 		if m.kind == kindCall {
 			c.noteTaker(m.origin, p)
 		}
 		if p.wait == waitMessage {
-			answer = c.messageValue(m)
+			c.resumeWithMessage(p.thread, m)
 		} else {
-			answer = c.outcomeValue(m.reason, m.value, m.noisy)
+			c.m.Resume(p.thread, c.outcomeValue(m.reason, m.value, m.noisy))
 		}
 		c.recycle(m)
-	}
-	if p.wait != waitNothing {
-		c.m.Resume(p.thread, answer)
+	} else if p.wait != waitNothing {
+		c.m.Resume(p.thread, p.answer)
 	}
 	p.state, p.wait, p.awaited, p.handed, p.answer, p.cause = stateRunning, waitNothing, 0, nil, vm.Value{}, nil
 	c.step.process, c.step.cause = p, c.cause

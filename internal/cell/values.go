@@ -44,16 +44,18 @@ func (c *Cell) explain(reason reprisev1.Reason, value vm.Value) (_, failure vm.V
 	return vm.None, c.m.String("device_error: " + validText(text))
 }
 
-func (c *Cell) messageValue(m *message) vm.Value {
+// resumeWithMessage ends a recv. The thread takes over the value of the message.
+func (c *Cell) resumeWithMessage(t *vm.Thread, m *message) {
 	value, failure := c.explain(m.reason, m.value)
 	fields := [...]vm.Value{
 		vm.String(kindNames[m.kind]), value, vm.Int(m.tag), vm.Int(m.key), vm.Int(m.origin),
 		vm.Int(int64(cmp.Or(m.handle, m.sender))), vm.Bool(m.noisy), failure, vm.Int(int64(m.command)), vm.Bool(m.last),
 	}
 	if m.command != 0 {
-		return c.m.Struct(resultShape, fields[:]...)
+		c.m.ResumeWithStruct(t, resultShape, fields[:]...)
+	} else {
+		c.m.ResumeWithStruct(t, messageShape, fields[:8]...)
 	}
-	return c.m.Struct(messageShape, fields[:8]...)
 }
 
 func (c *Cell) outcomeValue(reason reprisev1.Reason, value vm.Value, noisy bool) vm.Value {

@@ -126,6 +126,7 @@ func play(t *testing.T, c *nodetest.Cluster) (jobs []*reprisev1.Job) {
 	chat()
 	control("restore")
 	chat()
+	chat() // so that the jobs outlast three checkpoints
 	done(c.Client.Finish(ctx, ring))
 	for _, job := range []uint64{service, survivor, heir} {
 		done(c.Client.Cancel(ctx, job))

@@ -41,6 +41,19 @@ func AppendDelivery(block []byte, d *Delivery) []byte {
 	return block
 }
 
+// AppendEscalation adds an Escalation record to a block. A fault writes one for
+// each process in its scope, all at once.
+func AppendEscalation(block []byte, e *reprisev1.Escalation) []byte {
+	head := make([]byte, 0, 80)
+	for i, v := range [...]uint64{e.Process, e.Fault, uint64(e.Action), uint64(e.Reason), e.Supervisor} {
+		head = appendVarint(head, protowire.Number(i+1), v)
+	}
+	if e.Error != "" {
+		head = appendLength(head, 6, len(e.Error))
+	}
+	return append(append(open(block, KindEscalation, len(head)+len(e.Error)), head...), e.Error...)
+}
+
 // AppendInts adds a Telemetry record of ints, given as their bits.
 func AppendInts(block []byte, process uint64, name string, bits []uint64) []byte {
 	return appendNumbers(block, process, name, 3, bits)

@@ -26,6 +26,8 @@ func TestHandPackingEqualsProtobuf(t *testing.T) {
 		}}})
 		for length := range 40 {
 			name, bits := strings.Repeat("n", length*6), make([]uint64, length)
+			e := &reprisev1.Escalation{Process: n, Fault: n, Action: reprisev1.Action(n), Reason: d.Error, Supervisor: n, Error: name}
+			same(AppendEscalation(nil, e), &reprisev1.Record{Kind: &reprisev1.Record_Escalation{Escalation: e}})
 			ints, floats := &reprisev1.Telemetry{Process: n, Name: name}, &reprisev1.Telemetry{Process: n, Name: name}
 			for i := range bits {
 				bits[i] = n

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/cell"
@@ -16,7 +17,7 @@ import (
 const stateVersion = 1
 
 // saveFuelPerByte stands for the time that saving takes.
-const saveFuelPerByte = 2
+const saveFuelPerByte = 1
 
 // cut is a checkpoint in the making. Each cell adds itself when it has finished
 // the epoch, and at the latest before it enters a later one.
@@ -24,12 +25,22 @@ type cut struct {
 	epoch   model.Epoch
 	missing int
 	cells   []savedCell
+
+	// Once no cell is missing, the pieces are copied to encoded, a slice at a time.
+	encoded []byte
+	pieces  [][]byte
 }
 
 type savedCell struct {
 	id      model.CellID
 	program *cell.Program
-	state   []byte
+	pieces  [][]byte
+}
+
+// saving is a cell that has been saved in part.
+type saving struct {
+	saver  *cell.Saver
+	pieces [][]byte
 }
 
 func (s *Set) startCut(epoch model.Epoch) {
@@ -43,46 +54,83 @@ func (s *Set) startCut(epoch model.Epoch) {
 	}
 }
 
-// saveParked saves one of the cells that have nothing to do.
-func (s *Set) saveParked() {
-	if s.unsaved.len() == 0 {
-		return
-	}
-	if sl := s.unsaved.pop(); sl.at == nil {
-		s.save(sl, s.epoch+1)
+func (s *Set) canSave() bool { return s.unsaved.len() > 0 || len(s.cuts) > 0 && s.cuts[0].missing == 0 }
+
+// saveSome works on checkpoints until the fuel count reaches limit. It saves the
+// cells that have nothing else to do, and hands over the checkpoints that are whole.
+func (s *Set) saveSome(limit int64) {
+	for s.canSave() && s.fuel < limit {
+		s.fuel += turnFuel
+		if len(s.cuts) > 0 && s.cuts[0].missing == 0 {
+			s.assemble(s.cuts[0], limit)
+		} else if sl := *s.unsaved.first(); sl.at != nil || s.save(sl, s.epoch+1, limit) {
+			s.unsaved.pop()
+		}
 	}
 }
 
-// save adds a cell to the checkpoints that it owes of epochs before the given one.
-func (s *Set) save(sl *slot, before model.Epoch) {
-	var state []byte
+// bytesWithin returns how much may be saved before the fuel count reaches limit.
+func (s *Set) bytesWithin(limit int64) int { return int(max(1, (limit-s.fuel)/saveFuelPerByte)) }
+
+// save adds a cell to the checkpoints that it owes of epochs before the given
+// one. It returns false if the fuel count reached limit first.
+func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
+	if len(sl.owed) == 0 || sl.owed[0].epoch >= before {
+		return true
+	}
+	if sl.cell.Live() {
+		if sl.saver == nil {
+			sl.saver = sl.cell.NewSaver()
+		}
+		piece, last := sl.saver.Next(s.bytesWithin(limit))
+		s.fuel += int64(len(piece)) * saveFuelPerByte
+		if sl.pieces = append(sl.pieces, piece); !last {
+			return false
+		}
+	}
 	for len(sl.owed) > 0 && sl.owed[0].epoch < before {
 		c := sl.owed[0]
 		sl.owed = slices.Delete(sl.owed, 0, 1)
-		c.missing--
-		if !sl.cell.Live() {
-			continue
+		if c.missing--; sl.cell.Live() {
+			c.cells = append(c.cells, savedCell{sl.cell.ID(), sl.cell.Program(), sl.pieces})
 		}
-		if state == nil {
-			state = sl.cell.Save()
-			s.fuel += int64(len(state)) * saveFuelPerByte
-		}
-		c.cells = append(c.cells, savedCell{sl.cell.ID(), sl.cell.Program(), state})
 	}
+	sl.saving = saving{}
+	return true
 }
 
-func (s *Set) finishCuts() {
-	for len(s.cuts) > 0 && s.cuts[0].missing == 0 {
-		c := s.cuts[0]
+// assemble carries on with the oldest checkpoint, which has all its cells.
+func (s *Set) assemble(c *cut, limit int64) {
+	if c.encoded == nil {
+		c.layOut()
+	}
+	for len(c.pieces) > 0 && s.fuel < limit {
+		piece := c.pieces[0]
+		n := min(len(piece), s.bytesWithin(limit))
+		c.encoded = append(c.encoded, piece[:n]...)
+		s.fuel += int64(n) * saveFuelPerByte
+		if c.pieces[0] = piece[n:]; n == len(piece) {
+			c.pieces[0], c.pieces = nil, c.pieces[1:]
+		}
+	}
+	if len(c.pieces) == 0 {
 		s.cuts = slices.Delete(s.cuts, 0, 1)
-		s.sink.Checkpoint(c.epoch, c.encode())
+		s.sink.Checkpoint(c.epoch, c.encoded)
 	}
 }
 
-func (c *cut) encode() []byte {
+// The fields that layOut writes by hand, as proto.Marshal would copy all the cells in one go.
+const (
+	cellsField protowire.Number = 4 // of ShardState
+	stateField protowire.Number = 3 // of CellState
+)
+
+// layOut lists the pieces that make up an encoded ShardState.
+func (c *cut) layOut() {
 	slices.SortFunc(c.cells, func(a, b savedCell) int { return cmp.Compare(a.id, b.id) })
 	state := &journalpb.ShardState{Version: stateVersion, Epoch: uint64(c.epoch)}
 	indexes := make(map[string]uint32)
+	c.pieces = [][]byte{nil}
 	for _, saved := range c.cells {
 		bytecode := saved.program.Bytecode()
 		index, known := indexes[bytecode]
@@ -91,13 +139,23 @@ func (c *cut) encode() []byte {
 			indexes[bytecode] = index
 			state.Programs = append(state.Programs, []byte(bytecode))
 		}
-		state.Cells = append(state.Cells, &journalpb.CellState{Id: uint64(saved.id), Program: index, State: saved.state})
+		size := totalLength(saved.pieces)
+		fields := appendLength(model.Marshal(&journalpb.CellState{Id: uint64(saved.id), Program: index}), stateField, size)
+		c.pieces = append(append(c.pieces, appendLength(nil, cellsField, len(fields)+size), fields), saved.pieces...)
 	}
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(state)
-	if err != nil {
-		panic(fmt.Sprintf("shard: cannot encode a checkpoint: %v", err))
+	c.pieces[0], c.cells = model.Marshal(state), nil
+	c.encoded = make([]byte, 0, totalLength(c.pieces))
+}
+
+func appendLength(b []byte, field protowire.Number, length int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(length))
+}
+
+func totalLength(pieces [][]byte) (total int) {
+	for _, piece := range pieces {
+		total += len(piece)
 	}
-	return encoded
+	return total
 }
 
 // Load restores a Set from a checkpoint. Its next input is the marker after the

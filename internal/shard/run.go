@@ -11,6 +11,8 @@ import (
 const (
 	// sliceFuel is how long one cell runs before the next has its turn.
 	sliceFuel = 200_000
+	// lightFuel is how long light cells may keep the heavy ones waiting.
+	lightFuel = 2 * sliceFuel
 	// turnFuel stands for the Set's own work on one input or epoch.
 	turnFuel = 50
 	// pendingBytes is the size of a queued input without its body.
@@ -27,14 +29,16 @@ type slot struct {
 	// cell is parked: up to date, with no block open.
 	at         *marker
 	entered    bool
-	unsettled  bool // the cell has not finished with what it was last given
-	queued     bool // in Set.ready
-	listedOpen bool // in Set.open
+	unsettled  bool  // the cell has not finished with what it was last given
+	queued     bool  // in Set.light or Set.heavy
+	spent      int64 // fuel, since the cell last had nothing to do
+	listedOpen bool  // in Set.open
 
 	wake      model.Time // 0 if not in Set.timers
 	heapIndex int
 
 	owed []*cut // checkpoints that still need this cell, oldest first
+	saving
 }
 
 type pending struct {
@@ -50,24 +54,47 @@ func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
 func (s *Set) Run(fuel int64) (more bool) {
 	s.deciding = false
 	start := s.fuel
-	s.saveParked() // at least one, so that constant load cannot starve a checkpoint
+	sliceEnd := func() int64 { return s.fuel + min(sliceFuel, fuel-(s.fuel-start)) }
 	for s.fuel-start < fuel && s.busy() {
-		if s.ready.len() == 0 {
-			s.saveParked()
-			continue
-		}
-		sl := s.ready.pop()
-		sl.queued = false
-		if s.advance(sl, s.fuel+min(sliceFuel, fuel-(s.fuel-start))) {
-			s.enqueue(sl)
+		if sl := s.nextTurn(); sl != nil {
+			s.runTurn(sl, sliceEnd())
+		} else {
+			s.saveSome(sliceEnd())
 		}
 	}
 	s.trimMarkers()
-	s.finishCuts()
 	return s.busy()
 }
 
-func (s *Set) busy() bool { return s.ready.len() > 0 || s.unsaved.len() > 0 }
+func (s *Set) busy() bool { return s.light.len() > 0 || s.heavy.len() > 0 || s.canSave() }
+
+// nextTurn picks a cell, or with nil, the checkpoints. A cell is heavy from when it has
+// used up a slice until it has caught up. Light cells go first, so they wait for one slice
+// however many heavy ones there are. Heavy cells and checkpoints share the other turns.
+func (s *Set) nextTurn() *slot {
+	if s.light.len() > 0 && (s.lightSpent < lightFuel || s.heavy.len() == 0 && !s.canSave()) {
+		return s.light.pop()
+	}
+	s.lightSpent = 0
+	if s.savedLast = s.canSave() && (!s.savedLast || s.heavy.len() == 0); s.savedLast {
+		return nil
+	}
+	return s.heavy.pop()
+}
+
+func (s *Set) runTurn(sl *slot, limit int64) {
+	start := s.fuel
+	sl.queued = false
+	more := s.advance(sl, limit)
+	if sl.spent < sliceFuel {
+		s.lightSpent += s.fuel - start
+	}
+	if sl.spent += s.fuel - start; more {
+		s.enqueue(sl)
+	} else {
+		sl.spent = 0
+	}
+}
 
 // advance runs one cell until the Set's fuel count reaches limit, and reports
 // whether the cell could go on.
@@ -81,7 +108,9 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 			s.fuel += used
 			sl.unsettled = !settled
 		case !sl.entered:
-			s.enter(sl)
+			if s.save(sl, sl.at.epoch, limit) {
+				s.enter(sl)
+			}
 		case next != nil && next.at == sl.at:
 			if next.late != nil && next.late.bytes == nil {
 				return false
@@ -104,7 +133,6 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 // enter shows a cell its marker and decisions. No process runs between them,
 // so none outlives a decision that ends it.
 func (s *Set) enter(sl *slot) {
-	s.save(sl, sl.at.epoch)
 	sl.cell.Begin(sl.at.epoch, sl.at.time)
 	sl.entered, sl.unsettled = true, true
 	s.fuel += turnFuel
@@ -150,7 +178,7 @@ func (s *Set) leave(sl *slot) {
 			s.unsaved.push(sl)
 		}
 	default:
-		s.save(sl, s.epoch+1)
+		s.save(sl, s.epoch+1, s.fuel) // an ended cell has nothing to write
 		s.drop(sl)
 	}
 }
@@ -179,7 +207,11 @@ func (s *Set) rouse(sl *slot) {
 func (s *Set) enqueue(sl *slot) {
 	if !sl.queued {
 		sl.queued = true
-		s.ready.push(sl)
+		if sl.spent < sliceFuel {
+			s.light.push(sl)
+		} else {
+			s.heavy.push(sl)
+		}
 	}
 }
 

@@ -31,9 +31,12 @@ type Set struct {
 	slots  []*slot // in no meaningful order
 	byID   map[model.CellID]*slot
 	only   model.CellID // set by Keep
-	ready  queue[*slot]
-	open   []*slot // they have done all that the open epoch holds so far
+	open   []*slot      // they have done all that the open epoch holds so far
 	timers timerHeap
+
+	light, heavy queue[*slot] // cells with work; see nextTurn
+	lightSpent   int64        // fuel, since the last turn of another kind
+	savedLast    bool
 
 	epoch    model.Epoch // of the latest marker
 	markers  []*marker   // from the earliest epoch that is not complete

@@ -91,6 +91,34 @@ func TestALightCellPassesAHeavyOne(t *testing.T) {
 	r.expect(2, 1, 1, 2)
 }
 
+func TestALightCellWaitsForOneSliceAmongManyHeavyOnes(t *testing.T) {
+	const heavies = 20
+	r := newRig(t, append([]string{echo}, slices.Repeat([]string{heavy}, heavies)...)...)
+	r.Run(2 * heavies * sliceFuel)
+	for replies := range 5 {
+		r.push(ping(first))
+		r.Run(sliceFuel + sliceFuel/10)
+		r.expect(0, replies+1)
+	}
+}
+
+func TestAWideCellIsSavedInSlices(t *testing.T) {
+	r := newRig(t, "def idle(state):\n    recv()\ndef main(args):\n    for _ in range(2000):\n        spawn(idle, words(500))\n    recv()", echo)
+	r.Run(1 << 40)
+	r.push(markerOf(2), ping(first))
+	rounds := 0
+	for ; len(r.checkpoints) == 0; rounds++ {
+		r.push(ping(second))
+		before := r.Fuel()
+		if r.Run(2 * sliceFuel); r.replies != rounds+1 || r.Fuel()-before > 3*sliceFuel {
+			t.Fatalf("round %d took %d fuel, and there are %d replies", rounds, r.Fuel()-before, r.replies)
+		}
+	}
+	if rounds < 10 {
+		t.Errorf("saving took only %d rounds", rounds)
+	}
+}
+
 func TestAMissingBodyHoldsUpOnlyItsCell(t *testing.T) {
 	r := newRig(t, echo, echo)
 	r.push(markerOf(2), model.Input{Kind: model.KindCrossing, Cell: first, Source: 5, Seq: 1}, ping(first), markerOf(3), ping(second))

@@ -63,11 +63,20 @@ func arrayFunctions() []definition {
 	}
 	return []definition{
 		constructor(KindInts), constructor(KindFloats), constructor(KindWords),
-		{"mix", "x, rounds?", builtinMix},
+		{"mix", "x, rounds?", builtinMix}, {"_mix", "x, rounds", builtinMix},
 	}
 }
 
 func (m *Machine) zeros(kind Kind, n int64) Value {
+	v := m.sizedArray(kind, n)
+	if n <= maxSpareLength { // a longer one is new
+		clear(v.array())
+	}
+	return v
+}
+
+// sizedArray is newArray for a length that the program chose.
+func (m *Machine) sizedArray(kind Kind, n int64) Value {
 	if n < 0 {
 		raise(CodeValue, "an array cannot have length %d", n)
 	}

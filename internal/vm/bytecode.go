@@ -1,5 +1,7 @@
 package vm
 
+import "math/bits"
+
 // instruction is one step of the register machine. What a, b and c mean is in
 // opTable. No instruction writes its result before it has read its operands.
 type instruction struct {
@@ -58,6 +60,7 @@ const (
 	opSetIndex                                                // a[b] = c
 	opSlice                                                   // a = b[b+1 : b+2 : b+3]
 	opAttr                                                    // a = b.names[c]
+	opPeek                                                    // the same, for an operand of the call that follows
 	opUnpack                                                  // c registers from a = elements of b
 	opClosure                                                 // a = protos[c], with defaults from b
 	opCall                                                    // a = b(arguments from b+1, as in sites[c])
@@ -130,7 +133,8 @@ var opTable = func() (table [opCount][3]operand) {
 		opAppend: {aRegister, aValue}, opToTuple: {aRegister, aValue},
 		opPutNew: {aRegister, aValue, aValue}, opSetIndex: {aValue, aValue, aValue},
 		opIndex: {aRegister, aValue, aValue}, opSlice: {aRegister, aQuad},
-		opAttr: {aRegister, aValue, aName}, opUnpack: {aRun, aValue, aCount},
+		opAttr: {aRegister, aValue, aName}, opPeek: {aRegister, aValue, aName},
+		opUnpack:  {aRun, aValue, aCount},
 		opClosure: {aRegister, firstOfGroup, aProto},
 		opCall:    {aRegister, aRegister, aSite}, opCallConst: {aRegister, aRegister, aSite},
 		opCallMethod: {aRegister, aRegister, aSite},
@@ -155,10 +159,28 @@ type callSite struct {
 	names          []string
 	star, starStar bool
 
-	// Set by link, if there are only positional arguments.
+	// A plain call of a constant or a method may leave values where they are. Then
+	// operands says where: first the callee or receiver, then each argument.
+	operands []int32
+	// fresh operands are never an array that anything else refers to, and peeked
+	// ones come from opPeek. The call clears the registers of both.
+	fresh, peeked operandSet
+
+	// Set by link.
+	private bool // see findPrivate
+
+	// Set by link, if there are operands.
+	wordOp  opcode       // the builtin's, if it is given two arguments
 	builtin *builtin     // what the target means as a constant
 	methods *methodTable // what it means as a name
 }
+
+const maxOperands = 8
+
+// operandSet has a bit for each of a call's operands.
+type operandSet uint8
+
+func (s operandSet) first() int { return bits.TrailingZeros8(uint8(s)) }
 
 func (s *callSite) plain() bool { return len(s.names) == 0 && !s.star && !s.starStar }
 

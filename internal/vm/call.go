@@ -19,6 +19,11 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	program := f.fn.proto.program
 	site := &program.sites[in.c]
 	m.fuel += fuelCall
+	for i, operand := range site.operands {
+		v := read(regs, program.constants, operand)
+		share(v)
+		regs[int(in.b)+i] = v
+	}
 
 	var b *builtin
 	var receiver Value
@@ -62,16 +67,37 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	}
 
 	c := &m.call
-	c.callee, c.receiver, c.args = b, receiver, a.positional
+	c.callee, c.receiver, c.args, c.fresh = b, receiver, a.positional, 0
 	if len(a.names) > 0 || !b.takes(len(a.positional)) {
 		m.bindBuiltin(c, a)
 	}
-	if b.keyed != nil && hasKey(c) {
-		m.pushBound(t, b.keyed, base, a)
+	if b.stepwise != nil && b.needsSteps(c) {
+		m.pushBound(t, b.stepwise, base, a)
 	} else {
-		regs[in.a] = m.invoke()
+		m.storeResult(site, &regs[in.a], m.invoke())
 	}
 	m.forgetCall()
+}
+
+// callPlain calls a builtin with a site's operands, unless it must run in steps.
+func (m *Machine) callPlain(b *builtin, site *callSite, result *Value, regs, constants []Value) (called bool) {
+	c := &m.call
+	args := m.operands[:len(site.operands)-1]
+	for i, operand := range site.operands[1:] {
+		args[i] = read(regs, constants, operand)
+	}
+	c.callee, c.args, c.fresh = b, args, site.fresh
+	if b.stepwise != nil && b.needsSteps(c) {
+		return false
+	}
+	m.fuel += fuelCall
+	v := b.fn(m, c)
+	if site.fresh|site.peeked != 0 {
+		m.endLoans(site, regs)
+	}
+	m.storeResult(site, result, v)
+	m.settle()
+	return true
 }
 
 // invoke runs the builtin that m.call describes.
@@ -217,6 +243,9 @@ func (m *Machine) push(t *Thread, fn *function, base, args int) {
 	}
 	clear(t.stack[base+args:])
 	t.resize(top)
+	if t.frames == nil {
+		t.frames = t.first[:0]
+	}
 	t.frames = append(t.frames, frame{fn: fn, base: int32(base)})
 }
 

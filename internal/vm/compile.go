@@ -23,12 +23,15 @@ func Compile(filename string, source []byte, hostNames []string) (*Program, erro
 }
 
 func compile(filename string, source []byte, isHost, isLibrary func(string) bool) (*Program, error) {
-	c := &compiler{program: &Program{filename: filename}, literals: map[literal]int{}, names: map[string]int{}}
+	c := &compiler{
+		program: &Program{filename: filename}, literals: map[literal]int{}, names: map[string]int{}, unconditional: map[*syntax.AssignStmt]bool{}, known: map[int]literal{},
+	}
 	if file := c.parse(source, isHost, isLibrary); c.err == nil {
 		module := file.Module.(*resolve.Module)
 		for _, global := range module.Globals {
 			c.program.globals = append(c.program.globals, global.First.Name)
 		}
+		c.findSoleAssignments(file)
 		c.function(&resolve.Function{
 			Name: "<toplevel>", Pos: syntax.MakePosition(nil, 1, 1), Body: file.Stmts, Locals: module.Locals,
 		})
@@ -49,6 +52,10 @@ type compiler struct {
 	literals map[literal]int
 	names    map[string]int
 	err      *CompileError
+
+	assignments   []int // to each global
+	unconditional map[*syntax.AssignStmt]bool
+	known         map[int]literal // the globals that are constants by now
 }
 
 func (c *compiler) errorf(pos syntax.Position, format string, args ...any) {

@@ -3,6 +3,7 @@ package vm
 import (
 	"math"
 	"math/big"
+	"slices"
 	"strings"
 
 	"go.starlark.net/resolve"
@@ -96,7 +97,10 @@ func (f *functionCompiler) literal(e syntax.Expr) (literal, bool) {
 			}
 		}
 	case *syntax.Ident:
-		switch e.Binding.(*resolve.Binding).Scope {
+		switch binding := e.Binding.(*resolve.Binding); binding.Scope {
+		case resolve.Global:
+			l, ok := f.known[binding.Index]
+			return l, ok
 		case resolve.Predeclared:
 			return literal{kind: KindBuiltin, text: e.Name}, true
 		case resolve.Universal:
@@ -285,18 +289,20 @@ func (f *functionCompiler) branch(e syntax.Expr, when bool) jumps {
 
 func (f *functionCompiler) call(e *syntax.CallExpr, dst int32) {
 	var site callSite
-	op, base := opCall, dst
+	op, base, callee := opCall, dst, e.Fn
 	if dst != f.free-1 || int(dst) < len(f.assigned) {
 		base = f.temps(1)
 	}
 	if l, ok := f.literal(e.Fn); ok {
 		op, site.target = opCallConst, int(^f.constant(l))
 	} else if dot, ok := e.Fn.(*syntax.DotExpr); ok {
-		op, site.target = opCallMethod, f.name(dot.Name.Name)
-		f.expression(dot.X, base)
-	} else {
-		f.expression(e.Fn, base)
+		op, site.target, callee = opCallMethod, f.name(dot.Name.Name), dot.X
 	}
+	evaluate := f.expression
+	if op != opCall && len(e.Args) < maxOperands && !slices.ContainsFunc(e.Args, isNamedOrStarred) {
+		evaluate = func(e syntax.Expr, dst int32) { f.addOperand(&site, e, dst) }
+	}
+	evaluate(callee, base)
 	for _, arg := range e.Args { // the resolver has checked their order
 		if named, ok := arg.(*syntax.BinaryExpr); ok && named.Op == syntax.EQ {
 			site.names, arg = append(site.names, named.X.(*syntax.Ident).Name), named.Y
@@ -307,10 +313,47 @@ func (f *functionCompiler) call(e *syntax.CallExpr, dst int32) {
 		} else {
 			site.positional++
 		}
-		f.expression(arg, f.temps(1))
+		evaluate(arg, f.temps(1))
 	}
 	f.program.sites = append(f.program.sites, site)
 	f.emitAt(e.Lparen, op, dst, base, int32(len(f.program.sites)-1))
+}
+
+func isNamedOrStarred(arg syntax.Expr) bool {
+	switch arg := arg.(type) {
+	case *syntax.BinaryExpr:
+		return arg.Op == syntax.EQ
+	case *syntax.UnaryExpr:
+		return arg.Op == syntax.STAR || arg.Op == syntax.STARSTAR
+	}
+	return false
+}
+
+// addOperand lets a call read e where it is, or else evaluates it into dst.
+func (f *functionCompiler) addOperand(site *callSite, e syntax.Expr, dst int32) {
+	defer f.release(f.free)
+	bit := operandSet(1) << len(site.operands)
+	if value, ok := f.inPlace(e); ok {
+		dst = value
+	} else if dot, ok := unparen(e).(*syntax.DotExpr); ok {
+		f.emitAt(dot.Dot, opPeek, dst, f.operand(dot.X), int32(f.name(dot.Name.Name)))
+		site.peeked |= bit
+	} else if f.expression(e, dst); f.makesArray(e) {
+		site.fresh |= bit
+	}
+	site.operands = append(site.operands, dst)
+}
+
+// makesArray reports whether e can give an array, and if so only a new one.
+func (f *functionCompiler) makesArray(e syntax.Expr) bool {
+	switch e := unparen(e).(type) {
+	case *syntax.BinaryExpr:
+		return e.Op == syntax.STAR || e.Op == syntax.SLASH || e.Op == syntax.PLUS || e.Op == syntax.MINUS
+	case *syntax.CallExpr:
+		l, ok := f.literal(e.Fn)
+		return ok && l.kind == KindModule && slices.Contains(arrayMakers, l.text)
+	}
+	return false
 }
 
 func (f *functionCompiler) closure(fn *resolve.Function, dst int32) {

@@ -227,9 +227,13 @@ func (f *functionCompiler) assignment(s *syntax.AssignStmt) {
 	targets, several := elementsOf(s.LHS)
 	if values, ok := elementsOf(s.RHS); several && ok && len(values) == len(targets) {
 		f.assignEach(targets, s.OpPos, f.inRegisters(values)) // a, b = b, a needs no tuple
+		for i, target := range targets {
+			f.noteConstant(s, target, values[i])
+		}
 		return
 	}
 	f.store(s.LHS, s.OpPos, func(dst int32) { f.expression(s.RHS, dst) })
+	f.noteConstant(s, s.LHS, s.RHS)
 }
 
 func (f *functionCompiler) assignEach(targets []syntax.Expr, pos syntax.Position, first int32) {

@@ -112,13 +112,14 @@ func (m *Machine) appendTo(list *sequence, elems ...Value) {
 	list.elems = append(list.elems, elems...)
 }
 
+// newArray returns an array whose elements the caller must all set.
 func (m *Machine) newArray(kind Kind, n int) Value {
-	m.alloc(valueBytes + product(n, 8))
-	return arrayValue(kind, n)
+	m.alloc(arrayBytes(n))
+	return m.blankArray(kind, n)
 }
 
 func (m *Machine) newRecord(shape *Shape) Value {
-	m.alloc(objectBytes + shape.bytes + product(len(shape.names), valueBytes))
+	m.alloc(shape.structBytes())
 	return recordValue(shape)
 }
 

@@ -2,15 +2,23 @@ package vm
 
 import (
 	"bytes"
+	"cmp"
 	"testing"
 )
 
-// testHost offers wait(x), which blocks and is then resumed with x, and
+// testHost offers wait(x), which blocks and is then resumed with x; post(x),
+// which sends x to its caller as the field "value" of a message; and
 // note(x), which records repr(x).
 var testHost = NewHost(
 	HostFunc{Name: "wait", Params: "x?", Fn: func(c *Call) (Value, error) {
 		c.Machine.Owner.(*runner).answer = c.Arg(0)
 		return None, ErrBlock
+	}},
+	HostFunc{Name: "post", Params: "x", Borrows: true, Fn: func(c *Call) (Value, error) {
+		message, err := c.Pack(0)
+		r := c.Machine.Owner.(*runner)
+		r.answer, r.posted = message.Value, true
+		return None, cmp.Or(err, ErrBlock)
 	}},
 	HostFunc{Name: "note", Params: "x", Fn: func(c *Call) (Value, error) {
 		text, err := c.Machine.Str(c.Machine.List(c.Arg(0)))
@@ -28,6 +36,8 @@ var testHost = NewHost(
 	HostFunc{Name: "copy", Params: "x", Fn: func(c *Call) (Value, error) { return c.Machine.Copy(c.Arg(0)) }},
 )
 
+var postShape = NewShape("value")
+
 // runner is a small host. It runs the top level and then main, if there is one.
 type runner struct {
 	t      testing.TB
@@ -35,6 +45,7 @@ type runner struct {
 	limit  int64
 	thread *Thread
 	answer Value
+	posted bool
 	inMain bool
 	notes  []string
 	err    *Error
@@ -73,8 +84,12 @@ func (r *runner) config() Config {
 // step spends about the given fuel, and reports whether there is more to do.
 func (r *runner) step(fuel int64) bool {
 	if r.thread.Status() == Blocked {
-		r.m.Resume(r.thread, r.answer)
-		r.answer = Value{}
+		if r.posted {
+			r.m.ResumeWithStruct(r.thread, postShape, r.answer)
+		} else {
+			r.m.Resume(r.thread, r.answer)
+		}
+		r.answer, r.posted = Value{}, false
 	}
 	result := r.m.Run(r.thread, fuel)
 	r.err = result.Err

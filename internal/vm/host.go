@@ -18,6 +18,9 @@ type HostFunc struct {
 	// any method of the Machine but Run, and must not Resume, Restart or Stop
 	// the calling thread.
 	Fn func(c *Call) (Value, error)
+	// Borrows promises that Fn neither keeps nor returns an array that is one of
+	// its arguments, except through Call.Pack. The VM can then reuse its memory.
+	Borrows bool
 }
 
 // Host is an immutable set of host functions, which machines can share. Their
@@ -37,7 +40,7 @@ func NewHost(funcs ...HostFunc) *Host {
 			switch {
 			case err == nil:
 				return v.or(None)
-			case errors.Is(err, ErrBlock):
+			case err == ErrBlock || errors.Is(err, ErrBlock): //nolint:errorlint // the comparison spares every step a call
 				c.Thread.status = Blocked
 				return None
 			}
@@ -46,6 +49,7 @@ func NewHost(funcs ...HostFunc) *Host {
 			}
 			panic(Errorf(CodeHost, "%s: %v", f.Name, err))
 		})
+		h.funcs[f.Name].borrows = f.Borrows
 	}
 	return h
 }
@@ -61,7 +65,10 @@ type builtin struct {
 	varargs, kwargs bool
 	fn              func(m *Machine, c *Call) Value // nil in a program's stand-in for a host function
 	hostIndex       int                             // which of Machine.hostFuncs a stand-in means
-	keyed           *function                       // runs instead when a key function is given
+	borrows         bool                            // see HostFunc
+	wordOp          opcode                          // what it does to two ints, if that is an operator on words
+	stepwise        *function                       // runs instead if needsSteps says so
+	needsSteps      func(c *Call) bool
 }
 
 const maxBuiltinParams = 16
@@ -99,7 +106,8 @@ type Call struct {
 
 	callee   *builtin
 	receiver Value
-	args     []Value // by parameter, then the rest
+	args     []Value    // by parameter, then the rest
+	fresh    operandSet // of the call site, less those that the callee has taken
 	kwNames  []string
 	kwValues []Value
 }

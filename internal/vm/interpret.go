@@ -2,6 +2,7 @@ package vm
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 )
 
@@ -42,7 +43,8 @@ func read(regs, constants []Value, operand int32) Value {
 // cases. It returns the first instruction that needs more, already fetched and
 // paid for, or nil when the fuel is spent or the thread has blocked.
 func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction) {
-	code, constants := f.fn.proto.code, f.fn.proto.program.constants
+	program := f.fn.proto.program
+	code, constants := f.fn.proto.code, program.constants
 	pc, left := f.pc, end-m.fuel
 	for {
 		if left <= 0 {
@@ -139,7 +141,17 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 			pc = in.a
 			continue
 		case opJumpIf, opJumpIfNot:
-			if v := read(regs, constants, in.b); (v == True || v != False && v.Truth()) == (in.op == opJumpIf) {
+			v := read(regs, constants, in.b)
+			var truth bool
+			switch {
+			case v.isInt():
+				truth = v.n != 0
+			case v.p == nil: // None, a bool, an empty string or a simple range
+				truth = v.n&lengthMask != 0
+			default:
+				truth = v.Truth()
+			}
+			if truth == (in.op == opJumpIf) {
 				pc = in.a
 			}
 			continue
@@ -172,33 +184,45 @@ func (m *Machine) runSimple(f *frame, regs []Value, end int64) (in *instruction)
 				left -= fuelInstruction
 				x.seq().elems[i.n] = read(regs, constants, in.c)
 				continue
+			} else if v := read(regs, constants, in.c); x.isArray() && i.isInt() && i.n < uint64(x.arrayLen()) && !x.header().frozen() &&
+				(v.isInt() && x.Kind() != KindFloats || v.isFloat() && x.Kind() == KindFloats) {
+				x.array()[i.n] = v.n
+				continue
 			}
-		case opAttr:
+		case opAttr, opPeek:
 			if x := read(regs, constants, in.b); x.Kind() == KindStruct {
-				name, r := f.fn.proto.program.names[in.c], x.record()
-				if i := r.shape.find(name); i >= 0 {
-					left -= fieldCost(r, name)
-					regs[in.a] = r.elems[i]
+				r, key := x.record(), program.fieldKeys[in.c]
+				if i := slices.Index(r.shape.keys, key); i >= 0 && (byte(key) < 8 || r.shape.names[i] == program.names[in.c]) {
+					left -= fuelInstruction
+					if regs[in.a] = r.elems[i]; in.op == opAttr {
+						share(r.elems[i])
+					}
 					continue
 				}
 			}
 		case opCallConst, opCallMethod:
-			site := &f.fn.proto.program.sites[in.c]
+			site := &program.sites[in.c]
 			b := site.builtin
-			if in.op == opCallMethod {
-				b = site.methods.of(regs[in.b])
-			} else if b != nil && b.fn == nil {
+			switch {
+			case in.op == opCallMethod:
+				if b = nil; site.methods != nil {
+					m.call.receiver = read(regs, constants, site.operands[0])
+					b = site.methods[m.call.receiver.Kind()]
+				}
+			case site.wordOp != 0:
+				if x, y := read(regs, constants, site.operands[1]), read(regs, constants, site.operands[2]); x.isInt() && y.isInt() && y.n != 0 {
+					left -= fuelInstruction
+					regs[in.a] = Int(int64(wordOp(site.wordOp, x.n, y.n)))
+					continue
+				}
+			case b != nil && b.fn == nil:
 				b = m.hostFuncs[b.hostIndex]
 			}
-			if b == nil || !b.takes(site.positional) || b.keyed != nil {
+			f.pc, m.opStart, m.fuel = pc, end-left, end-left
+			if b == nil || !b.takes(site.positional) || !m.callPlain(b, site, &regs[in.a], regs, constants) {
 				break
 			}
-			f.pc, m.opStart = pc, end-left
-			m.fuel = m.opStart + fuelCall
-			c := &m.call
-			c.callee, c.receiver, c.args = b, regs[in.b], regs[in.b+1:][:site.positional]
-			regs[in.a] = m.invoke()
-			if m.settle(); c.Thread.status == Blocked {
+			if m.running.status == Blocked {
 				return nil
 			}
 			left = end - m.fuel
@@ -276,8 +300,9 @@ func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 		m.setIndex(value(in.a), value(in.b), value(in.c))
 	case opSlice:
 		regs[in.a] = m.slice(regs[in.b], regs[in.b+1], regs[in.b+2], regs[in.b+3])
-	case opAttr:
+	case opAttr, opPeek:
 		regs[in.a] = m.mustAttr(value(in.b), p.program.names[in.c])
+		share(regs[in.a])
 	case opUnpack:
 		m.unpack(value(in.b), regs[in.a:in.a+in.c])
 	case opClosure:

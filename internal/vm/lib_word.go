@@ -4,7 +4,9 @@ package vm
 
 const (
 	golden  = 0x9e3779b97f4a7c15
-	fuelMix = 4
+	fuelMix = 3
+	// mixSlice is the most rounds that one operation runs on an int.
+	mixSlice = 1 << 15
 )
 
 // mix is one step of SplitMix64: its increment, then its finalizer.
@@ -13,6 +15,20 @@ func mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
+}
+
+// isLongMix reports whether a call of mix must be cut into several operations.
+func isLongMix(c *Call) bool {
+	return c.Arg(1).isInt() && c.Arg(1).int() > mixSlice && c.Arg(0).isInt()
+}
+
+// wordOps are the functions of the word module that apply an operator.
+var wordOps = []struct {
+	name, params string
+	op           opcode
+}{
+	{"add", "x, y, *", opAdd}, {"sub", "x, y", opSub}, {"mul", "x, y, *", opMul}, {"div", "x, y", opFloorDiv},
+	{"mod", "x, y", opMod}, {"shl", "x, bits", opShl}, {"shr", "x, bits", opShr},
 }
 
 func builtinMix(m *Machine, c *Call) Value {
@@ -83,36 +99,36 @@ func wordFunctions() []definition {
 			return Int(int64(w))
 		}
 	}
-	return []definition{
-		{"add", "x, y, *", fold(opAdd)},
-		{"sub", "x, y", fold(opSub)},
-		{"mul", "x, y, *", fold(opMul)},
-		{"div", "x, y", fold(opFloorDiv)},
-		{"mod", "x, y", fold(opMod)},
-		{"shl", "x, bits", fold(opShl)},
-		{"shr", "x, bits", fold(opShr)},
+	var definitions []definition
+	for _, w := range wordOps {
+		definitions = append(definitions, definition{w.name, w.params, fold(w.op)})
+	}
+	return append(definitions, []definition{
 		{"less", "x, y", func(_ *Machine, c *Call) Value { return Bool(c.word(0) < c.word(1)) }},
 		{"hex", "x", func(m *Machine, c *Call) Value { return copyText(m, KindString, hexWord(c.word(0))) }},
 		{"to_float", "x", func(_ *Machine, c *Call) Value { return Float(unsignedToFloat(c.word(0))) }},
-		{"counter", "n, start?, step?", counter},
-		{"stream", "n, start?, step?", func(m *Machine, c *Call) Value { // a counter-based generator
-			v := counter(m, c)
+		{"counter", "n, start?, step?", func(m *Machine, c *Call) Value {
+			v, next, step := counterArgs(m, c)
 			elems := v.array()
-			m.charge(int64(len(elems)))
-			for i, w := range elems {
-				elems[i] = mix(w)
+			for i := range elems {
+				elems[i] = next
+				next += step
 			}
 			return v
 		}},
-	}
+		{"stream", "n, start?, step?", func(m *Machine, c *Call) Value { // a counter-based generator
+			v, next, step := counterArgs(m, c)
+			elems := v.array()
+			m.charge(int64(len(elems)))
+			for i := range elems {
+				elems[i] = mix(next)
+				next += step
+			}
+			return v
+		}},
+	}...)
 }
 
-func counter(m *Machine, c *Call) Value {
-	v := m.zeros(KindWords, c.int(0))
-	next, step, elems := uint64(c.intOr(1, 0)), uint64(c.intOr(2, 1)), v.array()
-	for i := range elems {
-		elems[i] = next
-		next += step
-	}
-	return v
+func counterArgs(m *Machine, c *Call) (blank Value, start, step uint64) {
+	return m.sizedArray(KindWords, c.int(0)), uint64(c.intOr(1, 0)), uint64(c.intOr(2, 1))
 }

@@ -73,8 +73,8 @@ func defineMethods(definitions []definition, receivers ...Kind) {
 }
 
 // A builtin that called back into Starlark could not be paused or saved, so
-// the forms that take a key function are written in Starlark. Saved threads
-// refer to this code: changing it changes the semantics version.
+// the forms that take a key function are written in Starlark, as is a long mix.
+// Saved threads refer to this code: changing it changes the semantics version.
 const preludeSource = `
 def sorted(iterable, key, reverse = False):
     items = list(iterable)
@@ -87,6 +87,11 @@ def min(*args, key):
 def max(*args, key):
     items = _candidates(*args)
     return _max_by(items, [key(item) for item in items])
+
+def mix(x, rounds):
+    for _ in range(rounds // _MIX_SLICE):
+        x = _mix(x, _MIX_SLICE)
+    return _mix(x, rounds % _MIX_SLICE)
 `
 
 // hasKey reports whether a call of sorted, min or max has a key function.
@@ -96,6 +101,24 @@ func hasKey(c *Call) bool {
 		return i >= 0 && !c.kwValues[i].IsNone()
 	}
 	return !c.Arg(1).IsNone()
+}
+
+// arrayMakers return no array but a new one, and keep none of their arguments.
+var arrayMakers = []string{"ints", "floats", "words", "mix", "word.counter", "word.stream"}
+
+// describeBuiltins adds what the interpreter's short cuts need to know.
+func describeBuiltins() {
+	for _, name := range append([]string{"len"}, arrayMakers...) {
+		library[name].builtin().borrows = true
+	}
+	for _, d := range arrayMethods() {
+		for kind := KindInts; kind <= KindWords; kind++ {
+			methodTables[d.name][kind].borrows = true
+		}
+	}
+	for _, w := range wordOps {
+		library["word."+w.name].builtin().wordOp = w.op
+	}
 }
 
 func init() {
@@ -116,6 +139,8 @@ func init() {
 	maths.define("e", Float(math.E))
 	maths.define("inf", Float(math.Inf(1)))
 	maths.define("nan", Float(math.NaN()))
+	library["_MIX_SLICE"] = Int(mixSlice)
+	describeBuiltins()
 	loadPrelude()
 }
 
@@ -135,8 +160,10 @@ func loadPrelude() {
 	for i, name := range prelude.globals {
 		fn := m.globals[i].function()
 		preludeFunctions[fn.proto.index] = fn
-		library[name].builtin().keyed = fn
+		b := library[name].builtin()
+		b.stepwise, b.needsSteps = fn, hasKey
 	}
+	library["mix"].builtin().needsSteps = isLongMix
 }
 
 func fieldCost(r *record, name string) int64 {

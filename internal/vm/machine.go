@@ -16,6 +16,8 @@ type Config struct {
 	// of its own records. It is called, rarely, from within Run and from any
 	// method of Machine that returns an error.
 	Roots func(c *Census)
+	// Scratch may be shared by the machines of one goroutine. If it is nil, the machine has its own.
+	Scratch *Scratch
 	// Owner becomes Machine.Owner.
 	Owner any
 }
@@ -45,11 +47,7 @@ type Machine struct {
 	running  *Thread
 	opStart  int64  // fuel when the current operation began
 	nextMark header // above every mark in every object
-	call     Call
-	bound    [maxBuiltinParams]Value // the arguments of a builtin
-	slots    []Value                 // those of a function, which a builtin may start
-	copies   []Value
-	buffer   []byte
+	*Scratch
 }
 
 // NewMachine returns a machine whose top level has not yet run.
@@ -62,7 +60,9 @@ func NewMachine(program *Program, config Config) (*Machine, error) {
 		Owner: config.Owner, program: program, roots: config.Roots, limit: limit,
 		globals: make([]Value, len(program.globals)), threshold: limit, nextMark: 1,
 	}
-	m.call.Machine = m
+	if m.Scratch = config.Scratch; m.Scratch == nil {
+		m.Scratch = new(Scratch)
+	}
 	for _, standIn := range program.hostFuncs {
 		if config.Host == nil || config.Host.funcs[standIn.name] == nil {
 			return nil, fmt.Errorf("%s calls %s, which this release does not provide", program.filename, standIn.name)
@@ -87,10 +87,19 @@ func (m *Machine) Global(name string) Value {
 func (m *Machine) Fuel() int64 { return m.fuel }
 
 // Charge adds the host's own work to the fuel account. Call it before the work.
-func (m *Machine) Charge(fuel int64) (err error) {
+func (m *Machine) Charge(fuel int64) error {
+	if m.running == nil || m.used > m.threshold || fuel > MaxOpFuel-(m.fuel-m.opStart) {
+		return m.guarded(func() { m.charge(fuel) })
+	}
+	m.fuel += fuel
+	return nil
+}
+
+// guarded runs an operation for the host.
+func (m *Machine) guarded(operation func()) (err error) {
 	defer catch(&err)
 	m.enter()
-	m.charge(fuel)
+	operation()
 	return nil
 }
 

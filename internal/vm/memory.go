@@ -11,10 +11,11 @@ func (m *Machine) Memory() int64 { return m.used }
 
 // Alloc counts memory that the host is about to use on the program's behalf.
 // If the host keeps it, Config.Roots must report it with Census.Bytes.
-func (m *Machine) Alloc(bytes int64) (err error) {
-	defer catch(&err)
-	m.enter()
-	m.reserve(bytes)
+func (m *Machine) Alloc(bytes int64) error {
+	if bytes > m.limit || m.used > m.threshold {
+		return m.guarded(func() { m.reserve(bytes) })
+	}
+	m.used += bytes
 	return nil
 }
 
@@ -75,11 +76,11 @@ func (m *Machine) newWalk() walk { return walk{m, m.nextMark} }
 
 // meet returns the object's number, counting from 0, and whether it is new.
 func (w walk) meet(h *header) (number int, isNew bool) {
-	mark := *h &^ frozenBit
+	mark := *h &^ flagBits
 	if isNew = mark < w.first; isNew {
 		mark = w.m.nextMark
 		w.m.nextMark++
-		*h = *h&frozenBit | mark
+		*h = *h&flagBits | mark
 	}
 	return int(mark - w.first), isNew
 }
@@ -103,11 +104,11 @@ func eachChild(v Value, f func(Value)) {
 func ownBytes(v Value) int64 {
 	switch kind := v.Kind(); {
 	case kind == KindStruct:
-		return objectBytes + v.record().shape.bytes + int64(len(v.seq().elems))*valueBytes
+		return v.record().shape.structBytes()
 	case kind.hasElems():
 		return objectBytes + int64(len(v.seq().elems))*valueBytes
 	case v.isArray():
-		return valueBytes + 8*int64(v.Len())
+		return arrayBytes(v.arrayLen())
 	case kind == KindDict || kind == KindSet:
 		return dictBytes + int64(len(v.dict().entries))*entryBytes
 	case v.isText():
@@ -148,6 +149,10 @@ func (c *Census) Bytes(n int64) {
 // Value counts v and all that it reaches.
 func (c *Census) Value(v Value) {
 	c.add(v)
+	c.drain()
+}
+
+func (c *Census) drain() {
 	for len(c.pending) > 0 {
 		next := c.pending[len(c.pending)-1]
 		c.pending = c.pending[:len(c.pending)-1]
@@ -171,12 +176,15 @@ func (c *Census) thread(t *Thread) {
 		}
 	}
 	for _, v := range t.stack {
-		c.Value(v)
+		c.add(v)
 	}
+	c.drain()
 }
 
 func (c *Census) add(v Value) {
-	c.fuel += fuelVisit
+	if c.fuel += fuelVisit; v.p == nil || v.isNumber() {
+		return
+	}
 	if h := v.header(); h != nil {
 		if _, isNew := c.meet(h); !isNew {
 			return

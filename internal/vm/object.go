@@ -1,16 +1,22 @@
 package vm
 
 import (
+	"encoding/binary"
 	"slices"
 	"unsafe"
 )
 
 // header starts every object that has an identity. Its top bit says that the
-// object and all it reaches are immutable. The rest is scratch space for
+// object and all it reaches are immutable, and the next that the VM knows of
+// every reference to it (see reuse.go). The rest is scratch space for
 // traversals (see walk), which is never saved and affects no result.
 type header uint64
 
-const frozenBit header = 1 << 63
+const (
+	frozenBit header = 1 << 63
+	soleBit   header = 1 << 62
+	flagBits         = frozenBit | soleBit
+)
 
 func (h header) frozen() bool { return h&frozenBit != 0 }
 
@@ -124,11 +130,16 @@ func rangeValue(s span) Value {
 
 // An array is one block without pointers: its header, then its elements.
 func arrayValue(kind Kind, n int) Value {
-	v := object(kind, &make([]uint64, 1+n)[0])
-	v.n |= uint64(n)
-	return v
+	return arrayAt(kind, unsafe.Pointer(&make([]uint64, 1+n)[0]), n)
 }
 
+func arrayAt(kind Kind, p unsafe.Pointer, n int) Value {
+	return Value{p, uint64(kind)<<kindShift | heapBit | uint64(n)}
+}
+
+func arrayBytes(n int) int64 { return valueBytes + product(n, 8) }
+
+func (v Value) arrayLen() int   { return int(v.n & lengthMask) }
 func (v Value) array() []uint64 { return unsafe.Slice((*uint64)(v.p), 1+v.n&lengthMask)[1:] }
 
 // withElems allocates a T and n values, together when n is small.
@@ -198,6 +209,7 @@ func sealed(v Value) Value {
 type Shape struct {
 	names []string // sorted
 	slots []int    // where each name, in the order given, is in names
+	keys  []uint64 // the fieldKey of each name, if there are few
 	bytes int64    // counted for every struct, as restoring does not preserve sharing
 }
 
@@ -214,12 +226,28 @@ func NewShape(fields ...string) *Shape {
 		}
 		s.slots[i], _ = slices.BinarySearch(s.names, name)
 		s.bytes += valueBytes + int64(len(name))
+		if len(fields) <= fewFields {
+			s.keys = append(s.keys, fieldKey(s.names[i]))
+		}
 	}
 	return s
 }
 
+// fewFields is the most that are searched one by one.
+const fewFields = 16
+
+// fieldKey packs a name's length and its first seven bytes into a word.
+func fieldKey(name string) uint64 {
+	var packed [8]byte
+	packed[0] = byte(len(name))
+	copy(packed[1:], name)
+	return binary.LittleEndian.Uint64(packed[:])
+}
+
+func (s *Shape) structBytes() int64 { return objectBytes + s.bytes + int64(len(s.names))*valueBytes }
+
 func (s *Shape) find(name string) int {
-	if len(s.names) <= 16 {
+	if len(s.names) <= fewFields {
 		return slices.Index(s.names, name)
 	}
 	if i, ok := slices.BinarySearch(s.names, name); ok {

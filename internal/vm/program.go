@@ -21,6 +21,7 @@ type Program struct {
 
 	// Set by link.
 	constants []Value        // one for each literal
+	fieldKeys []uint64       // for each name
 	methods   []*methodTable // for each name, nil if no type has such a method
 	hostFuncs []*builtin     // stand-ins, which each machine binds by name
 	checksum  uint64         // ties a saved machine to its program
@@ -73,13 +74,20 @@ func (p *Program) link() error {
 	}
 	for _, name := range p.names {
 		p.methods = append(p.methods, methodTables[name])
+		p.fieldKeys = append(p.fieldKeys, fieldKey(name))
 	}
 	for i := range p.sites {
 		site := &p.sites[i]
-		if site.plain() && site.target < len(p.constants) && p.constants[site.target].Kind() == KindBuiltin {
-			site.builtin = p.constants[site.target].builtin()
+		if len(site.operands) == 0 {
+			continue
 		}
-		if site.plain() && site.target < len(p.methods) {
+		if site.target < len(p.constants) && p.constants[site.target].Kind() == KindBuiltin {
+			site.builtin = p.constants[site.target].builtin()
+			if site.positional == 2 {
+				site.wordOp = site.builtin.wordOp
+			}
+		}
+		if site.target < len(p.methods) {
 			site.methods = p.methods[site.target]
 		}
 	}
@@ -88,6 +96,7 @@ func (p *Program) link() error {
 		if f.varargs || f.kwargs || f.keywordOnly > 0 {
 			f.arity = -1
 		}
+		p.findPrivate(f)
 	}
 	p.checksum = xxhash.Sum64(p.Encode())
 	return nil
@@ -112,6 +121,9 @@ func (p *Program) Encode() []byte {
 		writeList(w, s.names, w.String)
 		w.Bool(s.star)
 		w.Bool(s.starStar)
+		writeList(w, s.operands, func(operand int32) { w.Int(int64(operand)) })
+		w.byte(byte(s.fresh))
+		w.byte(byte(s.peeked))
 	})
 	writeList(w, p.protos, func(f *proto) { f.encode(w) })
 	return w.buf
@@ -151,12 +163,16 @@ func DecodeProgram(data []byte) (*Program, error) {
 		return callSite{
 			target: r.upTo(math.MaxInt32), positional: r.upTo(maxParams),
 			names: readList(r, r.name), star: r.Bool(), starStar: r.Bool(),
+			operands: readList(r, r.int32), fresh: operandSet(r.byte()), peeked: operandSet(r.byte()),
 		}
 	})
 	p.protos = readList(r, func() *proto { return decodeProto(r) })
 	err := r.Finish()
 	if err == nil {
-		err = errors.Join(p.validate(), p.link())
+		err = p.validate()
+	}
+	if err == nil {
+		err = p.link()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("bad bytecode: %w", err)
@@ -241,11 +257,27 @@ func (p *Program) validInstruction(f *proto, in instruction, made []bool) bool {
 				ok = ok && (run(c.from, 1) || below(^c.from, len(f.captures)))
 			}
 		case aSite:
-			ok = below(n, len(p.sites)) && run(in.b, 1+p.sites[n].registers()) &&
+			ok = below(n, len(p.sites)) && run(in.b, 1+p.sites[n].registers()) && p.validOperands(f, &p.sites[n], in.b) &&
 				(in.op != opCallConst || p.sites[n].target < len(p.literals)) &&
 				(in.op != opCallMethod || p.sites[n].target < len(p.names))
 		}
 		if !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// validOperands checks that each operand is a constant, a local, or the register
+// that it would have in any call, as a fresh or peeked one must be.
+func (p *Program) validOperands(f *proto, site *callSite, base int32) bool {
+	n, cleared := len(site.operands), uint(site.fresh|site.peeked)
+	if n > 0 && (!site.plain() || n != 1+site.positional || n > maxOperands) || cleared>>n != 0 {
+		return false
+	}
+	for i, operand := range site.operands {
+		inPlace := operand >= 0 && int(operand) < len(f.locals) || operand < 0 && int(^operand) < len(p.literals)
+		if operand != base+int32(i) && (!inPlace || cleared>>i&1 != 0) {
 			return false
 		}
 	}

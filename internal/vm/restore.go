@@ -55,7 +55,7 @@ func (d *Decoder) Thread() *Thread {
 		return nil
 	}
 	t := &Thread{status: Status(d.upTo(int(Failed))), top: d.Bool(), random: d.word(), peak: int32(d.upTo(math.MaxInt32))}
-	t.frames = make([]frame, d.upTo(min(MaxCallDepth, len(d.data))))
+	t.frames = append(t.first[:0], make([]frame, d.upTo(min(MaxCallDepth, len(d.data))))...)
 	if (len(t.frames) == 0) != (t.status >= Done) {
 		d.fail(errTruncated)
 	}
@@ -143,7 +143,7 @@ func (d *Decoder) head() Value {
 	case savedHostFunc:
 		return static(KindBuiltin, pick(&d.reader, d.m.program.hostFuncs))
 	}
-	kind := Kind(tag &^ savedFrozen)
+	kind := Kind(tag &^ (savedFrozen | savedSole))
 	v := d.emptyObject(kind)
 	if d.err != nil {
 		return Value{}
@@ -151,6 +151,9 @@ func (d *Decoder) head() Value {
 	if h := v.header(); h != nil {
 		if tag&savedFrozen != 0 {
 			*h |= frozenBit
+		}
+		if tag&savedSole != 0 {
+			*h |= soleBit
 		}
 		d.objects = append(d.objects, v)
 		if kind.hasElems() || kind == KindDict || kind == KindSet {

@@ -68,7 +68,7 @@ var runaways = []struct {
 	{"quadratic sum", "sum([[0] * 100] * 100000, [])", CodeMemory},
 	{"quadratic search", "'a' * 500000 + 'b' in 'a' * 1000000", CodeCost},
 	{"quadratic strip", "('é' * 500000).strip('ü' * 500000 + 'é')", CodeCost},
-	{"mix rounds", "mix(1, 1 << 60)", CodeCost},
+	{"mix rounds", "mix(1, 1 << 60)", outOfFuel},
 	{"mix rounds of nothing", "mix(words(0), 1 << 60)", CodeCost},
 	{"colliding keys", "set([" + collidingKeys(300) + "])", CodeCost},
 	{"shift", "1 << (1 << 62)", CodeOverflow},

@@ -2,10 +2,11 @@ package vm
 
 const stateMagic = "RPSS"
 
-// A saved value starts with its Kind, with savedFrozen added if it is a frozen
-// object, or with one of the other tags.
+// A saved value starts with its Kind, with savedFrozen and savedSole added for
+// an object's flags, or with one of the other tags.
 const (
 	savedFrozen    = 0x80
+	savedSole      = 0x20
 	savedReference = 0x40 // an object that was written before, by number
 	savedConstant  = 0x41 // a long string of the program, by number
 	savedHostFunc  = 0x42
@@ -43,6 +44,15 @@ func (m *Machine) NewEncoder(dst []byte) *Encoder {
 		e.Value(v)
 	}
 	return e
+}
+
+// Len returns how many bytes there are so far.
+func (e *Encoder) Len() int { return len(e.buf) }
+
+// Divert returns the bytes so far, and writes what follows at the end of dst.
+func (e *Encoder) Divert(dst []byte) (written []byte) {
+	written, e.buf = e.buf, dst
+	return written
 }
 
 // Finish returns the bytes.
@@ -84,6 +94,11 @@ func (e *Encoder) Value(v Value) {
 func (e *Encoder) head(v Value) {
 	kind := v.Kind()
 	tag := byte(kind)
+	if kind <= KindFloat {
+		e.byte(tag)
+		e.scalar(v)
+		return
+	}
 	if h := v.header(); h != nil {
 		if number, isNew := e.walk.meet(h); !isNew {
 			e.byte(savedReference)
@@ -92,6 +107,9 @@ func (e *Encoder) head(v Value) {
 		}
 		if h.frozen() {
 			tag |= savedFrozen
+		}
+		if *h&soleBit != 0 {
+			tag |= savedSole
 		}
 	}
 	if v.isText() {

@@ -140,7 +140,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		}
 		fmt.Fprintf(digest, "%v %v %v", r.notes, r.thread.Status(), r.save())
 	}
-	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "6d715f5e8b6fc03bcdd6a0a714af732f840e06003913947bae6db288c0055ff2" {
+	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "c11bbff9476aab515ea13667444d173619e6b96fe28a80889904f74e1571c663" {
 		t.Errorf("digest %s", got)
 	}
 }

@@ -23,6 +23,7 @@ type Thread struct {
 	// Its spare capacity is always zero, so that it need not be saved.
 	stack  []Value
 	frames []frame
+	first  [1]frame // holds frames while it can, which spares a cache miss
 	random uint64
 	peak   int32 // the longest that stack has been: the memory paid for
 	status Status
@@ -126,7 +127,7 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 		panic("vm: Run needs a paused thread and an idle machine")
 	}
 	start := m.fuel
-	m.running, m.call.Thread = t, t
+	m.running, m.call.Machine, m.call.Thread = t, m, t
 	defer func() {
 		m.running = nil
 		if r := recover(); r != nil {

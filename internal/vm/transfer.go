@@ -16,11 +16,16 @@ type Message struct {
 }
 
 // Pack copies and fingerprints v. It refuses what AppendValue refuses.
-func (m *Machine) Pack(v Value) (message Message, err error) {
+func (m *Machine) Pack(v Value) (Message, error) { return m.pack(v, true) }
+
+func (m *Machine) pack(v Value, copied bool) (message Message, err error) {
 	defer catch(&err)
 	m.enter()
 	encoded := m.encodeInScratch(v)
-	return Message{m.copyGraph(v.or(None)), xxhash.Sum64(encoded), len(encoded)}, nil
+	if copied {
+		v = m.copyGraph(v.or(None))
+	}
+	return Message{v, xxhash.Sum64(encoded), len(encoded)}, nil
 }
 
 // Fingerprint returns the XXH64 of the canonical encoding of v.
@@ -103,7 +108,7 @@ func (m *Machine) shallowCopy(v Value) Value {
 	var c Value
 	switch kind {
 	case KindInts, KindFloats, KindWords:
-		c = arrayValue(kind, v.Len())
+		c = m.blankArray(kind, v.Len())
 		copy(c.array(), v.array())
 		return c
 	case KindStruct:
@@ -314,7 +319,7 @@ func (m *Machine) decode(r *reader, depth int) Value {
 
 // scratchMachine has no program. It serves work that no job pays for.
 func scratchMachine() *Machine {
-	return &Machine{limit: DefaultMemoryLimit, threshold: DefaultMemoryLimit, nextMark: 1}
+	return &Machine{limit: DefaultMemoryLimit, threshold: DefaultMemoryLimit, nextMark: 1, Scratch: new(Scratch)}
 }
 
 // Inspect decodes a canonical encoding for a tool that only reads the value.

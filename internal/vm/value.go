@@ -248,7 +248,9 @@ func (v Value) FunctionName() string {
 func (v Value) isInt() bool    { return v.p == unsafe.Pointer(&intMarker) }
 func (v Value) isFloat() bool  { return v.p == unsafe.Pointer(&floatMarker) }
 func (v Value) isNumber() bool { return v.isInt() || v.isFloat() }
-func (v Value) isArray() bool  { k := v.Kind(); return k >= KindInts && k <= KindWords }
+func (v Value) isArray() bool {
+	return Kind(v.n>>kindShift)-KindInts <= KindWords-KindInts && !v.isNumber()
+}
 func (v Value) isText() bool   { k := v.Kind(); return k == KindString || k == KindBytes }
 func (v Value) int() int64     { return int64(v.n) }
 func (v Value) float() float64 { return math.Float64frombits(v.n) }

@@ -40,8 +40,9 @@ func (w *writer) words(words []uint64) {
 	start := len(w.buf)
 	w.buf = slices.Grow(w.buf, 8*len(words))[:start+8*len(words)]
 	out := w.buf[start:]
-	for i, word := range words {
-		binary.LittleEndian.PutUint64(out[8*i:], word)
+	for _, word := range words {
+		binary.LittleEndian.PutUint64(out, word)
+		out = out[8:]
 	}
 }
 

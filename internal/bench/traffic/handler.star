@@ -2,16 +2,20 @@
 
 In each part, main books devices and gathers the final report. The workload's
 processes come after it, dealt out to the parts in groups: even and odd pairs,
-or single processes in a stream or a service.
+or single processes.
 
 A message's tag is its input's tag plus its position in the route:
 0 entry, 1 call, 2 answer, and from 3, the hops.
 """
 
 TALLY = ["count", "digest", "chain", "inputs", "proof", "timeouts", "told", "crossed"]
+COUNT, DIGEST, CHAIN, INPUTS, PROOF, TIMEOUTS, TOLD, CROSSED = 0, 1, 2, 3, 4, 5, 6, 7
 
 # What a process does with a message once the handler has run.
-END, SERVE, LOOP_HEAD, SWEEP_HEAD, WIDE_HEAD, STAGE, ANSWER, SCATTER = range(8)
+END, SERVE, LOOP_HEAD, SWEEP_HEAD, WIDE_HEAD, STAGE, ANSWER, SCATTER = 0, 1, 2, 3, 4, 5, 6, 7
+
+# From the first word of one outgoing message to that of the next, before mixing.
+STRIDE = 0x100000000
 
 def role_of(shape, p):
     if shape == "stream":
@@ -24,14 +28,14 @@ def role_of(shape, p):
         return SCATTER if shape == "wide" else ANSWER
     return {"loop": LOOP_HEAD, "sweep": SWEEP_HEAD, "wide": WIDE_HEAD}[shape]
 
-def locator(group, crossed):
+def locator(group, tally):
     """Returns a function from a process to its pid, which counts the uses that leave this part."""
     here, n = part(), parts()
 
     def locate(p):
         g = p // group
         if g % n != here:
-            crossed[0] += 1
+            tally[CROSSED] += 1
         return pid(g % n, 1 + g // n * group + p % group)
 
     return locate
@@ -41,92 +45,93 @@ def logged(tally):
     emit_each("tally", tally)
     return tally
 
-def process(settings, p):
-    shape, processes, group, fanout, work, size, slots, records, sampled, link, servers = settings
-    role, half, positions, last = role_of(shape, p), processes // 2, sampled - 1, 2 + 2 * fanout
-    step = 1 if shape == "loop" else fanout  # from a message to the one that follows it
-    state = word.stream(slots, p << 32)
-    count, chain, inputs, proof, timeouts, told, crossed = 0, 0, 0, 0, 0, 0, [0]
-    locate = locator(group, crossed) if parts() > 1 else None  # in one part, process p is pid p + 1
-    direct = role == END and not link
-    answers = {}
+def told(records):
+    emit_each("fault", word.counter(records))
 
-    def tally(digest):
-        return logged(words([count, digest, chain, inputs, proof, timeouts, told, crossed[0]]))
-
-    def terminated(records = records):
-        emit_each("fault", word.counter(records))
-        tally(0)
+def on_termination(tally, records):
+    def terminated(tally = tally, records = records):
+        told(records)
+        logged(tally)
 
     at_exit(terminated)
+
+def process(p, role, settings):
+    half, group, fanout, step, work, size, slots, records, positions, last, link, servers = settings
+    state, tally = word.stream(slots, p << 32), words(len(TALLY))
+    locate = locator(group, tally) if parts() > 1 else None  # in one part, process p is pid p + 1
+    answers = {} if role == SWEEP_HEAD else None
+    on_termination(tally, records)
     while True:
         m = recv()
         tag = m.tag
         origin = m.origin
         at = tag & positions
         if at:
-            s = m.value.sum()
+            x = m.value.sum()
         elif tag and m.value:
-            s = words(m.value).sum()
-            inputs += 1
-            proof = word.add(proof, s)
+            x = words(m.value).sum()
+            tally[INPUTS] += 1
+            tally[PROOF] = word.add(tally[PROOF], x)
         elif m.kind == "finish":
-            send(pid(part(), 0), tally(mix(state).sum()))
+            tally[DIGEST] = mix(state).sum()
+            send(pid(part(), 0), logged(tally))
             return
         elif m.kind == "timeout":
-            timeouts += 1
+            tally[TIMEOUTS] += 1
             continue
         else:
-            told += 1
-            emit_each("fault", word.counter(records))
+            tally[TOLD] += 1
+            told(records)
             continue
 
-        x = mix(s, work)
-        count += 1
+        x = mix(x, work)
+        tally[COUNT] += 1
         state.add_at(word.mod(x, slots), x)
-        chain = mix(chain ^ x)
+        tally[CHAIN] = mix(tally[CHAIN] ^ x)
         if records:
             emit_each("t", word.stream(records, x))
 
         if not at:
-            if tag & sampled:
+            if tag & (positions + 1):  # it is sampled
                 reply(origin, None, tag)
 
             # main marks the noisy results that it forwards with a key.
-            if m.noisy or direct or (locate and m.kind == "message" and m.key):
+            if (role == END and not link) or m.noisy or (locate and m.kind == "message" and m.key):
                 if origin:
                     reply(origin, None, tag + 1)
                 continue
             if link:
-                request(link, word.stream(size, word.add(x, 0x100000000)), word.mod(x, servers), tag + 1, origin)
+                request(link, word.stream(size, word.add(x, STRIDE)), word.mod(x, servers), tag + 1, origin)
                 continue
-            tag, at = tag + 2, 2
+            tag += 2
+            at = 2
         elif at == 1:
             if role == SERVE:
-                reply(origin, word.stream(size, word.add(x, 0x100000000)))
+                reply(origin, word.stream(size, word.add(x, STRIDE)))
                 continue
-            tag, at = tag + 1, 2  # an answer comes with its call's tag
+            tag += 1  # an answer comes with its call's tag
+            at = 2
 
         if at == last and role != SWEEP_HEAD:
             if origin:
                 reply(origin, None, tag)
             continue
         if role == ANSWER:
-            to, tag = 0, tag + step
+            to = 0
         elif role == SCATTER:
-            to, tag = 2 * word.mod(x, half), tag + step
+            to = 2 * word.mod(x, half)
         elif role == STAGE:
-            to, tag = p + 1, tag + 1
+            to = p + 1
         elif role == LOOP_HEAD:
-            to, tag = 2 * word.mod(x, half) + 1, tag + 1
+            to = 2 * word.mod(x, half) + 1
         else:
             if at == 2:
-                first = word.mod(x, half)
-                for j in range(fanout):
-                    to = 2 * ((first + j) % half) + 1
+                to = 2 * word.mod(x, half) + 1
+                for _ in range(fanout):
                     tag += 1
-                    x = word.add(x, 0x100000000)
+                    x = word.add(x, STRIDE)
                     send(locate(to) if locate else to + 1, word.stream(size, x), tag, 0, origin)
+                    to = (to + 2) % (2 * half)
             elif origin:
                 left = 0 if role == WIDE_HEAD else answers.pop(tag - at, fanout) - 1
                 if left:
@@ -134,13 +139,15 @@ def process(settings, p):
                 else:
                     reply(origin, None, tag)
             continue
-        send(locate(to) if locate else to + 1, word.stream(size, word.add(x, 0x100000000)), tag, 0, origin)
+        send(locate(to) if locate else to + 1, word.stream(size, word.add(x, STRIDE)), tag + step, 0, origin)
 
 def main(args):
     shape, processes, group, domains = args["shape"], args["processes"], args["group"], args["domains"]
+    fanout = args["fanout"]
+    step = 1 if shape in ("loop", "pipeline") else fanout  # from a message to the one that follows it
     settings = (
-        shape, processes, group, args["fanout"], args["work"], args["message_words"], args["state_words"],
-        args["telemetry"], args["sampled_bit"], args["link"], args["service_processes"],
+        processes // 2, group, fanout, step, args["work"], args["message_words"], args["state_words"],
+        args["telemetry"], args["sampled_bit"] - 1, 2 + 2 * fanout, args["link"], args["service_processes"],
     )
     here, n = part(), parts()
     one_entry = shape in ("loop", "sweep", "pipeline")
@@ -148,8 +155,8 @@ def main(args):
     entries = []
     for first in range(here * group, processes, n * group):
         for p in range(first, first + group):
-            domain = "quantum" if shape == "service" else domains[p // 2 % len(domains)] if p % group else "compute"
-            child = spawn(process, settings, p, domain = domain)
+            domain = "quantum" if shape == "service" else domains[p // 2 % len(domains)] if fanout and p % 2 else "compute"
+            child = spawn(process, p, role_of(shape, p), settings, domain = domain)
             if p == 0 or p == first and not one_entry:
                 entries.append(child)
     if entries:
@@ -164,13 +171,9 @@ def main(args):
         for device in devices:
             book(device, seconds, to = receivers, wait = False)
 
-    timeouts, locate = 0, locator(group, [0])
-
-    def tally():
-        return logged(words([timeouts if name == "timeouts" else 0 for name in TALLY]))
-
-    at_exit(tally)
-    total = words(len(TALLY))
+    tally, total = words(len(TALLY)), words(len(TALLY))
+    locate = locator(group, words(len(TALLY)))  # passing a result on is no message of the workload
+    at_exit(lambda: logged(tally))
     missing = len(range(here * group, processes, n * group)) * group + (n - 1 if here == 0 else 0)
     while missing:
         m = recv()
@@ -179,11 +182,11 @@ def main(args):
         elif m.kind == "window":
             book(m.value.device, seconds, to = receivers, wait = False)
         elif m.kind == "timeout":
-            timeouts += 1
+            tally[TIMEOUTS] += 1
         elif m.kind == "message":
             total += m.value
             missing -= 1
-    total += tally()
+    total += logged(tally)
     if here:
         send(pid(0, 0), total)
     return dict(zip(TALLY, total))

@@ -21,15 +21,21 @@ import (
 // rig runs the handler on the grid and one lane's cells, without a journal.
 type rig struct {
 	testing.TB
-	plan      *Plan
-	grid      *grid.Grid
-	cells     *shard.Set
-	epoch     model.Epoch
-	crossings []model.Input
-	jobs      map[uint64]*reprisev1.Job
-	window    *journalpb.Window
-	replies   map[int64]int
+	plan       *Plan
+	program    *journalpb.Program
+	hash       []byte
+	grid       *grid.Grid
+	cells      *shard.Set
+	epoch      model.Epoch
+	crossings  []model.Input
+	jobs       map[uint64]*reprisev1.Job
+	window     *journalpb.Window // the one that results are for
+	windows    []*journalpb.Window
+	savedBytes int
+	replies    map[int64]int
 }
+
+const epochLength = 10 * time.Millisecond
 
 var (
 	gateway  = model.SourceOf(model.NodeOf(model.Journal, 1), 1)
@@ -54,10 +60,10 @@ func (r *rig) must(err error) {
 	}
 }
 
-func (r *rig) Crossing(in *model.Input, _ bool) { r.crossings = append(r.crossings, *in) }
-func (r *rig) Output(o *meshpb.Output)          { r.replies[o.Tag]++ }
-func (r *rig) Block(model.CellDigest, []byte)   {}
-func (r *rig) Checkpoint(model.Epoch, []byte)   {}
+func (r *rig) Crossing(in *model.Input, _ bool)       { r.crossings = append(r.crossings, *in) }
+func (r *rig) Output(o *meshpb.Output)                { r.replies[o.Tag]++ }
+func (r *rig) Block(model.CellDigest, []byte)         {}
+func (r *rig) Checkpoint(_ model.Epoch, state []byte) { r.savedBytes = len(state) }
 
 func (r *rig) control(source uint64, c *journalpb.Control) {
 	body, err := proto.Marshal(c)
@@ -65,20 +71,22 @@ func (r *rig) control(source uint64, c *journalpb.Control) {
 	r.grid.Apply(&model.Input{Kind: model.KindControl, Source: source, Seq: 1, Body: body})
 }
 
-func (r *rig) submit(class int) {
-	req, err := r.plan.Submission(class, 0)
+func (r *rig) submit(class, slot int) {
+	req, err := r.plan.Submission(class, slot)
 	r.must(err)
-	program, hash, err := cell.Compile(req.Filename, []byte(req.Source))
-	r.must(err)
+	if r.program == nil {
+		r.program, r.hash, err = cell.Compile(req.Filename, []byte(req.Source))
+		r.must(err)
+	}
 	r.control(gateway, &journalpb.Control{Kind: &journalpb.Control_Submit{
-		Submit: &journalpb.Submit{Owner: "ada", Spec: req.Spec, Program: program, ProgramHash: hash},
+		Submit: &journalpb.Submit{Owner: "ada", Spec: req.Spec, Program: r.program, ProgramHash: r.hash},
 	}})
 }
 
 // step runs one epoch, with these inputs and all the crossings that follow.
 func (r *rig) step(inputs ...model.Input) {
 	r.epoch++
-	seal := model.Seal{Epoch: r.epoch, Time: model.Time(r.epoch) * model.Time(10*time.Millisecond), Lanes: 1, Semantics: model.Semantics}
+	seal := model.Seal{Epoch: r.epoch, Time: model.Time(r.epoch) * model.Time(epochLength), Lanes: 1, Semantics: model.Semantics}
 	outcome := r.grid.Seal(seal)
 	for _, job := range outcome.Jobs {
 		if r.jobs[job.Id] = job; job.Error != "" {
@@ -86,9 +94,7 @@ func (r *rig) step(inputs ...model.Input) {
 		}
 	}
 	for _, schedule := range outcome.Schedules {
-		if r.window == nil && len(schedule.Added) > 0 {
-			r.window = schedule.Added[0]
-		}
+		r.windows = append(r.windows, schedule.Added...)
 	}
 	r.crossings = append(append([]model.Input{seal.Input(model.KindMarker)}, outcome.Decisions...), inputs...)
 	for len(r.crossings) > 0 {
@@ -135,29 +141,31 @@ func (r *rig) input(job model.JobID, source int, number uint64) (Input, model.In
 }
 
 // start runs a service as job 1, and one job of the class as job 2.
-func start(t testing.TB, c workload.Class, parts int) *rig {
+func start(t testing.TB, c workload.Class, layout Layout) *rig {
 	c.Jobs, c.Reservations, c.WindowMS = 1, 2, 3_600_000
 	c.Pools = []*workload.Pool{{Domain: "quantum", Devices: 1, PerJob: 1, ResultBytes: 32, Noise: 0.1, Timeouts: 0.05}}
 	service := &workload.Class{Shape: workload.Service, Jobs: 1, Processes: 5, Work: 2, MessageBytes: 24, StateBytes: 64, Telemetry: 1}
 	plan := NewPlan(&workload.Workload{Seed: 9, Providers: 1, Classes: []*workload.Class{&c, service}}, "test")
-	plan.Layouts[0].Parts, plan.Layouts[1].Parts = parts, parts
+	plan.Layouts[0].Parts, plan.Layouts[1].Parts = layout.Parts, layout.Parts
+	plan.Layouts[0].group = min(plan.Layouts[0].group, layout.group)
 	r := newRig(t, plan)
-	r.submit(1)
-	r.submit(0)
-	for r.window == nil {
+	r.submit(1, 0)
+	r.submit(0, 0)
+	for len(r.windows) == 0 {
 		r.step()
 	}
+	r.window = r.windows[0]
 	return r
 }
 
 func TestHandlerAgreesWithTheOracle(t *testing.T) {
 	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Loop: 3, workload.Sweep: 7, workload.Pipeline: 4, workload.Wide: 3} {
-		for _, parts := range []int{1, 3} {
+		for _, layout := range []Layout{{Parts: 1, group: 2}, {Parts: 3, group: 2}, {Parts: 4, group: 1}} {
 			for _, linked := range []bool{false, true} {
-				t.Run(fmt.Sprintf("%s/parts=%d/linked=%v", shape, parts, linked), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s/parts=%d/linked=%v", shape, layout.Parts, linked), func(t *testing.T) {
 					agree(t, start(t, workload.Class{
 						Shape: shape, Processes: 10, Fanout: fanout, Linked: linked, Work: 3, MessageBytes: 16, StateBytes: 32, Telemetry: 2,
-					}, parts))
+					}, layout))
 				})
 			}
 		}
@@ -208,10 +216,7 @@ func agree(t *testing.T, r *rig) {
 
 func TestHeavyJobsAreSplit(t *testing.T) {
 	for scale, want := range map[float64]bool{1: false, 10: true} {
-		w, err := workload.Load("../../../workloads/corvane.json", scale)
-		if err != nil {
-			t.Fatal(err)
-		}
+		w := loadWorkload(t, "corvane", scale)
 		for class, layout := range NewPlan(w, "test").Layouts {
 			if split := want && w.Classes[class].Shape == workload.Wide; split != (layout.Parts > 1) {
 				t.Errorf("at scale %g, %s has %d parts", scale, w.ClassName(class), layout.Parts)
@@ -220,11 +225,47 @@ func TestHeavyJobsAreSplit(t *testing.T) {
 	}
 }
 
+// A part earns a core's worth of fuel at most, so one that needed more would fall behind for good.
+func TestTheHottestLegalProcessGetsEnoughFuel(t *testing.T) {
+	const work = 2000
+	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Loop: 3, workload.Sweep: 7, workload.Pipeline: 2, workload.Wide: 3} {
+		for _, processes := range []int{2, 6, 40} {
+			if shape == workload.Pipeline && processes <= 2*fanout {
+				continue
+			}
+			c := workload.Class{Shape: shape, Jobs: 1, Processes: processes, Fanout: fanout, Work: work, MessageBytes: 256, StateBytes: 64, Telemetry: 8}
+			c.ClientPerS = 0.6 / (share(&c, 0) * float64(c.RouteMessages()) * work * workload.RoundSeconds)
+			r := start(t, c, layOut(&workload.Workload{}, &c))
+			var load []model.Input
+			inputs := 100 * processes // enough for each to get near its expected share
+			for number := range uint64(inputs) {
+				_, packed := r.input(2, r.plan.ClientSource(0), number+1)
+				load = append(load, packed)
+			}
+			before := r.spent()
+			r.step(load...)
+			for id, fuel := range r.spent() {
+				if cores := float64(fuel-before[id]) / float64(inputs) * c.ClientPerS / 1e9; cores > 1 {
+					t.Errorf("%s of %d processes: %v of %d parts needs %.2f cores", shape, processes, id, r.plan.Layouts[0].Parts, cores)
+				}
+			}
+		}
+	}
+}
+
+func (r *rig) spent() map[model.CellID]int64 {
+	fuel := map[model.CellID]int64{}
+	for _, id := range r.cells.Cells() {
+		fuel[id] = r.cells.Inspect(id).Fuel
+	}
+	return fuel
+}
+
 // BenchmarkHandler measures a message with the least work, so the cost of the program and the cell.
 func BenchmarkHandler(b *testing.B) {
 	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Sweep: 8} {
 		b.Run(string(shape), func(b *testing.B) {
-			r := start(b, workload.Class{Shape: shape, Processes: 8, Fanout: fanout, Work: 1, MessageBytes: 64, StateBytes: 512, Telemetry: 7}, 1)
+			r := start(b, workload.Class{Shape: shape, Processes: 8, Fanout: fanout, Work: 1, MessageBytes: 64, StateBytes: 512, Telemetry: 7}, Layout{Parts: 1, group: 2})
 			var inputs []model.Input
 			var offered Ledger
 			for number := range uint64(200) {

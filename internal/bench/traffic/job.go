@@ -4,12 +4,10 @@ import (
 	_ "embed"
 	"encoding/json"
 	"fmt"
-	"math"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/bench/oracle"
 	"github.com/reprise-grid/reprise/internal/bench/workload"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 //go:embed handler.star
@@ -22,47 +20,6 @@ const (
 	// TallyTelemetry holds the Tally of one process.
 	TallyTelemetry = "tally"
 )
-
-const (
-	// A job is split when its peak needs more than wholeCores, into parts of about partCores.
-	wholeCores = 0.75
-	partCores  = 0.5
-	// messageSeconds and wordSeconds estimate what a message costs besides its work; see BenchmarkHandler.
-	messageSeconds = 2.4e-6
-	wordSeconds    = 4e-9
-	// processBytes estimates a process's memory besides its state.
-	processBytes = 4096
-)
-
-// Layout is how the jobs of a class are split, as their researcher would declare it.
-type Layout struct {
-	Parts int
-	// group is how many consecutive processes share a part.
-	group     int
-	memoryMiB uint32
-}
-
-func layOut(w *workload.Workload, c *workload.Class) Layout {
-	l := Layout{Parts: 1, group: 2}
-	if c.Fanout == 0 {
-		l.group = 1
-	}
-	perMessage := messageSeconds + float64(c.Work)*workload.RoundSeconds + float64(c.MessageBytes/8+c.Telemetry)*wordSeconds
-	if cores := w.PeakMessagesPerS(c) * perMessage; cores > wholeCores {
-		l.Parts = min(int(math.Ceil(cores/partCores)), c.Processes/l.group, model.MaxParts)
-	}
-	l.memoryMiB = uint32(256 + 2*c.Processes/l.Parts*(c.StateBytes+processBytes)>>20)
-	return l
-}
-
-// Process returns the workload's number of the process that a part spawned
-// n-th, or -1 for the part's main, which is process 0 there.
-func (l Layout) Process(part, n int) int {
-	if n == 0 {
-		return -1
-	}
-	return ((n-1)/l.group*l.Parts+part)*l.group + (n-1)%l.group
-}
 
 // ResultKey returns the key that takes a device's result to its entry process.
 func (p *Plan) ResultKey(in Input) uint64 {

@@ -57,10 +57,23 @@ def worker(team):
         for _ in range(roll(4)):
             act(m, state, held, team)
 
+def relay():
+    """Keeps none of its messages, so the VM reuses their memory, across cells too."""
+    total = 0
+    while True:
+        m = recv()
+        if m.kind == "finish":
+            return
+        if m.kind == "message" and m.tag == 1:
+            total = word.add(total, m.value.sum())
+        emit_each("relayed", word.stream(roll(4), total))
+        send(me() if roll(2) else someone(), word.stream(roll(4), total), 1)
+
 def main(args):
     top = supervisor(restarts = 4, within = 0.5)
     teams = [supervisor(restarts = 2, within = 0.2, parent = top, strategy = s) for s in ("one", "all")]
     listen([spawn(worker, teams[i % 2], supervisor = teams[i % 2], domain = ["compute", "quantum", "analog"][i % 3]) for i in range(6)])
+    spawn(relay)
     while recv().kind != "finish":
         pass
     return args

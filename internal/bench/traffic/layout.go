@@ -1,0 +1,97 @@
+package traffic
+
+import (
+	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// A job is split when its peak needs more than wholeCores, into parts of at most
+	// partCores if it can be. A part shares its thread with other cells, so it must leave room.
+	wholeCores = 0.6
+	partCores  = 0.45
+	// More parts must bring the busiest down to this share of its load.
+	worthwhile = 0.95
+	// These estimate what a message costs besides its work (see BenchmarkFleet),
+	// and what it adds in a job that is split.
+	messageSeconds      = 1.5e-6
+	wordSeconds         = 4e-9
+	crossingSeconds     = 0.5e-6
+	crossingByteSeconds = 16e-9 // in fuel, which also limits a part
+	// processBytes estimates a process's memory besides its state.
+	processBytes = 4096
+)
+
+// Layout is how the jobs of a class are split, as their researcher would declare it.
+type Layout struct {
+	Parts int
+	// group is how many consecutive processes share a part.
+	group     int
+	memoryMiB uint32
+}
+
+func layOut(w *workload.Workload, c *workload.Class) Layout {
+	best := Layout{Parts: 1, group: 2}
+	if c.Fanout == 0 {
+		best.group = 1
+	}
+	largestGroup := best.group
+	if least := best.peakCores(w, c); least > wholeCores {
+		for parts := 2; parts <= min(c.Processes, model.MaxParts) && least > partCores; parts++ {
+			for group := largestGroup; group > 0; group-- {
+				l := Layout{Parts: parts, group: group}
+				if cores := l.peakCores(w, c); parts*group <= c.Processes && cores < worthwhile*least {
+					best, least = l, cores
+				}
+			}
+		}
+	}
+	best.memoryMiB = uint32(256 + 2*c.Processes/best.Parts*(c.StateBytes+processBytes)>>20)
+	return best
+}
+
+// share returns the part of its job's messages that a process handles.
+func share(c *workload.Class, p int) float64 {
+	route, fanout, half := float64(c.RouteMessages()), float64(c.Fanout), float64(c.Processes/2)
+	switch {
+	case c.Fanout == 0:
+		return 1 / float64(c.Processes)
+	case c.Shape == workload.Pipeline && p == 0:
+		return (route - 2*fanout) / route
+	case c.Shape == workload.Pipeline && p <= 2*c.Fanout:
+		return 1 / route
+	case c.Shape == workload.Pipeline:
+		return 0
+	case p%2 == 1:
+		return fanout / half / route
+	case c.Shape == workload.Wide:
+		return (route - fanout) / half / route
+	case p == 0:
+		return (route - fanout) / route
+	}
+	return 0
+}
+
+// peakCores estimates what the busiest part of the busiest job needs.
+func (l Layout) peakCores(w *workload.Workload, c *workload.Class) float64 {
+	seconds := messageSeconds + float64(c.Work)*workload.RoundSeconds + float64(c.MessageBytes/8+c.Telemetry)*wordSeconds
+	if l.Parts > 1 {
+		seconds += crossingSeconds + float64(c.MessageBytes*min(c.Fanout, 1))*crossingByteSeconds
+	}
+	shares, largest := make([]float64, l.Parts), 0.0
+	for p := range c.Processes {
+		part := p / l.group % l.Parts
+		shares[part] += share(c, p)
+		largest = max(largest, shares[part])
+	}
+	return largest * w.PeakMessagesPerS(c) * seconds
+}
+
+// Process returns the workload's number of the process that a part spawned
+// n-th, or -1 for the part's main, which is process 0 there.
+func (l Layout) Process(part, n int) int {
+	if n == 0 {
+		return -1
+	}
+	return ((n-1)/l.group*l.Parts+part)*l.group + (n-1)%l.group
+}

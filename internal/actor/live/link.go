@@ -83,6 +83,10 @@ func (l *link) shakeHands() (err error) {
 	if err = l.tls.Handshake(); err != nil {
 		return err
 	}
+	// Only a write that has to wait sets a deadline, so this one would end a healthy link.
+	if err = l.socket.SetWriteDeadline(time.Time{}); err != nil {
+		return err
+	}
 	state := l.tls.ConnectionState()
 	l.identity, err = pki.Peer(&state)
 	return err

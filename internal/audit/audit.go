@@ -32,10 +32,9 @@ type Options struct {
 	Seed uint64
 	// Cluster is the folder of a running cluster, which the audit loads but does not fail.
 	Cluster string
-	// Otherwise a cluster of that Shape is started in Dir. Its nodes run Binary, with NodeFlags added.
+	// Otherwise a cluster of that Shape is started in Dir. Its nodes run Binary.
 	Shape       local.Shape
 	Dir, Binary string
-	NodeFlags   []string
 	// Duration is the least time for which the load runs.
 	Duration time.Duration
 	// WhatIfs is how many logged faults get the two containment tests.

@@ -78,8 +78,6 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 		return err
 	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
-	flags := c.Flags
-	c.Flags = func(id model.NodeID) []string { return append(flags(id), o.NodeFlags...) }
 	if slices.ContainsFunc(o.Faults, faults.NeedsMounts) {
 		if c.unmount, err = faults.Mount(c.Cluster); err != nil {
 			return err

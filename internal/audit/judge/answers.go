@@ -92,7 +92,7 @@ func (j *judge) checkSightings() {
 		end, ended := j.final[job.ID]
 		j.expect(trace.Recovery, ended, "job %d never ended", job.ID)
 		if l := j.ledgers[cell{job.ID, 0}]; l != nil && end.State == reprisev1.JobState_JOB_STATE_SUCCEEDED {
-			want := fmt.Sprintf(`"%d 0x%016x"`, l.count, l.chain)
+			want := fmt.Sprintf(`"%d %#x"`, l.count, l.chain)
 			j.expect(trace.Answers, end.Result == want, "job %d returned %s, but its deliveries give %s", job.ID, end.Result, want)
 		}
 	}

@@ -53,6 +53,7 @@ func (l *Load) submit(ctx context.Context, spec *reprisev1.JobSpec, a args) (*tr
 			l.Recorder.Try(trace.Saved, "the job of a repeated submission", job.ID, answer.Id)
 		}
 		job.ID, job.RequestID = answer.Id, req.RequestId
+		l.owned.Store(job.ID, true)
 		l.sight(answer, asked)
 	}
 	l.Recorder.Edit(func(t *trace.Trace) { t.Jobs = append(t.Jobs, job) })

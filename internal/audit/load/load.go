@@ -68,6 +68,8 @@ type Load struct {
 	// sighted is the job of the latest change, which a stale node would not know.
 	sighted  atomic.Uint64
 	sessions []*client.Session
+	// owned says of each job in the logs whether it is this run's.
+	owned sync.Map
 
 	stopSending, stopReading context.CancelFunc
 	senders, readers         sync.WaitGroup

@@ -52,9 +52,31 @@ func (l *Load) startReaders(reading context.Context) {
 	}
 }
 
+// logs leaves out the jobs of other users, whose records can be too many to keep.
+func (l *Load) logs(ctx context.Context, api *client.Client, req *reprisev1.LogsRequest, yield func(*reprisev1.LogsResponse) error) error {
+	return api.Logs(ctx, req, func(response *reprisev1.LogsResponse) error {
+		var kept []*reprisev1.Block
+		for _, block := range response.Blocks {
+			ours, known := l.owned.Load(block.Job)
+			if !known && block.Job != 0 {
+				job, err := l.API.Job(ctx, block.Job)
+				if err != nil {
+					return err
+				}
+				ours, _ = l.owned.LoadOrStore(block.Job, job.Owner == l.name)
+			}
+			if ours != false {
+				kept = append(kept, block)
+			}
+		}
+		response.Blocks = kept
+		return yield(response)
+	})
+}
+
 func (l *Load) follow(ctx context.Context, api *client.Client, reader string, job, from uint64) {
 	view := &trace.View{Reader: reader, Job: job, From: from}
-	if err := api.Logs(ctx, &reprisev1.LogsRequest{Job: job, FromEpoch: from, Follow: true}, view.See); err != nil && ctx.Err() == nil {
+	if err := l.logs(ctx, api, &reprisev1.LogsRequest{Job: job, FromEpoch: from, Follow: true}, view.See); err != nil && ctx.Err() == nil {
 		view.Problem = err.Error()
 	}
 	l.Recorder.Edit(func(t *trace.Trace) { t.Views = append(t.Views, view) })
@@ -75,13 +97,13 @@ func (l *Load) watchMemory(reading context.Context) {
 func (l *Load) ReadBack(ctx context.Context, first, last uint64) ([]trace.Entry, error) {
 	var log []trace.Entry
 	req := &reprisev1.LogsRequest{FromEpoch: first, ThroughEpoch: last}
-	err := l.API.Logs(ctx, req, func(response *reprisev1.LogsResponse) error {
+	err := l.logs(ctx, l.API, req, func(response *reprisev1.LogsResponse) error {
 		log = trace.Append(log, response)
 		return nil
 	})
 	each(len(l.Direct), func(endpoint int) {
 		view := &trace.View{Reader: fmt.Sprint("a reader of ", l.Direct[endpoint].Endpoints()[0]), From: first}
-		if err := l.Direct[endpoint].Logs(ctx, req, view.See); err != nil {
+		if err := l.logs(ctx, l.Direct[endpoint], req, view.See); err != nil {
 			view.Problem = err.Error()
 		} else if len(view.Marks) == 0 || view.Marks[len(view.Marks)-1].Through < last {
 			view.Problem = fmt.Sprint("the stream ended before epoch ", last)

@@ -47,7 +47,7 @@ type Trace struct {
 	Outages [][]string
 	Trials  []Trial
 
-	// Log is the whole grid's records from FirstEpoch through LastEpoch, read at the end.
+	// Log is the records of the grid and of the audit's jobs from FirstEpoch through LastEpoch, read at the end.
 	FirstEpoch, LastEpoch uint64
 	Log                   []Entry
 	// Listed holds the ids that the cluster lists for each request id at the end.

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +40,7 @@ func connected(command *cobra.Command, run remoteFunc) *cobra.Command {
 			return err
 		}
 		defer api.Close()
+		defer rememberEndpoints(out, *path, clientConfig, api)
 		if user != "" {
 			api = api.As(user)
 		}
@@ -49,15 +53,31 @@ func configFlag(command *cobra.Command) *string {
 	return command.Flags().String("config", "", "the client configuration `FILE` (default: $"+client.ConfigEnv+", then .reprise/client.json)")
 }
 
-// loadClientConfig reads the given file, or that of the environment, or that of a cluster in the default folder.
-func loadClientConfig(path string) (client.Config, error) {
-	if path == "" && os.Getenv(client.ConfigEnv) == "" {
-		nearby := filepath.Join(defaultClusterDir, config.ClientFileName)
-		if _, err := os.Stat(nearby); err == nil {
-			path = nearby
-		}
+// clientConfigPath returns the given file, or that of the environment, or that of a cluster in the default folder.
+func clientConfigPath(path string) string {
+	nearby := filepath.Join(defaultClusterDir, config.ClientFileName)
+	if _, err := os.Stat(nearby); err != nil {
+		nearby = ""
 	}
-	return client.LoadConfig(path)
+	return cmp.Or(path, os.Getenv(client.ConfigEnv), nearby)
+}
+
+func loadClientConfig(path string) (client.Config, error) {
+	return client.LoadConfig(clientConfigPath(path))
+}
+
+// rememberEndpoints saves the journal nodes that a command has learned of, so that the file outlives those it began with.
+func rememberEndpoints(out *printer, path string, loaded client.Config, api *client.Client) {
+	learned := api.Config()
+	if slices.Equal(learned.Endpoints, loaded.Endpoints) {
+		return
+	}
+	path = clientConfigPath(path)
+	if err := learned.Save(path); err != nil {
+		out.note("The journal nodes are now %s, but %s cannot be updated: %v", strings.Join(learned.Endpoints, ", "), path, err)
+	} else {
+		out.note("The journal nodes have changed; updated %s.", path)
+	}
 }
 
 // parseID reads the number of a job or a fault.

@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 		newFinishCommand(),
 		newShareCommand(),
 		newLogsCommand(),
+		newWebCommand(),
 	)
 	addGroup(root, "Devices and faults:",
 		newDevicesCommand(),
@@ -90,6 +91,7 @@ func newRootCommand() *cobra.Command {
 		newReplayWorkerCommand(),
 	)
 	addGroup(root, "Running a cluster:",
+		newClusterCommand(),
 		newUpCommand(),
 		newDownCommand(),
 		newInitCommand(),

@@ -209,18 +209,10 @@ func (c *Cluster) Kill(id model.NodeID) error {
 func (c *Cluster) Stop() error {
 	folders, _ := os.ReadDir(c.Resolve(c.Data))
 	var nodes []model.NodeID
-	var errs []error
 	for _, folder := range folders {
 		if id, err := model.ParseNode(folder.Name()); err == nil {
-			nodes, errs = append(nodes, id), append(errs, c.Signal(id, syscall.SIGTERM))
+			nodes = append(nodes, id)
 		}
 	}
-	deadline := time.Now().Add(stopGrace)
-	for _, id := range nodes {
-		for c.PID(id) != 0 && time.Now().Before(deadline) {
-			time.Sleep(pollEvery)
-		}
-		errs = append(errs, c.Kill(id))
-	}
-	return errors.Join(errs...)
+	return c.stopAll(nodes)
 }

@@ -52,7 +52,7 @@ type Options struct {
 	NodeFaults bool
 	// OutsideFaults says that something else is making nodes fail.
 	OutsideFaults bool
-	// ReplayWorkers is how many processes replay the grid. 0 picks a number that suits this machine.
+	// ReplayWorkers is how many processes replay the grid. With 0, this process does, on a worker for each core.
 	ReplayWorkers int
 	// Progress takes a line for each stage.
 	Progress io.Writer
@@ -234,7 +234,7 @@ func (r *run) countReplayWorkers(status *reprisev1.GetClusterResponse) {
 		}
 	}
 	if r.replayWorkers = r.ReplayWorkers; r.replayWorkers == 0 {
-		r.replayWorkers = min(max(2, runtime.GOMAXPROCS(0)/4), maxReplayWorkers)
+		r.replayWorkers = runtime.GOMAXPROCS(0)
 	}
 	if r.replayWorkers == len(liveWorkers) {
 		r.replayWorkers++
@@ -244,16 +244,14 @@ func (r *run) countReplayWorkers(status *reprisev1.GetClusterResponse) {
 func (r *run) replayGrid(ctx context.Context, source history.Source) {
 	grid, began := &r.evidence.Grid, time.Now()
 	r.say("replaying epochs %d to %d on %d workers", grid.From+1, r.evidence.Through, r.replayWorkers)
-	result, err := replay.Grid(ctx, source, replay.Options{
-		From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through),
-		Workers: r.replayWorkers, Command: append([]string{r.Binary}, r.ReplayWorker...),
-	})
+	options := replay.Options{From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through), Workers: r.replayWorkers}
+	if r.ReplayWorkers > 0 {
+		options.Command = append([]string{r.Binary}, r.ReplayWorker...)
+	}
+	result, err := replay.Grid(ctx, source, options)
 	if grid.Err = err; err == nil {
 		grid.EpochsVerified, grid.Divergence = result.EpochsVerified, result.Divergence
 		// The quiet time before and after the load would flatter the figure.
 		r.replaySpeedup = min(result.LogicalTime, r.Workload.Duration()).Seconds() / time.Since(began).Seconds()
 	}
 }
-
-// maxReplayWorkers is enough for one machine, since each worker uses several cores.
-const maxReplayWorkers = 8

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/bench"
 	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/node"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -46,6 +47,7 @@ func newBenchCommand() *cobra.Command {
 			if options.Binary, err = os.Executable(); err != nil {
 				return err
 			}
+			go node.PaceCollector(command.Context())
 			options.ReplayWorker, options.Progress = []string{replayWorkerCommand}, command.ErrOrStderr()
 			report, err := bench.Run(command.Context(), options)
 			if report == nil {
@@ -68,7 +70,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")
-	flags.IntVar(&options.ReplayWorkers, "replay-workers", 0, "processes that replay the grid (default: a quarter of the cores, from 2 to 8)")
+	flags.IntVar(&options.ReplayWorkers, "replay-workers", 0, "processes that replay the grid (default: this one, with a worker for each core)")
 	flags.StringVar(&options.Dir, "dir", "", "keep the new cluster's files in `DIR` (default: a temporary folder)")
 	flags.IntVar(&options.Shape.Journals, "journals", 0, "journal nodes (default 3)")
 	sizing := []string{"dir", "journals"}

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/logs"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/record"
 )
 
 // firstSearchEpochs is the span of the first look for a record. Each later one is twice as long.
@@ -93,10 +95,18 @@ func matcherOf(what string, request *reprisev1.WhyRequest) (matcher, error) {
 func (s *Session) scan(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, yield func(spot, *reprisev1.Record) error) error {
 	reached := from - 1
 	request := &reprisev1.LogsRequest{Job: job.Id, FromEpoch: uint64(from), ThroughEpoch: uint64(through)}
-	return s.logs.Stream(ctx, logs.Query{Request: request, Job: job}, func(response *reprisev1.LogsResponse) error {
+	return s.logs.Stream(ctx, logs.Query{Request: request, Job: job, Binary: true}, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
-			for i, r := range block.Records {
-				if err := yield(spot{job, cellOf(job, block.Part), cell.Place{Epoch: model.Epoch(block.Epoch), Index: i}}, r); err != nil {
+			at := spot{job: job, cell: cellOf(job, block.Part)}.at(model.Epoch(block.Epoch), 0)
+			// A block can hold a million records, so they are decoded one at a time.
+			for rest := []byte(block.ProtoReflect().GetUnknown()); len(rest) > 0; at.Index++ {
+				_, _, tagSize := protowire.ConsumeTag(rest)
+				packed, size := protowire.ConsumeBytes(rest[tagSize:])
+				r, err := record.Packed(packed).Decode()
+				if err == nil {
+					err = yield(at, r)
+				}
+				if rest = rest[tagSize+size:]; err != nil {
 					return err
 				}
 			}

@@ -109,7 +109,14 @@ func FuzzLedger(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, lane uint8, state, entry []byte) {
 		books, err := ledger.Load(model.LaneID(lane), state)
-		if err != nil || books.Apply(books.Index+1, entry) != nil {
+		// A ledger takes memory for each epoch that is not chained, so a lane that is far along is left out.
+		const lastEpoch = 1 << 16
+		for in := range model.Inputs(entry) {
+			if in.Epoch > lastEpoch && (in.Kind == model.KindSeal || in.Kind == model.KindMarker) {
+				return
+			}
+		}
+		if err != nil || books.Seal.Epoch > lastEpoch || books.Apply(books.Index+1, entry) != nil {
 			return
 		}
 		_, err = ledger.Load(model.LaneID(lane), books.Save())

@@ -1,10 +1,12 @@
 package follower
 
 import (
-	"crypto/sha256"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -38,7 +40,7 @@ type uploads struct {
 type checkpoint struct {
 	epoch       model.Epoch
 	resumeIndex uint64
-	data        []byte
+	pieces      [][]byte
 }
 
 type upload struct {
@@ -65,12 +67,28 @@ func (u *uploads) savedThrough() model.Epoch {
 func (f *Follower) AddCheckpoint(state *journalpb.ShardCheckpoint) {
 	u := &f.uploads
 	c := u.cuts[0]
-	c.data = model.Marshal(state)
+	c.pieces = encode(state)
 	u.cuts, u.saved = u.cuts[1:], append(u.saved, c)
 	if len(u.saved) > heldCheckpoints {
 		u.saved = slices.Delete(u.saved, 0, 1)
 	}
-	f.AddDigest(model.CellDigest{Epoch: c.epoch, Cell: StateCell, Digest: sha256.Sum256(c.data)})
+	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
+	digest, hash := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, xxhash.New()
+	for _, piece := range c.pieces {
+		_, _ = hash.Write(piece)
+	}
+	hash.Sum(digest.Digest[:0])
+	f.AddDigest(digest)
+}
+
+// encode returns a checkpoint's encoding in chunks, without copying its state.
+func encode(c *journalpb.ShardCheckpoint) (pieces [][]byte) {
+	const stateField = 1
+	head := model.Marshal(&journalpb.ShardCheckpoint{Outbox: c.Outbox})
+	head = protowire.AppendVarint(protowire.AppendTag(head, stateField, protowire.BytesType), uint64(len(c.State)))
+	first := min(len(c.State), chunkBytes-len(head)%chunkBytes)
+	pieces = slices.Collect(slices.Chunk(append(head, c.State[:first]...), chunkBytes))
+	return slices.AppendSeq(pieces, slices.Chunk(c.State[first:], chunkBytes))
 }
 
 // Upload moves checkpoints into the lane, at a pace that spreads them out. Only
@@ -86,7 +104,7 @@ func (f *Follower) Upload(keeper bool, safe model.Epoch) {
 	if u.active == nil && keeper && len(u.saved) > 0 && u.saved[0].epoch <= min(safe, f.News.Verified, f.reporter.acked) {
 		u.active = &upload{
 			checkpoint: u.saved[0], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
-			total: uint64(len(u.saved[0].data)/chunkBytes + 1), began: now, progressed: now,
+			total: uint64(len(u.saved[0].pieces)), began: now, progressed: now,
 		}
 	}
 	if u.active != nil {
@@ -98,15 +116,14 @@ func (f *Follower) sendChunks(a *upload, now time.Duration) {
 	if now >= a.resendAt {
 		a.sent, a.resendAt = a.acked, now+uploadResend
 	}
-	rate := max(uploadRate, float64(len(a.data))/uploadWithin.Seconds())
+	rate := max(uploadRate, float64(a.total*chunkBytes)/uploadWithin.Seconds())
 	due := 1 + uint64((now-a.began).Seconds()*rate/chunkBytes)
 	for ; a.sent < min(a.total, due, a.acked+uploadWindow); a.sent++ {
-		start := int(a.sent) * chunkBytes
 		in := model.Input{
 			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
 			Body: model.Marshal(&journalpb.Chunk{
 				Shard: uint32(f.shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex,
-				Data: a.data[start:min(start+chunkBytes, len(a.data))],
+				Data: a.pieces[a.sent],
 			}),
 		}
 		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil)})

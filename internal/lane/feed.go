@@ -36,6 +36,8 @@ type subscriber struct {
 	expires          time.Duration
 	// out holds what has not been sent; out.Next is the first entry that it lacks.
 	out *meshpb.Feed
+	// usual is a recent size of out, which spares the next one from growing.
+	usual int
 	// owed says that a renewal awaits its answer.
 	live, reading, owed bool
 }
@@ -57,6 +59,9 @@ func (f *fanout) add(lane model.LaneID, index uint64, entry []byte) {
 		}
 		for _, subscribers := range shards {
 			for _, s := range subscribers {
+				if s.out.Inputs == nil {
+					s.out.Inputs = make([]byte, 0, s.usual)
+				}
 				s.out.Inputs = append(s.out.Inputs, packed...)
 				if seal {
 					s.out.SealIndexes = append(s.out.SealIndexes, index)
@@ -195,6 +200,7 @@ func (l *Lane) sendFeed(s *subscriber) {
 	out.Session, out.Attempt = s.session, s.attempt
 	out.VerifiedEpoch, out.SettledEpoch = uint64(l.ledger.Verified), uint64(l.ledger.Seal.Settled)
 	out.CheckpointEpoch = l.ledger.Checkpoints[s.shard].GetEpoch()
+	s.usual = (s.usual + min(2*len(out.Inputs), feedBytes/16)) / 2
 	s.out, s.owed = &meshpb.Feed{From: out.Next, Next: out.Next}, false
 	if s.sent += uint64(len(out.Inputs)); s.sent >= s.limit {
 		l.feeds.setLive(s, false)

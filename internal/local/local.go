@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -92,6 +93,9 @@ func (c *Cluster) StartNode(id model.NodeID) error {
 	}
 	defer log.Close()
 	command := exec.Command(c.Binary, "node", id.String(), "--cluster", c.Path())
+	// Nodes that each took every core for their own would stall one another at each collection.
+	share := max(2, 3*runtime.GOMAXPROCS(0)/2/(len(c.Journals)+c.Workers))
+	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ()...)
 	for _, j := range c.Journals {
 		if c.Dial != nil && config.ID(j.Name) != id {
 			command.Args = append(command.Args, "--dial", j.Name+"="+c.Dial(id, config.ID(j.Name), j.Mesh))
@@ -131,7 +135,7 @@ func (c *Cluster) stopped(id model.NodeID) error {
 	return fmt.Errorf("%s stopped: %s (see %s)", id, lines[len(lines)-1], c.LogPath(id))
 }
 
-// AwaitReady waits until every shard runs twice and every device is registered.
+// AwaitReady waits until every node is ready, every shard runs twice and every device is registered.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
 	api, err := c.Client()
 	if err != nil {
@@ -158,9 +162,16 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 func (c *Cluster) ready(ctx context.Context, api *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	status, err := client.Call(ctx, api, client.API.GetCluster, &reprisev1.GetClusterRequest{})
+	status, err := client.CallSlow(ctx, api, time.Second, client.API.GetCluster, &reprisev1.GetClusterRequest{WithNodes: true})
 	if err != nil {
 		return err
+	}
+	for _, id := range c.Nodes() {
+		if !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool {
+			return n.Node == id.String() && n.Ready && n.TopologyVersion == status.TopologyVersion
+		}) {
+			return fmt.Errorf("%s is not ready", id)
+		}
 	}
 	for _, lane := range status.Lanes {
 		placed := !slices.ContainsFunc(lane.Shards, func(s *reprisev1.ShardStatus) bool { return len(s.Workers) < 2 })

@@ -78,6 +78,9 @@ func (l *Ledger) apply(in *model.Input) error {
 	case model.KindSeal, model.KindMarker:
 		return l.applySeal(in)
 	case model.KindCrossing:
+		if in.Epoch > l.Seal.Epoch {
+			return fmt.Errorf("a crossing of epoch %d is stamped in epoch %d", in.Epoch, l.Seal.Epoch)
+		}
 		l.Crossings++
 		l.addBalance(in.Epoch, -in.Mark())
 	case model.KindResults, model.KindClient, model.KindControl:
@@ -128,10 +131,13 @@ func (l *Ledger) applySeal(in *model.Input) error {
 	} else if seal.Epoch != l.Seal.Epoch+1 {
 		return fmt.Errorf("epoch %d follows epoch %d", seal.Epoch, l.Seal.Epoch)
 	}
+	if seal.Chained < l.Seal.Chained || seal.Chained > seal.Epoch {
+		return fmt.Errorf("epoch %d says that hashes reach epoch %d, after they reached %d", seal.Epoch, seal.Chained, l.Seal.Chained)
+	}
 	if seal.Checkpoint || l.Seal.Epoch == 0 {
 		l.CheckpointTime = seal.Time
 	}
-	l.balances = l.balances[min(int(seal.Chained-l.Seal.Chained), len(l.balances)):]
+	l.balances = l.balances[min(seal.Chained-l.Seal.Chained, model.Epoch(len(l.balances))):]
 	l.Seal = seal
 	l.Streams.Advance(seal)
 	l.dropChained(seal.Chained)
@@ -162,7 +168,7 @@ func (l *Ledger) FirstUnchained() model.Epoch { return l.Verified + 1 - model.Ep
 
 func (l *Ledger) dropChained(chained model.Epoch) {
 	if first := l.FirstUnchained(); chained >= first {
-		l.Unchained = l.Unchained[min(int(chained-first)+1, len(l.Unchained)):]
+		l.Unchained = l.Unchained[min(chained-first+1, model.Epoch(len(l.Unchained))):]
 	}
 }
 
@@ -173,6 +179,9 @@ func (l *Ledger) applyDigests(d *journalpb.Digests) error {
 	}
 	if model.Epoch(d.FromEpoch) != l.Verified+1 {
 		return fmt.Errorf("digests from epoch %d follow those through %d", d.FromEpoch, l.Verified)
+	}
+	if d.FromEpoch > d.ThroughEpoch || model.Epoch(d.ThroughEpoch) > l.Seal.Epoch {
+		return fmt.Errorf("digests of epochs %d to %d are saved in epoch %d", d.FromEpoch, d.ThroughEpoch, l.Seal.Epoch)
 	}
 	for i, marks := range d.Sent {
 		l.addBalance(model.Epoch(d.FromEpoch)+model.Epoch(i), marks)

@@ -25,6 +25,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/logs"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/pki"
+	"github.com/reprise-grid/reprise/internal/web"
 )
 
 // Config describes a gateway.
@@ -89,6 +90,9 @@ func Start(config Config) *Gateway {
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
 	// The cluster's status is most wanted when there is no majority to confirm a token.
 	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure))
+	path, summaries := reprisev1connect.NewViewServiceHandler(newViews(g), options...)
+	g.mux.Handle(path, g.Authenticated(summaries))
+	g.mux.Handle("/", web.Page())
 
 	g.server = &http.Server{
 		Handler: g.mux, BaseContext: func(net.Listener) context.Context { return ctx },

@@ -1,0 +1,190 @@
+// The device calendar, and the quotas that limit it.
+
+import { call } from "./api.js";
+import {
+  button,
+  card,
+  drawer,
+  empty,
+  fill,
+  h,
+  heading,
+  legend,
+  link,
+  muted,
+  pill,
+  remember,
+  searchBox,
+  table,
+  worker,
+} from "./dom.js";
+import { clock, count, duration, millis, number, plural, word } from "./format.js";
+import { lanes } from "./lanes.js";
+
+const PAGE = 100;
+const LISTED = 500;
+const LEAST_SPAN = 10_000;
+const states = new Map(Object.entries({ g: "granted", b: "borrowed", w: "waiting", r: "revoked", m: "maintenance" }));
+const tones = new Map(Object.entries({ borrowed: "good", waiting: "warn", revoked: "bad", maintenance: "text" }));
+
+/** @param {api.DeviceCalendar} calendar @param {number} now */
+function windowsOf({ starts = [], ends = [], jobs = [], states: letters = "" }, now) {
+  return starts.map((start, i) => ({
+    from: now + start,
+    to: now + ends[i],
+    job: jobs[i] === "0" ? "" : jobs[i],
+    state: states.get(letters[i]) ?? "",
+  }));
+}
+
+/** @param {api.Device} device @param {ReturnType<typeof windowsOf>} windows */
+function listWindows(device, windows) {
+  const rows = windows
+    .slice(0, LISTED)
+    .map(({ from, to, job, state }) => [
+      h("time", { title: clock(from, "full") }, clock(from, "date")),
+      duration(to - from),
+      job ? link(`jobs/${job}`, `job ${job}`) : state !== "maintenance" && muted("another's"),
+      pill(state, tones.get(state) ?? ""),
+    ]);
+  fill(
+    drawer(device.name ?? "").body,
+    h(
+      "p",
+      "muted",
+      `${plural(device.size, device.domain === "DOMAIN_ANALOG" ? "oscillator" : "qubit")}, ${device.down ? "down" : "up"}`,
+    ),
+    rows.length ? table(["Start", ">Length", "Holder", "State"], rows) : empty("Nothing is booked."),
+    windows.length > LISTED && empty(`These are the first ${LISTED} of ${count(windows.length)}.`),
+  );
+}
+
+/** @param {api.DeviceCalendar} calendar @param {number} now @returns {import("./lanes.js").Row} */
+function deviceRow(calendar, now) {
+  const { device = {} } = calendar;
+  const windows = windowsOf(calendar, now);
+  const label = button("", () => listWindows(device, windows), "plain");
+  label.append(
+    h("i", `swatch ${word(device.domain)}`),
+    h("bdi", "clip", device.name),
+    device.down ? pill("down", "bad") : muted(count(device.reservations)),
+  );
+  return {
+    label,
+    paint(brush) {
+      if (device.down) brush(now, Infinity, "bad", 0.9, 0.08);
+      for (const { from, to, job, state } of windows) {
+        brush(from, to, tones.get(state) ?? (job ? word(device.domain) : "muted"), 0.66, job ? 0.85 : 0.4);
+      }
+    },
+    at(near) {
+      const middle = (near.from + near.to) / 2;
+      const window =
+        windows.findLast(({ from, to }) => from <= middle && to >= middle) ??
+        windows.find(({ from, to }) => from <= near.to && to >= near.from);
+      if (!window) return undefined;
+      const { from, to, job, state } = window;
+      const holder = job ? `Job ${job}, ` : state === "maintenance" ? "" : "Another's job, ";
+      return {
+        text: `${holder}${state}\n${duration(to - from)} from ${clock(from, "exact")}`,
+        pick: job ? () => (location.hash = `#/jobs/${job}`) : undefined,
+      };
+    },
+  };
+}
+
+function quotas(/** @type {api.Usage[]} */ usage) {
+  const ms = (text = "0s") => 1000 * parseFloat(text);
+  const rows = usage.map(({ quota = {}, used, periodEnd }) => [
+    h("bdi", "clip", quota.project),
+    h("progress", { max: ms(quota.allowance) || 1, value: ms(used), ariaLabel: "Share used" }),
+    duration(ms(used)),
+    duration(ms(quota.allowance)),
+    clock(periodEnd, "full") || "never",
+  ]);
+  return card("Quotas", null, table(["Project", "", ">Used", ">Allowance", "Resets"], rows));
+}
+
+export async function showCalendar(/** @type {import("./dom.js").Visit} */ { main, query, signal }) {
+  /** @type {import("./lanes.js").Span | undefined} */
+  let zoomed;
+  let whole = { from: 0, to: 1 };
+  let offset = 0;
+  const chart = lanes({
+    label: "Device calendar",
+    rowHeight: 22,
+    signal,
+    onZoom: (span) => chart.show((zoomed = span) ?? whole),
+  });
+  const [problem, status, usage] = [h("div", "reading"), h("span", "tools"), h("div")];
+  const start = worker(problem, signal);
+
+  function turn(/** @type {number} */ to) {
+    offset = to;
+    start(async (signal, again) => {
+      // Drawing again would take the focus from a device's name.
+      if (again && document.activeElement?.closest(".names, dialog, .tools button")) return 3000;
+      const calendar = await call("ViewService/GetCalendar", { text: query.get("text") ?? "", offset }, signal);
+      const { devices = [], total = 0, cut } = calendar;
+      const now = millis(calendar.now);
+      // One far booking should not squeeze all the others out of sight.
+      const ends = Float64Array.from(devices.flatMap(({ ends = [] }) => ends)).sort();
+      const length = Math.max(LEAST_SPAN, 1.15 * number(ends[Math.floor(0.98 * ends.length)]));
+      whole = { from: now - length / 25, to: now + length };
+      chart.show(
+        zoomed ?? whole,
+        devices.map((device) => deviceRow(device, now)),
+        [{ time: now, tone: "text", label: "now" }],
+      );
+      const shown =
+        total > PAGE
+          ? `devices ${count(offset + 1)} to ${count(offset + devices.length)} of ${count(total)}`
+          : plural(total, "device");
+      fill(
+        status,
+        muted(`${plural(ends.length, "window")}${cut ? ", and more," : ""} on ${shown}`),
+        offset > 0 && button("Previous", () => turn(offset - PAGE)),
+        offset + PAGE < total && button("Next", () => turn(offset + PAGE)),
+      );
+      fill(problem, total === 0 && empty("No device matches."));
+      return 3000;
+    });
+  }
+
+  const search = searchBox("Provider or device", query.get("text") ?? "", (text) => {
+    query.set("text", text);
+    remember(query);
+    turn(0);
+  });
+  /** @type {[string, string][]} */
+  const keys = [
+    ["quantum", "quantum"],
+    ["analog", "analog"],
+    ["muted pale", "another's"],
+    ...Array.from(tones, ([state, tone]) => /** @type {[string, string]} */ ([tone, state])),
+  ];
+  fill(
+    main,
+    heading("Calendar", search),
+    h(
+      "div",
+      "stack",
+      h(
+        "section",
+        "card",
+        h("div", "bar", legend(keys), h("div", "tools", status, chart.controls)),
+        problem,
+        chart.element,
+      ),
+      usage,
+    ),
+  );
+  turn(0);
+  worker(
+    usage,
+    signal,
+  )(async (signal) => {
+    const answer = await call("RepriseService/ListUsage", {}, signal);
+    fill(usage, answer.usage && quotas(answer.usage));
+  });
+}

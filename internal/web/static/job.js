@@ -1,0 +1,267 @@
+// One job: its facts, replay, timeline, telemetry and records. The last three share a span and a process.
+
+import { call, stream } from "./api.js";
+import {
+  button,
+  card,
+  choice,
+  empty,
+  facts,
+  fill,
+  h,
+  isLive,
+  legend,
+  link,
+  muted,
+  remember,
+  statePill,
+  worker,
+} from "./dom.js";
+import { eventList, explain, progressBar } from "./events.js";
+import { bounds, bytes, clock, compact, count, duration, hex, millis, number, pid, plural, word } from "./format.js";
+import { age, faultLinks, jobName } from "./jobs.js";
+import { lanes } from "./lanes.js";
+import { plots } from "./plots.js";
+import { faultMarkers, spanOf, timelineRows } from "./timeline.js";
+
+/** @typedef {import("./lanes.js").Span} Span */
+
+const ALL_KINDS = "All kinds";
+const KINDS = [ALL_KINDS, "delivery", "telemetry", "rejection", "sent", "reservation", "escalation", "process", "job"];
+const SHOWN_CHARACTERS = 2000;
+// A live job's timeline keeps up with it only while it is this quick to read.
+const FOLLOW_MILLIS = 300;
+
+function excerpt(text = "") {
+  const more = text.length > SHOWN_CHARACTERS;
+  return text && h("pre", "", text.slice(0, SHOWN_CHARACTERS), more && muted("… `reprise status` shows the rest"));
+}
+
+function describe(/** @type {api.Job} */ job) {
+  const { spec = {}, result = {} } = job;
+  return [
+    facts({
+      Owner: job.owner,
+      Submitted: clock(job.submittedAt, "full"),
+      Duration: age(job),
+      Epochs: job.startEpoch && `${count(job.startEpoch)} to ${job.endEpoch ? count(job.endEpoch) : "now"}`,
+      Parts: number(spec.parts) > 1 && spec.parts,
+      "On fault": word(spec.onFault) || "retry",
+      Group: spec.group,
+      Project: spec.project,
+      "Shared with": spec.sharedWith?.join(", "),
+      Faults: faultLinks(job.faults, 8),
+      Reason: word(job.reason),
+      "Waits for": job.waitingFor,
+      Arguments: spec.argsJson !== "{}" && excerpt(spec.argsJson),
+      Result: result.raw ? bytes(atob(result.raw).length) : result.json !== "null" && excerpt(result.json),
+    }),
+    job.error && h("div", "error", excerpt(job.error)),
+  ];
+}
+
+/** Replays a job, showing progress and then the verdict. @param {string} job @param {HTMLElement} target @param {AbortSignal} signal */
+async function replay(job, target, signal) {
+  const began = performance.now();
+  const progress = (/** @type {api.ReplayJobResponse} */ { epochsVerified, epochsTotal }) =>
+    fill(
+      target,
+      h(
+        "div",
+        "verdict",
+        progressBar(`Replayed ${count(epochsVerified)} epochs`, { done: epochsVerified, total: epochsTotal }),
+      ),
+    );
+  progress({});
+  const { done, divergences, epochsVerified, hash } = await stream(
+    "RepriseService/ReplayJob",
+    { job },
+    signal,
+    progress,
+  );
+  const first = divergences?.[0];
+  if (done && !first) {
+    const detail = `${plural(epochsVerified, "epoch")} matched the digests saved live, in ${duration(performance.now() - began)}.`;
+    return fill(
+      target,
+      h(
+        "div",
+        "verdict good",
+        h("b", "", "✓ Replay is identical"),
+        detail,
+        h("code", { title: hex(hash) }, hex(hash).slice(0, 16)),
+      ),
+    );
+  }
+  const where = `Part ${number(first?.part)}, epoch ${count(first?.epoch)}, record ${number(first?.index)}.`;
+  fill(
+    target,
+    h(
+      "div",
+      "verdict bad",
+      h("b", "", "✗ Replay diverged"),
+      where,
+      facts({ Recorded: excerpt(first?.recorded), Replayed: excerpt(first?.replayed) }),
+    ),
+  );
+}
+
+/** Builds the timeline, the plots and the records. @param {import("./dom.js").Visit} visit */
+function history({ id, query, signal }) {
+  /** @type {Span | undefined} */
+  let span = query.has("from") ? { from: Number(query.get("from")), to: Number(query.get("to")) } : undefined;
+  if (span && !(span.from < span.to && span.from >= 0 && span.to < 1e14)) span = undefined;
+  /** @type {string | undefined} */
+  let onlyProcess;
+  /** @type {{process?: string, span?: Span}} */
+  let picked = {};
+  /** @type {api.Timeline} */
+  let latest = {};
+  let live = false;
+
+  const chart = lanes({ label: "Timeline", rowHeight: 26, signal, onZoom: zoom });
+  const telemetry = plots(signal, zoom);
+  const records = eventList(signal);
+  const [status, problem, chips, isolated] = [h("span", "tools"), h("div", "reading"), h("span", "tools"), h("span")];
+  const kind = choice("Kind of record", KINDS, ALL_KINDS, listRecords);
+  const start = worker(problem, signal);
+  const devices = call("RepriseService/ListDevices", {}, signal).catch(() => ({ devices: [] }));
+
+  function listRecords() {
+    const { process = onlyProcess, span: moment } = picked;
+    const text = [picked.process && `process ${pid(process)}`, moment && clock(moment.from, "exact")]
+      .filter(Boolean)
+      .join(" at ");
+    fill(
+      chips,
+      text && button(`${text} ✕`, () => pick({}), "chip"),
+      picked.process && !onlyProcess && button("Plot only this process", () => isolate(process)),
+    );
+    records.show({ job: id, process, kinds: kind.value === ALL_KINDS ? [] : [kind.value], ...bounds(moment ?? span) });
+  }
+
+  /** @type {import("./timeline.js").Pick} */
+  function pick(filter) {
+    picked = filter;
+    kind.value = filter.kind ?? ALL_KINDS;
+    listRecords();
+    records.element.scrollIntoView({ block: "nearest", behavior: "smooth" });
+  }
+
+  function isolate(/** @type {string | undefined} */ process) {
+    [onlyProcess, picked] = [process, {}];
+    fill(isolated, process && button(`process ${pid(process)} ✕`, () => isolate(undefined), "chip"));
+    refresh();
+  }
+
+  function zoom(/** @type {Span | undefined} */ asked) {
+    if (!latest.first) return;
+    // A span that passes an end of the job is moved back inside it.
+    const [first, last] = [Math.floor(millis(latest.first)), Math.ceil(millis(latest.last))];
+    const length = asked ? Math.max(1, Math.min(asked.to - asked.from, last - first)) : 0;
+    const from = Math.max(first, Math.min(asked?.from ?? 0, last - length));
+    [span, picked] = [asked && { from, to: from + length }, {}];
+    remember(new URLSearchParams(span && { from: String(Math.floor(span.from)), to: String(Math.ceil(span.to)) }));
+    if (span) chart.show(span);
+    refresh();
+  }
+
+  /** @param {api.Timeline} timeline @param {api.Device[]} devices @param {api.Fault[]} faults */
+  function draw(timeline, devices, faults) {
+    latest = timeline;
+    const shown = spanOf(timeline);
+    const whole = { from: millis(timeline.first), to: millis(timeline.last) };
+    const partial = shown.from > whole.from || shown.to < whole.to;
+    const read = (millis(timeline.readTo) - shown.from) / (shown.to - shown.from);
+    chart.show(shown, timelineRows(timeline, devices, pick), faultMarkers(faults));
+    telemetry.show(timeline);
+    const notes = [
+      read < 1 && `${Math.floor(100 * read)}% read`,
+      `${compact(timeline.records)} records in ${duration(shown.to - shown.from)}${partial ? ` of ${duration(whole.to - whole.from)}` : ""}`,
+      timeline.moreWindows && "zoom in to see every window",
+    ];
+    fill(status, muted(notes.filter(Boolean).join(" · ")), partial && button("Whole job", () => zoom(whole)));
+  }
+
+  function refresh() {
+    listRecords();
+    start(async (signal, again) => {
+      const began = performance.now();
+      const { faults = [] } = await call("RepriseService/ListFaults", { job: id, limit: 20 }, signal);
+      const known = (await devices).devices ?? [];
+      const show = (/** @type {api.GetTimelineResponse} */ { timeline }) => timeline && draw(timeline, known, faults);
+      const request = { job: id, process: onlyProcess, ...bounds(span) };
+      const whole = await stream("ViewService/GetTimeline", request, signal, again ? () => {} : show);
+      if (again) show(whole);
+      fill(problem);
+      return live && !span && performance.now() - began < FOLLOW_MILLIS ? 2000 : undefined;
+    });
+  }
+
+  /** @type {[string, string][]} */
+  const keys = [
+    ["accent", "deliveries and telemetry"],
+    ["accent pale", "device window"],
+    ["warn", "rejection, or waiting"],
+    ["bad", "escalation, or revoked"],
+  ];
+  const hint = muted("Drag to zoom. Click a mark for its records.");
+  return {
+    element: h(
+      "div",
+      "stack",
+      card("Timeline", [isolated, status, chart.controls], problem, chart.element, h("div", "bar", legend(keys), hint)),
+      h("div", "pair", card("Telemetry", null, telemetry.element), card("Records", [chips, kind], records.element)),
+    ),
+    refresh(/** @type {api.Job} */ job) {
+      live = isLive(job);
+      refresh();
+    },
+  };
+}
+
+export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
+  const { main, id, signal } = visit;
+  let { job = {} } = await call("RepriseService/GetJob", { job: id }, signal);
+  document.title = `${jobName(job)} · Reprise`;
+  const [state, summary, verdict] = [h("span"), h("section", "card"), h("div", { role: "status" })];
+  const startReplay = worker(verdict, signal);
+  const why = button("Why did it end?", () => explain({ job: id }));
+  const started = job.state !== "JOB_STATE_REFUSED";
+  const past = started ? history(visit) : undefined;
+  fill(
+    main,
+    h(
+      "div",
+      "bar top",
+      h(
+        "div",
+        "tools title",
+        link("jobs", "Jobs"),
+        muted(`/ ${id}`),
+        h("h1", "", h("bdi", "clip", jobName(job))),
+        state,
+      ),
+      started &&
+        h(
+          "div",
+          "tools",
+          why,
+          button("Replay", () => startReplay((signal) => replay(id, verdict, signal)), "primary"),
+        ),
+    ),
+    verdict,
+    h("div", "stack", summary, past?.element ?? empty("This job never started, so it has no records.")),
+  );
+  worker(
+    summary,
+    signal,
+  )(async (signal, again) => {
+    if (again) ({ job = {} } = await call("RepriseService/GetJob", { job: id }, signal));
+    fill(state, statePill(job.state));
+    fill(summary, describe(job));
+    why.hidden = isLive(job);
+    if (!again || !isLive(job)) past?.refresh(job);
+    return isLive(job) ? 1000 : undefined;
+  });
+}

@@ -1,0 +1,94 @@
+// The list of jobs.
+
+import { call } from "./api.js";
+import { choice, empty, fill, h, heading, link, muted, remember, searchBox, statePill, table, worker } from "./dom.js";
+import { clock, duration, millis, word } from "./format.js";
+
+const PAGE = 50;
+
+/** @type {Map<string, api.SearchJobsRequest["states"]>} */
+const states = new Map([
+  ["Any state", []],
+  ["Live", ["JOB_STATE_RUNNING", "JOB_STATE_FINISHING", "JOB_STATE_CANCELLING", "JOB_STATE_TERMINATING"]],
+  ["Succeeded", ["JOB_STATE_SUCCEEDED"]],
+  ["Failed", ["JOB_STATE_FAILED", "JOB_STATE_TERMINATED", "JOB_STATE_REFUSED"]],
+  ["Cancelled", ["JOB_STATE_CANCELLED"]],
+]);
+
+export const jobName = (/** @type {api.Job} */ job) => job.spec?.name || `Job ${job.id}`;
+export const age = (/** @type {api.Job} */ job) =>
+  duration((millis(job.endedAt) || Date.now()) - millis(job.submittedAt));
+
+export function faultLinks(/** @type {string[]} */ ids = [], most = 3) {
+  return (
+    ids.length > 0 &&
+    h(
+      "span",
+      "links",
+      ids.slice(-most).map((id) => link(`faults/${id}`, id)),
+      ids.length > most && muted(`+${ids.length - most}`),
+    )
+  );
+}
+
+/** Links to the first and the next page of a list. @param {string} section @param {URLSearchParams} query @param {string | undefined} next */
+export function pager(section, query, next) {
+  const page = (/** @type {string} */ before) =>
+    `${section}?${new URLSearchParams({ ...Object.fromEntries(query), before })}`;
+  return (
+    (query.get("before") || next) &&
+    h("nav", "pager", query.get("before") && link(page(""), "← Newest"), next && link(page(next), "Older →"))
+  );
+}
+
+export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, query, signal }) {
+  const list = h("section", "card");
+  const start = worker(list, signal);
+  const filter = (/** @type {string} */ key) => (/** @type {string} */ value) => {
+    query.set(key, value);
+    query.delete("before");
+    remember(query);
+    start(load);
+  };
+
+  async function load(/** @type {AbortSignal} */ signal) {
+    const text = query.get("text") ?? "";
+    const request = {
+      text,
+      states: states.get(query.get("state") ?? ""),
+      before: query.get("before") || "0",
+      limit: PAGE,
+    };
+    const began = performance.now();
+    const { jobs = [], next } = await call("ViewService/SearchJobs", request, signal);
+    const rows = jobs.map((job) => [
+      job.id,
+      link(`jobs/${job.id}`, h("bdi", "clip", jobName(job))),
+      h("bdi", "clip", job.owner),
+      statePill(job.state),
+      muted(job.waitingFor ? `waits for ${job.waitingFor}` : word(job.reason)),
+      faultLinks(job.faults),
+      h("time", { title: clock(job.submittedAt, "full") }, clock(job.submittedAt, "date")),
+      age(job),
+    ]);
+    const none =
+      text || request.states?.length
+        ? "No job here matches."
+        : ["No jobs yet. Try ", h("code", "", "reprise submit examples/vqe_h2.star")];
+    const headings = [">Id", "Name", "Owner", "State", "Detail", "Faults", "Submitted", ">Duration"];
+    fill(list, rows.length ? table(headings, rows) : empty(none), pager("jobs", query, next));
+    // A search that reads many jobs is repeated less often.
+    return 2000 + 50 * (performance.now() - began);
+  }
+
+  fill(
+    main,
+    heading(
+      "Jobs",
+      searchBox("Name, owner, group or id", query.get("text") ?? "", filter("text")),
+      choice("State", [...states.keys()], query.get("state") ?? "", filter("state")),
+    ),
+    list,
+  );
+  start(load);
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -128,7 +129,7 @@ func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	switch {
 	case len(candidates) == 0:
 		return reprisev1.Reason_REASON_NO_SUCH_DEVICE
-	case r.device == nil && r.borrowed:
+	case r.borrowed && (r.device == nil || at == 0 && r.device.mostlyFree(soonest, r.Span)):
 		return reprisev1.Reason_REASON_NO_SPARE_TIME
 	case r.device == nil:
 		return reprisev1.Reason_REASON_TIME_TAKEN
@@ -140,6 +141,15 @@ func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	free.Remove(r.Span)
 	g.hold(r)
 	return accepted
+}
+
+// mostlyFree reports whether the calendar has one hole for half of a long wait
+// for a loan. The loan would then keep a job waiting beside an idle device.
+func (d *device) mostlyFree(from model.Time, loan ledger.Span) bool {
+	const longWait = model.Time(time.Second)
+	wait := loan.Start - from
+	hole, found := d.earliest(false, from, max(loan.Length(), wait/2))
+	return wait > longWait && found && hole.End <= loan.Start
 }
 
 // candidates returns the devices that a request allows, in order of name. They may be down.

@@ -14,8 +14,6 @@ import (
 const (
 	// heartbeatInterval paces WatchSchedule, whose absence the grid takes for silence.
 	heartbeatInterval = 250 * time.Millisecond
-	// heartbeatsPerListen paces the renewal of the subscription to commands.
-	heartbeatsPerListen = 4
 	// maxUnsavedBytes is how far the journal may fall behind before the agent
 	// stops taking results from its driver.
 	maxUnsavedBytes = 128 << 20
@@ -55,9 +53,9 @@ type Agent struct {
 	queuedBytes int  // of commands waiting for their turn
 	due         bool // something has happened that the devices should see
 	// alarmAt is the uptime of the earliest pending alarm, or 0.
-	alarmAt    time.Duration
-	heartbeats int
-	stopped    bool
+	alarmAt   time.Duration
+	stopped   bool
+	refreshAt time.Duration
 }
 
 // New starts a new incarnation of the agent that env belongs to.
@@ -136,17 +134,21 @@ func (a *Agent) Flush() {
 // Brief implements actor.Brief: drivers do not block.
 func (*Agent) Brief() {}
 
+// refreshInterval spaces out requests for the topology. No other answer tells an agent that the grid has moved.
+const refreshInterval = time.Second
+
 func (a *Agent) heartbeat() {
 	topology := a.outbox.producer.Topology()
 	watch := &meshpb.WatchSchedule{Epoch: uint64(a.epoch)}
 	for _, replica := range topology.GetLanes()[model.ControlLane].GetReplicas() {
 		a.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, watch)
 	}
-	// Until the agent is in charge, its connections may still be coming up.
-	if a.heartbeats%heartbeatsPerListen == 0 || !a.inCharge {
-		a.listen()
+	// A journal node that has restarted feeds workers at once, and drops their outputs until it hears this.
+	a.listen()
+	if now := a.env.Uptime(); now >= a.refreshAt {
+		a.refreshAt = now + refreshInterval
+		a.outbox.producer.Refresh()
 	}
-	a.heartbeats++
 	// This also bounds how long a step of the wall clock goes unnoticed.
 	a.due = true
 	a.env.After(heartbeatInterval, heartbeat{})

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,6 +44,8 @@ type user struct {
 	*testing.T
 	dir string
 	env []string
+	// binary, if set, is another release.
+	binary string
 }
 
 func newUser(t *testing.T) user {
@@ -74,7 +77,7 @@ func (u user) researcher(name string) (holder user, token string) {
 }
 
 func (u user) command(ctx context.Context, args ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, reprise, args...)
+	command := exec.CommandContext(ctx, cmp.Or(u.binary, reprise), args...)
 	command.Dir, command.Env = u.dir, append(os.Environ(), u.env...)
 	return command
 }

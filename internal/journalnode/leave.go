@@ -12,7 +12,7 @@ import (
 )
 
 // lingerEpochs pass between the news that a lane has let this node go and the
-// deletion of its log. Replicas save their commit index only with later entries,
+// deletion of its log. Each replica has yet to save that the change is committed,
 // and until then a power cut would have them wait to hear from this node again.
 const lingerEpochs = 3
 

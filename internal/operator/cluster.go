@@ -119,7 +119,7 @@ func (c Cluster) Remove(ctx context.Context, node, successor model.NodeID) error
 		if err := c.Drain(ctx, node, successor); err != nil {
 			return err
 		}
-		// Replicas save that a lane has let the node go only with their later entries.
+		// Until replicas have saved that the node is let go, a power cut would have them wait for it.
 		if err := c.await(ctx, func(*reprisev1.GetClusterResponse) []string { return nil }); err != nil {
 			return err
 		}

@@ -137,6 +137,9 @@ func (c *client) submitRandom() {
 func (c *client) act() {
 	r := c.env.Rand()
 	if c.acts++; c.acts%askActs == 0 {
+		if c.world.reshapes() {
+			c.producer.Refresh() // as a gateway does
+		}
 		replica := pick(r, c.producer.Replicas(model.ControlLane)...)
 		c.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, &meshpb.GridQuery{Query: &journalpb.Query{
 			Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{}},

@@ -57,6 +57,9 @@ func (j *journal) compare(m *journalMachine) bool {
 }
 
 func (j *journal) note(node model.NodeID, lane model.LaneID, e wal.Entry) {
+	for int(lane) >= len(j.entries) {
+		j.entries, j.ledgers = append(j.entries, nil), append(j.ledgers, ledger.New(model.LaneID(len(j.ledgers))))
+	}
 	if known := j.entries[lane]; e.Index <= uint64(len(known)) {
 		if !bytes.Equal(known[e.Index-1], e.Data) {
 			j.world.violated(Saved, "%s committed another entry %d of lane %d than its peers", node, e.Index, lane)
@@ -86,7 +89,7 @@ func (j *journal) checkReplicas() {
 		clear(m.compared)
 		complete := func() bool {
 			j.compare(m)
-			for lane, config := range w.topology.Lanes {
+			for lane, config := range w.latestTopology().Lanes {
 				if slices.Contains(config.Replicas, uint32(m.ID())) && m.compared[model.LaneID(lane)] < want[lane] {
 					return false
 				}

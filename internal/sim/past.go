@@ -73,7 +73,7 @@ func newPast(w *world) *past {
 	control := w.journal.ledgers[0]
 	lanes := len(w.journal.entries)
 	p := &past{
-		world: w, head: history.Head{Chained: control.Chained, Topology: w.topology, Divergences: control.Divergences},
+		world: w, head: history.Head{Chained: control.Chained, Topology: w.latestTopology(), Divergences: control.Divergences},
 		inputs: make([][]placed, lanes), digests: make([][]model.CellDigest, lanes), checkpoints: map[shardID][]savedCheckpoint{},
 	}
 	for lane, entries := range w.journal.entries {

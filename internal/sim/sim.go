@@ -50,6 +50,7 @@ type Result struct {
 // Coverage counts what a run exercised, so that nobody passes on nothing.
 type Coverage struct {
 	Faults       int `json:"node_faults"`
+	Changes      int `json:"topology_changes"`
 	Jobs         int `json:"jobs"`
 	Inputs       int `json:"inputs_checked"`
 	Epochs       int `json:"epochs_replayed"`
@@ -62,6 +63,7 @@ type Coverage struct {
 // Add sums the coverage of runs.
 func (c *Coverage) Add(other Coverage) {
 	c.Faults += other.Faults
+	c.Changes += other.Changes
 	c.Jobs += other.Jobs
 	c.Inputs += other.Inputs
 	c.Epochs += other.Epochs
@@ -98,7 +100,7 @@ func (w *world) settle() bool {
 	deadline := w.net.Now() + healedWithin
 	for len(w.result.Violations) == 0 {
 		w.net.Run(100 * time.Millisecond)
-		if w.client.done() && w.drained() {
+		if w.client.done() && w.operator.done() && w.drained() {
 			return true
 		}
 		if w.net.Now() > deadline {

@@ -43,9 +43,11 @@ type world struct {
 	// forgetful are the minority of journal nodes whose disks may lose confirmed writes.
 	forgetful []*journalMachine
 
-	client  *client
-	devices deviceLog
-	journal *journal
+	client *client
+	// operator is nil in a run whose topology stays the same.
+	operator *operator
+	devices  deviceLog
+	journal  *journal
 	// faultsEnd is when the last fault runs out.
 	faultsEnd time.Duration
 	healed    bool
@@ -91,6 +93,9 @@ func (w *world) between(low, high time.Duration) time.Duration {
 func (w *world) start() {
 	w.replicas = pick(w.rand, 3, 3, 5)
 	nodes := make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 0, 0, 1))
+	if w.reshapes() {
+		nodes = make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 1, 3))
+	}
 	for i := range nodes {
 		id := model.NodeOf(model.Journal, i+1)
 		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: id.String()}
@@ -121,7 +126,12 @@ func (w *world) start() {
 		}))
 	}
 	w.client = &client{world: w}
-	w.net.Add(clientNode, func(n *simnet.Node) { n.Spawn(actor.PortGateway, w.client.start) })
+	w.net.Add(clientNode, func(n *simnet.Node) {
+		if n.Spawn(actor.PortGateway, w.client.start); w.reshapes() {
+			w.operator = newOperator(w)
+			n.Spawn(actor.PortMonitor, w.operator.start)
+		}
+	})
 	w.watch()
 }
 

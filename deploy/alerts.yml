@@ -1,0 +1,44 @@
+# For one cluster. docs/operations.md says what to do about each.
+groups:
+  - name: reprise
+    rules:
+      - alert: RepriseNodeDown
+        expr: up{job="reprise"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: RepriseNodeUnhealthy
+        expr: reprise_problems > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} reports a problem; run reprise cluster"}
+      - alert: RepriseLaneWithoutLeader
+        expr: max by (lane) (reprise_replica_leader) == 0
+        for: 20s
+        labels: {severity: page}
+        annotations: {summary: "Lane {{ $labels.lane }} takes no inputs"}
+      - alert: RepriseReplicaUnhealthy
+        expr: min by (lane, replica) (reprise_lane_replica_healthy) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Lane {{ $labels.lane }} runs without {{ $labels.replica }}"}
+      - alert: RepriseVerificationStalled
+        expr: delta(max(reprise_verified_epoch)[1m:10s]) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No new epoch hashes, telemetry or checkpoints"}
+      - alert: RepriseCopiesDisagree
+        expr: max by (lane, shard) (reprise_shard_quarantined) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The copies of shard {{ $labels.shard }} of lane {{ $labels.lane }} disagree"}
+      - alert: RepriseShardSaturated
+        expr: max by (lane, shard) (reprise_shard_cores) > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} of lane {{ $labels.lane }} is close to its one core"}
+      - alert: RepriseDiskFilling
+        expr: predict_linear(reprise_disk_free_bytes{role="journal"}[30m], 6 * 3600) < 0 or reprise_disk_free_bytes < 4 * 2 ^ 30
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is running out of disk"}

@@ -60,12 +60,12 @@ func (s *Set) canSave() bool { return s.unsaved.len() > 0 || len(s.cuts) > 0 && 
 // cells that have nothing else to do, and hands over the checkpoints that are whole.
 func (s *Set) saveSome(limit int64) {
 	for s.canSave() && s.fuel < limit {
-		s.fuel += turnFuel
 		if len(s.cuts) > 0 && s.cuts[0].missing == 0 {
 			s.assemble(s.cuts[0], limit)
 		} else if sl := *s.unsaved.first(); sl.at != nil || s.save(sl, s.epoch+1, limit) {
 			s.unsaved.pop()
 		}
+		s.fuel += turnFuel
 	}
 }
 

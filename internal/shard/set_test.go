@@ -119,6 +119,14 @@ func TestAWideCellIsSavedInSlices(t *testing.T) {
 	}
 }
 
+func TestTheSmallestSlicesFinishACheckpoint(t *testing.T) {
+	r := newRig(t, echo)
+	r.push(markerOf(2))
+	for i := 0; i < 100_000 && r.Run(1); i++ {
+	}
+	r.expect(1, 0, 1)
+}
+
 func TestAMissingBodyHoldsUpOnlyItsCell(t *testing.T) {
 	r := newRig(t, echo, echo)
 	r.push(markerOf(2), model.Input{Kind: model.KindCrossing, Cell: first, Source: 5, Seq: 1}, ping(first), markerOf(3), ping(second))

@@ -32,6 +32,11 @@
 //     and memory. Observers use only Value's accessors, Value.String,
 //     Thread.Stack and Encoder, which charge nothing.
 //
+// # Reuse of memory
+//
+// The VM frees the arrays and structs that it can prove dead (see reuse.go). A
+// host takes part through HostFunc.Borrows, Call.Pack and ResumeWithStruct.
+//
 // # Errors
 //
 // Inside the package a program's error unwinds to the exported entry point as

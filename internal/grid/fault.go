@@ -62,6 +62,10 @@ func (g *Grid) escalate(id uint64, p *part, e *journalpb.Escalate) {
 	}
 	f := g.newFault(id, cmp.Or(e.Reason, reprisev1.Reason_REASON_PROGRAM_ERROR), e.Error)
 	g.strike(f, []*hit{{job: p.job, action: reprisev1.Action_ACTION_TERMINATE, own: true}})
+	// Part 0 decides the final state, so a job that fails before its cancellation reaches it must say why.
+	if info := p.job.info; p.cell.Part() == 0 && info.Error == "" {
+		info.Reason, info.Error = f.info.Reason, f.info.Detail
+	}
 }
 
 // divergence logs that a copy was outvoted. No process is acted on, since the

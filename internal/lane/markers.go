@@ -9,8 +9,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
-// watchTicks is the gap between renewals of the watch on each grid host.
-const watchTicks = 2
+const (
+	// watchTicks is the gap between renewals of the watch on each grid host.
+	watchTicks = 2
+	// silentWatches of them are more than pass between two seals of an idle cluster.
+	silentWatches = 4
+)
 
 // markerSources holds what each grid host has sent beyond the lane's latest
 // marker. A marker is appended once two hosts agree on it, so one slow host
@@ -18,13 +22,16 @@ const watchTicks = 2
 type markerSources struct {
 	taken model.Epoch
 	hosts []*markerSource
+	// awaited is the epoch that had no second host at the last renewal, if one had none.
+	awaited model.Epoch
 }
 
 type markerSource struct {
 	node model.NodeID
 	// entries are for the epochs from taken+1.
 	entries [][]byte
-	heard   bool
+	// silent counts the renewals since it last sent any.
+	silent int
 }
 
 func (d *dataDuties) watchMarkers() {
@@ -36,13 +43,36 @@ func (d *dataDuties) watchMarkers() {
 	s.hosts = slices.DeleteFunc(s.hosts, func(h *markerSource) bool { return !slices.Contains(replicas, h.node) })
 	for _, node := range replicas {
 		if s.host(node) == nil {
-			s.hosts = append(s.hosts, &markerSource{node: node})
+			s.hosts = append(s.hosts, &markerSource{node: node, silent: 1})
 		}
 	}
 	for _, h := range s.hosts {
-		d.watch(h, !h.heard)
-		h.heard = false
+		d.watch(h, h.silent > 0)
+		h.silent++
 	}
+	d.raft.Advise(s.betterPlaced(d.env.Self().Node), s.cutOff(model.NodeID(d.Topology.Lanes[d.ID].Replicas[0])))
+}
+
+// betterPlaced returns the only node that still gets seals through to this one, if that has lasted.
+// A broken link to the control lane's leader does that: it silences both ends' hosts here.
+func (s *markerSources) betterPlaced(self model.NodeID) model.NodeID {
+	lasted := s.awaited == s.taken+1
+	ahead := slices.IndexFunc(s.hosts, func(h *markerSource) bool { return len(h.entries) > 0 })
+	if s.awaited = 0; ahead >= 0 {
+		s.awaited = s.taken + 1
+	}
+	if own := s.host(self); lasted && ahead >= 0 && own != nil && len(own.entries) == 0 {
+		return s.hosts[ahead].node
+	}
+	return 0
+}
+
+// cutOff returns the node if its host has fallen silent, so that the lead is not handed back to it.
+func (s *markerSources) cutOff(node model.NodeID) model.NodeID {
+	if h := s.host(node); h != nil && h.silent > silentWatches {
+		return node
+	}
+	return 0
 }
 
 func (s *markerSources) host(node model.NodeID) *markerSource {
@@ -70,7 +100,7 @@ func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
 		d.watch(h, true)
 		return
 	}
-	h.heard = true
+	h.silent = 0
 	for i, entry := range m.Entries {
 		// A host that has started again replaces what it said before.
 		switch at := int(first) + i - int(s.taken) - 1; {

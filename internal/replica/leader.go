@@ -36,6 +36,8 @@ type leadership struct {
 
 	successor  model.NodeID
 	handoverBy time.Duration
+	// better and unfit are the latest advice.
+	better, unfit model.NodeID
 }
 
 type proposal struct {

@@ -102,6 +102,8 @@ func (r *run) exercise(ctx context.Context) error {
 	if r.Cluster == "" {
 		trials.Secrets(r.recorder, r.cluster.Cluster, append(secrets, r.cluster.api.Config().Token))
 	}
+	r.stage.Load.Close()
+	t.Complete = ctx.Err() == nil
 	r.checkSize()
 	return ctx.Err()
 }
@@ -137,7 +139,6 @@ func (r *run) disturb(ctx context.Context) error {
 
 // checkSize records whether the run was as large, and the nodes as small, as the scenario says.
 func (r *run) checkSize() {
-	r.stage.Load.Close()
 	t := r.recorder.Trace()
 	for node, peak := range t.PeakMemory {
 		r.recorder.Try(trace.Limits, fmt.Sprintf("%s, with %d MiB, is within %d", node, peak>>20, r.MemoryMiB), true, peak>>20 <= r.MemoryMiB)

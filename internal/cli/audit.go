@@ -91,7 +91,6 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
-// runAudit returns no report for a run that could not be finished, since its trace lacks the log.
 func runAudit(command *cobra.Command, options audit.Options) (report *audit.Report, err error) {
 	if options.Binary, err = os.Executable(); err != nil {
 		return nil, err
@@ -106,10 +105,10 @@ func runAudit(command *cobra.Command, options audit.Options) (report *audit.Repo
 		return nil, err
 	}
 	history, err := audit.Run(command.Context(), options)
-	if err == nil {
+	if history != nil {
 		report = audit.NewReport(history)
 	}
-	if temporary && (history == nil || report != nil && report.ChecksFailed == 0) {
+	if temporary && (report == nil || report.ChecksFailed == 0) {
 		return report, errors.Join(err, os.RemoveAll(options.Dir))
 	}
 	if history != nil {

@@ -50,6 +50,7 @@ var ofOneNode = map[string]struct {
 	"pause":     {injected(workload.Pause), anyRole},
 	"isolate":   {injected(workload.Isolate), anyRole},
 	"slow":      {injected(workload.Slow), anyRole},
+	"cut-link":  {(*Stage).cutLink, []string{dataLeader, follower, worker}},
 	"slow-disk": {injected(workload.SlowDisk), storing},
 	"wipe":      {(*Stage).wipe, []string{leader, dataLeader, follower, worker, agent}},
 	"roll-back": {(*Stage).rollBack, storing},
@@ -122,7 +123,7 @@ func injected(kind string) nodeScript {
 			} else {
 				s.hold(ctx)
 			}
-			return nil
+			return s.goesOn(ctx)
 		})
 	}
 }
@@ -143,6 +144,20 @@ func (s *Stage) failProvider(ctx context.Context, kind string) error {
 	default:
 		return injected(kind)(s, ctx, s.AgentNodes[n])
 	}
+}
+
+// cutLink parts a node from the control lane's leader, or if it is that leader, from a follower.
+func (s *Stage) cutLink(ctx context.Context, id model.NodeID) error {
+	other, err := s.pick(ctx, leader)
+	if err == nil && other == id {
+		other, err = s.pick(ctx, follower)
+	}
+	if err != nil {
+		return err
+	}
+	defer s.Injector.Cut(id, other)()
+	s.hold(ctx)
+	return s.goesOn(ctx)
 }
 
 // restartAfter kills nodes, changes their disks, and starts them again.

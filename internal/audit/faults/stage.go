@@ -86,7 +86,7 @@ func (s *Stage) Settle(ctx context.Context) error {
 }
 
 func (s *Stage) status(ctx context.Context) (*reprisev1.GetClusterResponse, error) {
-	return client.CallSlow(ctx, s.Load.API, time.Second, client.API.GetCluster, &reprisev1.GetClusterRequest{})
+	return client.CallSlow(ctx, s.Load.API.RetryingFor(time.Second), time.Second, client.API.GetCluster, &reprisev1.GetClusterRequest{})
 }
 
 func unhealthy(status *reprisev1.GetClusterResponse, epoch uint64) error {
@@ -160,6 +160,11 @@ func (s *Stage) nodes(role model.Role) []model.NodeID {
 }
 
 func (s *Stage) hold(ctx context.Context) { load.Sleep(ctx, s.Hold) }
+
+// goesOn demands progress while a fault is still in force, however slow the machine.
+func (s *Stage) goesOn(ctx context.Context) error {
+	return s.Load.AwaitMessages(ctx, s.Load.Recorder.Now())
+}
 
 // during keeps a node failed in one of nodefault's ways while a function runs.
 func (s *Stage) during(ctx context.Context, kind string, id model.NodeID, meanwhile func() error) error {

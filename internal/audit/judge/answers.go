@@ -88,6 +88,10 @@ func (j *judge) checkSightings() {
 			j.final[s.Job] = s
 		}
 	}
+}
+
+// checkResults compares what each job returned with its logged deliveries.
+func (j *judge) checkResults() {
 	for _, job := range j.Jobs {
 		end, ended := j.final[job.ID]
 		j.expect(trace.Recovery, ended, "job %d never ended", job.ID)

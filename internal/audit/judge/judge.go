@@ -75,14 +75,19 @@ func Judge(t *trace.Trace) *Verdict {
 	for _, in := range t.Inputs {
 		j.inputs[in.Tag] = in
 	}
+	for _, trial := range t.Trials {
+		j.expect(trial.Check, trial.Want == trial.Got, "%s: got %s, want %s", trial.What, trial.Got, trial.Want)
+	}
+	j.checkSilences()
+	j.checkSightings()
+	if !j.expect(trace.Recovery, t.Complete, "the run broke off, so only the answers given until then were checked") {
+		return j.verdict
+	}
 	for _, step := range []func(){
-		j.readCells, j.checkSaved, j.checkSilences, j.checkInputs, j.checkOrder, j.checkCommands, j.checkReplies, j.checkSightings,
+		j.readCells, j.checkSaved, j.checkInputs, j.checkOrder, j.checkCommands, j.checkReplies, j.checkResults,
 		j.checkScopes, j.checkWhatIfs, j.checkViews, j.checkBulk, j.checkReplays, j.measureStalls,
 	} {
 		step()
-	}
-	for _, trial := range t.Trials {
-		j.expect(trial.Check, trial.Want == trial.Got, "%s: got %s, want %s", trial.What, trial.Got, trial.Want)
 	}
 	for _, check := range []trace.Check{trace.Saved, trace.Replay, trace.Delivery, trace.Containment, trace.Telemetry} {
 		if j.verdict.Result(check).Compared == 0 {

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	sessions = 3
+	sessions      = 3
+	sessionPrefix = "session-"
 	// About one job in three gets the two crashes that escalate.
 	crashEvery = 2 * time.Second
 	sendEvery  = 10 * time.Millisecond
@@ -41,7 +42,7 @@ func (l *Load) send(sending context.Context, n int, session *client.Session) {
 	for Sleep(sending, sendEvery) {
 		for ; float64(sent) < time.Since(began).Seconds()*float64(l.Messages)/sessions; sent++ {
 			job, op := l.draw(random)
-			in := l.offer(&trace.Input{Tag: l.newTag(op), Job: job.ID, Part: uint32(random.IntN(job.Parts)), Sender: fmt.Sprint("session-", n)})
+			in := l.offer(&trace.Input{Tag: l.newTag(op), Job: job.ID, Part: uint32(random.IntN(job.Parts)), Sender: fmt.Sprint(sessionPrefix, n)})
 			m := client.Message{Job: in.Job, Part: in.Part, Tag: in.Tag, WantReply: true, Payload: payloadOf(in.Tag)}
 			if op == trace.Crash {
 				m.Key = 1

@@ -71,16 +71,16 @@ type Load struct {
 	// owned says of each job in the logs whether it is this run's.
 	owned sync.Map
 
-	stopSending, stopReading context.CancelFunc
-	senders, readers         sync.WaitGroup
+	stopSending, stopAll context.CancelFunc
+	senders, readers     sync.WaitGroup
 }
 
 // Start starts the providers and the first jobs, and then keeps the load up until Stop.
 func Start(ctx context.Context, config Config) (*Load, error) {
 	l := &Load{Config: config, name: "audit-" + strings.ToLower(rand.Text()[:8]), slots: make([]atomic.Pointer[trace.Job], config.Slots)}
-	var sending, reading context.Context
+	var sending context.Context
+	ctx, l.stopAll = context.WithCancel(ctx)
 	sending, l.stopSending = context.WithCancel(ctx)
-	reading, l.stopReading = context.WithCancel(ctx)
 	err := l.startProviders(ctx)
 	if err == nil {
 		err = l.submitSteady(ctx)
@@ -99,7 +99,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		l.senders.Go(func() { l.probeWrites(ctx, sending, endpoint) })
 		l.senders.Go(func() { l.probeReads(sending, endpoint) })
 	}
-	l.startReaders(reading)
+	l.startReaders(ctx)
 	return l, nil
 }
 
@@ -111,23 +111,31 @@ func (l *Load) Stop(ctx context.Context) {
 	}
 	l.senders.Wait()
 	// The judge names the inputs that are still open after this.
-	_ = Await(ctx, func() (err error) {
-		l.Recorder.Edit(func(t *trace.Trace) {
-			if slices.ContainsFunc(t.Inputs, func(in *trace.Input) bool { return in.Acknowledged == 0 && !in.Excused }) {
-				err = context.DeadlineExceeded
-			}
-		})
-		return err
-	})
+	_ = l.awaitInputs(ctx, func(in *trace.Input) bool { return !in.Excused })
 	each(len(l.steady), func(i int) { l.end(ctx, l.steady[i], false) })
 	l.end(ctx, l.service, false)
 	l.list(ctx)
 }
 
+// AwaitMessages waits until the sessions' messages that were sent before a time are acknowledged.
+func (l *Load) AwaitMessages(ctx context.Context, before time.Duration) error {
+	return l.awaitInputs(ctx, func(in *trace.Input) bool { return in.Sent < before && strings.HasPrefix(in.Sender, sessionPrefix) })
+}
+
+func (l *Load) awaitInputs(ctx context.Context, matters func(*trace.Input) bool) error {
+	return Await(ctx, func() (err error) {
+		l.Recorder.Edit(func(t *trace.Trace) {
+			if open := slices.IndexFunc(t.Inputs, func(in *trace.Input) bool { return in.Acknowledged == 0 && matters(in) }); open >= 0 {
+				err = fmt.Errorf("input %d to job %d is not acknowledged", t.Inputs[open].Tag, t.Inputs[open].Job)
+			}
+		})
+		return err
+	})
+}
+
 // Close disconnects everything.
 func (l *Load) Close() {
-	l.stopSending()
-	l.stopReading()
+	l.stopAll()
 	l.senders.Wait()
 	l.readers.Wait()
 	for _, session := range l.sessions {

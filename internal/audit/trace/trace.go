@@ -34,6 +34,8 @@ type Trace struct {
 	Scenario string
 	Seed     uint64
 	Began    time.Time
+	// Complete says that the run got to its end, and read everything back.
+	Complete bool
 
 	Jobs      []*Job
 	Inputs    []*Input

@@ -35,15 +35,35 @@ const (
 type Program struct {
 	Name string
 	End  reprisev1.JobState
+	// Starved gives it so little fuel that it is paused in mid-step.
+	Starved bool
 }
 
 // Programs lists them all. The last two are large, but within the limits.
 var Programs = []Program{
-	{"recursion", failed}, {"huge_repeat", failed}, {"huge_join", failed}, {"huge_shift", failed}, {"deep_nesting", failed},
-	{"deep_json", failed}, {"cyclic_value", failed}, {"huge_result", failed}, {"oversized_circuit", failed}, {"exploding_circuit", failed},
-	{"endless_loop", failed}, {"huge_sort", failed}, {"huge_print", failed}, {"hoard", failed}, {"message_storm", failed}, {"spawn_storm", failed},
-	{"endless_steps", cancelled}, {"crossing_storm", cancelled}, {"booking_storm", cancelled}, {"telemetry_storm", cancelled},
-	{"large_result", succeeded}, {"many_processes", succeeded},
+	{Name: "recursion", End: failed},
+	{Name: "huge_repeat", End: failed},
+	{Name: "huge_join", End: failed},
+	{Name: "huge_shift", End: failed},
+	{Name: "deep_nesting", End: failed},
+	{Name: "deep_json", End: failed},
+	{Name: "cyclic_value", End: failed},
+	{Name: "huge_result", End: failed},
+	{Name: "oversized_circuit", End: failed},
+	{Name: "exploding_circuit", End: failed},
+	{Name: "endless_loop", End: failed},
+	{Name: "huge_sort", End: failed},
+	{Name: "huge_print", End: failed},
+	{Name: "hoard", End: failed},
+	{Name: "message_storm", End: failed},
+	{Name: "spawn_storm", End: failed},
+	{Name: "endless_steps", End: cancelled},
+	{Name: "crossing_storm", End: cancelled},
+	{Name: "booking_storm", End: cancelled},
+	{Name: "telemetry_storm", End: cancelled},
+	{Name: "endless_loop", End: cancelled, Starved: true},
+	{Name: "large_result", End: succeeded},
+	{Name: "many_processes", End: succeeded},
 }
 
 // Hostile runs programs one after another. Each counts as the fault of one node: it may stall no other job.
@@ -77,6 +97,9 @@ func (p Program) run(ctx context.Context, recorder *trace.Recorder, user *client
 	spec := &reprisev1.JobSpec{ArgsJson: fmt.Sprintf(`{"try": %q}`, p.Name), Parts: 2, MemoryMib: 64}
 	if p.End == succeeded {
 		spec.MemoryMib = 512
+	}
+	if p.Starved {
+		spec.Millicores = 1
 	}
 	job, err := user.Submit(ctx, &reprisev1.SubmitRequest{Filename: "hostile.star", Source: hostile, Spec: spec})
 	if err == nil && p.End == cancelled {

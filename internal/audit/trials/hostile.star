@@ -41,6 +41,7 @@ def booking_storm():
 def telemetry_storm():
     while True:
         emit_each("storm", word.stream(100000))
+        recv(timeout = 0)
 
 def hoard():
     kept = []
@@ -83,7 +84,10 @@ def huge_result():
     return b"x" * 8000000
 
 def quantum(circuit):
-    o = run(book("alpha/q1", 2), circuit)
+    r = book("alpha/q1", 60)
+    o = run(r, circuit)
+    release(r)
+    sleep(0)  # ends the step, whose failure would undo the release
     if not o.ok and o.error.startswith("device_error"):
         fail(o.error)
     return o.error

@@ -52,6 +52,12 @@ func (in *Injector) slowDiskFile(id model.NodeID) string {
 	return in.cluster.Resolve(id.String() + ".slow-disk")
 }
 
+// Cut breaks the link between two nodes, which both still reach all others, until mend is called.
+func (in *Injector) Cut(a, b model.NodeID) (mend func()) {
+	mendA, mendB := in.network.set(&in.network.cut[0], a), in.network.set(&in.network.cut[1], b)
+	return func() { mendA(); mendB() }
+}
+
 // Inject keeps a node failed in one way until the context ends, and then restores it.
 func (in *Injector) Inject(ctx context.Context, kind string, id model.NodeID) error {
 	in.mu.Lock()

@@ -21,10 +21,12 @@ const (
 // network is a TCP proxy on loopback for each node that dials and each address
 // that it dials. Only journal nodes listen, so that is all the traffic there is.
 type network struct {
-	mu        sync.Mutex
-	changed   sync.Cond
-	slow      model.NodeID
-	isolated  model.NodeID
+	mu       sync.Mutex
+	changed  sync.Cond
+	slow     model.NodeID
+	isolated model.NodeID
+	// cut holds the two ends of a broken link.
+	cut       [2]model.NodeID
 	closed    bool
 	listeners map[link]net.Listener
 }
@@ -86,11 +88,16 @@ func (n *network) close() {
 	}
 }
 
+func (n *network) broken(from, to model.NodeID) bool {
+	return n.isolated != Outside && (n.isolated == from || n.isolated == to) ||
+		n.cut == [2]model.NodeID{from, to} || n.cut == [2]model.NodeID{to, from}
+}
+
 // admit waits until a link is whole, and returns the delay of what a node sends on it.
 func (n *network) admit(from, to model.NodeID) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for !n.closed && n.isolated != Outside && (n.isolated == from || n.isolated == to) {
+	for !n.closed && n.broken(from, to) {
 		n.changed.Wait()
 	}
 	if n.slow != Outside && n.slow == from {

@@ -1,0 +1,85 @@
+# The independent check
+
+## Problem
+
+The simulator and the benchmark were written with the system, and share its idea of what can go wrong. The audit was
+written from the documentation instead. It runs real processes, and judges only what clients and device agents saw.
+
+## Design
+
+- **Record first, judge later.** The run writes a trace; the judge is a pure function of it. This paid off at once:
+  the judge twice had the wrong format for `word.hex`, and finished runs were judged again without being repeated.
+- **A chain in the program.** Each part folds every payload into a running hash, which every reply, telemetry record
+  and result repeats. One reply thus commits to the whole order before it, and the judge needs one pass where a
+  linearizability checker would search.
+- **Readers keep a running hash** after each response, not the records, so 38 million records can be checked from
+  several readers. The first version kept every user's records, and a hostile job's storm took it to 9.7 GB.
+- **Probes bypass the proxies**, or an isolated node would simply be unreachable and its refusal never tested. Each
+  write probe is a new message, because a node may rightly acknowledge a repeat of one that it has.
+- **Timing is its own check.** The command fails on it and the Go test does not. The test instead keeps a fault in
+  force until the messages sent during it are saved, which catches a lasting stall on any machine.
+
+## Can it fail?
+
+The test plants 29 bugs in the trace, in the history that replay reads, and in a log file. Two real mutants were also built:
+
+| Mutant | Run | What the audit said |
+|---|---|---|
+| A restarted replica does not wait for an absent peer | `forget-wiped`, `forget-rolled-back` | 228 of 228 probes answered that had to be refused; acknowledged jobs "not found" |
+| `fdatasync` does nothing | Power loss on all three journal machines | 1,088 stale answers; acknowledged jobs gone |
+
+Both first made the audit hang, and it had no verdict for an unfinished run. It now judges the answers given so far.
+
+## Findings
+
+No run lost an acknowledged input, delivered twice or out of order, diverged in replay, breached a scope, or showed a
+reader a gap. What it found:
+
+| Finding | Cause | Change |
+|---|---|---|
+| One broken link stalled a lane for as long as it lasted (7.1 s). Seen on separate machines; isolating whole nodes never showed it. | A marker needs two grid hosts to agree. A data leader cut off from the control leader loses that node's host, and its own goes stale. Raft saw nothing wrong. | The leader hands over to the one node that still gets seals through, and the lead does not return to a node whose host is silent. The new `cut-link` fault: 8 of 8 stalled for all 3 s before; 221 to 403 ms in 16 after; 285 ms at most on separate machines. Trusting one host was rejected, as it gives up the comparison. |
+| A paused worker stalled a device's replies for 1.03 s | A journal node had restarted just before. It fed the other copy, but the agent renewed its subscription only once a second, so that copy's outputs were dropped. | Agents subscribe with each heartbeat, every 250 ms. Twelve such sequences then stayed under 100 ms. Gateways renew every 500 ms. |
+| One job put 1.3 GB on every journal node in seconds, and took 12 s to cancel | A byte sent to another part cost about 1 fuel, though three replicas write it | 16 fuel a byte. The cancellation took about 1 s, and others waited 0.4 to 0.96 s. |
+| Quiet links were dropped after 10 s | The handshake's write deadline was never cleared, once short writes set none of their own. Seen in the nodes' logs, not by a check. | It is cleared. |
+| The answer to a call could not be found in the log if the caller had ended (58 in one run) | It was rejected with tag 0, since only the caller knew the tag | Answers carry their call's tag. |
+| A job that failed while being cancelled ended as failed, with the reason `cancelled` and no error | The first order to stop fixed the reason, but part 0 fixes the state | Part 0's own failure sets both. |
+
+Two trials were themselves wrong, and were replaced. The telemetry storm never blocked, so it hit the limit on one step
+and failed, where it should have had to be cancelled. The exploding circuit had a window of 2 s, which on a busy machine ended before the
+device had refused it; it now has a minute.
+
+## Still open
+
+- **Neighbours notice.** One operation may cost a second and cannot be paused: other jobs of the shard waited up to 751 ms.
+  A job starts with three seconds of fuel, so a storm still begins with 94 MB. On two busy cores a booking storm held routes for 1.4 s.
+- **Memory is measured, not capped.** With parts of 64 MiB, and one of 512, the largest node held 1.3 to 1.6 GB. No rule
+  keeps the sum of the parts on a worker within its machine.
+- **Refill is slow.** After every worker's cache had been lost, reading 18,000 epochs four times took 57 s on a busy machine.
+
+## Runs
+
+One cluster on each virtual machine of 8 cores, with fresh seeds. Figures are the longest route wait.
+
+| Scenario | Runs | Result |
+|---|---|---|
+| `nodes`, 52 faults | 2, and 1 on a shared machine | One node: 460 ms, apart from the 1.03 s above |
+| Five replicas, 15 faults | 1 | One node: under 300 ms |
+| `disks` | 2 | One node: 236 ms in the first, under 300 in the second. Full majorities refused, and lost nothing. |
+| `outage` | 3 | 3,204 to 3,210 reservations and 59,586 to 59,644 records in one epoch; 65 ms in the first |
+| `telemetry` | 2 | 38 million records each; 11 ms in the first, unless every worker was down; 548 MiB |
+| `hostile` | 3 | Every program ended within the limits; waits as above |
+
+On separate machines: three journal nodes and three workers of 2 cores each, a round trip of about 2 ms, and the audit on a seventh.
+Three runs, 197,708 inputs, and no violation.
+
+| Fault | Longest route wait |
+|---|---|
+| Power loss on one journal node or worker; a disk of 10 or 20 operations a second; 200 ms of delay; a one-way partition; a clock 30 s ahead; a journal node cut off from all workers | under 250 ms |
+| One journal node partitioned, paused, or destroyed and replaced by an empty machine | 306 ms |
+| 20% packet loss on one journal node | 513 ms |
+| One broken link, after the change | 285 ms |
+| Power loss on every journal node, back after 3 s | 3.7 s |
+| Power loss on every journal node and worker, back after 2 s | 3.3 s |
+| Three-way partition for 4 s | 5.3 s |
+
+The plan of faults on separate machines is not in the repository. It only needs `reprise audit --cluster` to be running.

@@ -46,6 +46,7 @@ type wish struct {
 	device   string
 	domain   reprisev1.Domain
 	duration model.Time
+	atLeast  model.Time // or 0 for the whole duration
 	at       model.Time
 	avoid    []string
 	// dodged counts the devices at the end of avoid that were found to be down.
@@ -150,7 +151,7 @@ func (c *Cell) request(r *reservation) {
 func (c *Cell) ask(r *reservation, claim bool) {
 	book := &journalpb.Book{
 		Id: r.id, Device: r.want.device, Domain: r.want.domain, Avoid: slices.Clone(r.want.avoid),
-		Duration: int64(r.want.duration), At: int64(r.want.at), Supervised: r.supervisor != 0,
+		Duration: int64(r.want.duration), AtLeast: int64(r.want.atLeast), At: int64(r.want.at), Supervised: r.supervisor != 0,
 	}
 	if claim {
 		r.state = claiming
@@ -213,12 +214,17 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 		c.forfeit(r.id) // what is left of the window can be lent
 	}
 	switch w := &r.want; {
+	case missed && w.at != 0:
+		// The stated time has passed, so the calendar could only call it late.
+		c.conclude(r, over, refusal.Reason)
+	case missed && w.at == 0:
+		c.askAgain(r, c.spendCredit(w))
 	case r.state == claiming:
 		if c.heir && refusal.Reason == reprisev1.Reason_REASON_NO_SPARE_TIME {
 			c.creditFor(w.target()).refused = true
 		}
 		c.askAgain(r, false)
-	case missed && w.at == 0:
+	case missed:
 		c.askAgain(r, c.spendCredit(w))
 	case w.dodged > 0 && refusal.Reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE:
 		w.avoid, w.dodged, w.patient = w.avoid[:len(w.avoid)-w.dodged], 0, true

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// responseBytes is the size at which a response is sent. A block is never split.
+	// responseBytes is the size at which a response is sent. A binary block is never split.
 	responseBytes = 512 << 10
 	// blockOverhead is about what a block adds to its records.
 	blockOverhead = 32
@@ -45,10 +45,23 @@ func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte,
 		encoded = make([]byte, 0, len(records)+len(records)/8+1)
 	}
 	for packed := range record.All(records) {
-		if r.kinds>>uint(packed.Kind())&1 != 0 {
-			encoded = protowire.AppendBytes(protowire.AppendTag(encoded, recordsField, protowire.BytesType), packed)
+		if r.kinds>>uint(packed.Kind())&1 == 0 {
+			continue
 		}
+		// Decoded, and then as JSON, a block takes many times its size. In pieces, the client reads while we write.
+		if !r.binary && len(encoded) >= responseBytes {
+			if err := r.addEncoded(ctx, d, encoded, through); err != nil {
+				return err
+			}
+			encoded = encoded[:0]
+		}
+		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, recordsField, protowire.BytesType), packed)
 	}
+	return r.addEncoded(ctx, d, encoded, through)
+}
+
+// addEncoded appends records, encoded as the field of a Block.
+func (r *responder) addEncoded(ctx context.Context, d model.CellDigest, encoded []byte, through model.Epoch) error {
 	if len(encoded) == 0 {
 		return nil
 	}

@@ -11,8 +11,10 @@ dependencies:
   # The Python client, its examples and its tests.
   - python=3.12
   - h2
+  - hatchling
   - httpx
   - numpy
+  - pip
   - pyarrow
   - pytest
   - qiskit=2.5

@@ -55,6 +55,7 @@ class Transport:
         self.retry_for_s = retry_for_s
         self.preferred = 0
         self.reached = False
+        self._topology_version = 0
 
     def close(self) -> None:
         self._http.close()
@@ -99,9 +100,18 @@ class Transport:
         headers = {"Content-Type": content_type}
         with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
             self.reached = True
+            self._learn(response.headers.get("Reprise-Endpoints", "0"))
             if response.status_code != httpx.codes.OK:
                 raise _refusal(_error_of(response), response.headers.get("Retry-After-Ms"))
             yield response
+
+    def _learn(self, header: str) -> None:
+        """Follows the cluster as its journal nodes are replaced. A client behind a proxy keeps to that."""
+        version, *urls = header.split()
+        if int(version) > self._topology_version:
+            self._topology_version = int(version)
+            if any(endpoint.rstrip("/") in urls for endpoint in self.endpoints):
+                self.endpoints = tuple(urls)
 
 
 class Attempts:
@@ -119,7 +129,8 @@ class Attempts:
 
     @property
     def endpoint(self) -> str:
-        return self._transport.endpoints[self._node]
+        endpoints = self._transport.endpoints
+        return endpoints[self._node % len(endpoints)]
 
     @property
     def timeout(self) -> httpx.Timeout:
@@ -141,9 +152,7 @@ class Attempts:
         pause = self._pause(error)
         if time.monotonic() + pause >= self._give_up_at:
             advice = "`reprise cluster` shows what is unhealthy"
-            raise Unavailable(
-                "unavailable", f"gave up after {transport.retry_for_s:g} s ({cause}); {advice}"
-            ) from None
+            raise Unavailable("unavailable", f"gave up after {transport.retry_for_s:g} s ({cause}); {advice}") from None
         self._node = transport.preferred = (self._node + 1) % nodes
         time.sleep(pause)
 
@@ -166,7 +175,7 @@ def read_frames(response: httpx.Response) -> Iterator[Json]:
             end = _FRAME_HEADER.size + size
             if len(buffer) < end:
                 break
-            message = json.loads(buffer[_FRAME_HEADER.size : end])
+            message = json.loads(buffer[_FRAME_HEADER.size : end], parse_int=_parse_whole)
             del buffer[:end]
             if not flags & _END_OF_STREAM:
                 yield message
@@ -177,6 +186,11 @@ def read_frames(response: httpx.Response) -> Iterator[Json]:
                 ended = True
     if not ended:
         raise Transient("the stream broke off")
+
+
+def _parse_whole(text: str) -> float:
+    """Keeps the sign of a float that is minus zero."""
+    return -0.0 if text == "-0" else int(text)
 
 
 def _encode(request: Json) -> bytes:

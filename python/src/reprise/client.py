@@ -140,7 +140,8 @@ class Client:
     ) -> Session:
         """Books the next free window, or the one that starts ``at``. Raises DeviceError if it is refused.
 
-        The session keeps that one window to its end, used or not, and never books another.
+        The session keeps that one window to its end, used or not. After a device fault it takes back
+        what is left of it.
         """
         rules = {"renew": False, "at": at and in_utc(at).timestamp(), "expire": seconds_of(expire)}
         session = self._open_session(device, seconds, rules, options)
@@ -154,8 +155,10 @@ class Client:
     def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
         if seconds_of(seconds) == 0:
             raise ValueError("a window needs more than 0 seconds")
-        domain = device if device in ("quantum", "analog") else self.device(device).domain
-        args = {"device": device, "domain": domain, "seconds": seconds_of(seconds), **rules}
+        args = {"device": device, "domain": device, "down": False, "seconds": seconds_of(seconds), **rules}
+        if device not in ("quantum", "analog"):
+            named = self.device(device)
+            args |= {"domain": named.domain, "down": named.down}
         source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
         return Session(self._transport, self._submit(_SESSION_PROGRAM, source, args, None, options), reattached=False)
 

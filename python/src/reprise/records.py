@@ -49,20 +49,28 @@ class LogReader:
 
     def blocks(self, through_epoch: int = 0, follow: bool = False) -> Iterator[Json]:
         """Reads on to an epoch; with 0, to the latest verified one, or with ``follow``, to the job's end."""
-        # The blocks of an epoch can span responses, and a stream resumes only between epochs.
-        held: list[Json] = []
+        # A stream can break inside an epoch, but resumes only at an epoch's start. `read` counts the
+        # records yielded from the epoch `start`, and `repeats` those that a new stream has yet to repeat.
+        start, read, repeats = self.through_epoch + 1, 0, 0
 
         def request() -> Json:
-            held.clear()
-            return self._query | {"fromEpoch": self.through_epoch + 1, "throughEpoch": through_epoch, "follow": follow}
+            nonlocal repeats
+            repeats = read
+            return self._query | {"fromEpoch": start, "throughEpoch": through_epoch, "follow": follow}
 
-        if 0 < through_epoch <= self.through_epoch:
+        if 0 < through_epoch < start:
             return
         for response in self._transport.stream("Logs", request, _DERIVING_S):
-            held += response.get("blocks", ())
+            for block in response.get("blocks", ()):
+                if int(block["epoch"]) > start:
+                    start, read, repeats = int(block["epoch"]), 0, 0
+                fresh = block["records"][repeats:]
+                repeats -= len(block["records"]) - len(fresh)
+                read += len(fresh)
+                yield block | {"records": fresh}
             complete = int(response.get("throughEpoch", 0))
-            yield from (block for block in held if int(block["epoch"]) <= complete)
-            held[:] = (block for block in held if int(block["epoch"]) > complete)
+            if complete >= start:
+                start, read, repeats = complete + 1, 0, 0
             self.through_epoch = max(self.through_epoch, complete)
             if 0 < through_epoch <= complete:
                 return

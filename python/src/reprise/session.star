@@ -12,6 +12,8 @@ ATTEMPTS = 3
 IN_FLIGHT = 256
 MAX_REPLY_BYTES = 4000000
 SHOTS_REPLY_BYTES = 500000
+RECLAIM_LEAD = 0.5
+MOMENT = 0.001
 
 # These errors say that the window is gone, and nothing about the command.
 WINDOW_LOST = ("revoked", "window_ended", "window_missed", "outcome_unknown")
@@ -22,15 +24,41 @@ def log(event, **details):
 def describe(window):
     return {"id": window.id, "device": window.device, "start": window.start, "end": window.end}
 
+def reclaim(lost):
+    """Books what is left of a revoked window, once its device is back. Returns None if that is gone.
+
+    The calendar still counts that time as taken, so a whole new window would start only after it.
+    """
+    while lost.end - now() >= 2 * RECLAIM_LEAD:
+        start = now() + RECLAIM_LEAD
+        window = book(lost.device, lost.end - start - MOMENT, at = start)
+        if window.ok:
+            return window
+        if window.error != "window_missed":
+            break
+    return None
+
+def book_afresh(state, args):
+    if state["down"] and args["renew"]:
+        # A window that opens while its device is down is lost, yet fills the calendar. So lose a short one.
+        probe = book(args["device"], MOMENT)
+        if probe.ok:
+            release(probe)
+        state["down"] = False
+    return book(args["device"], args["seconds"], at = args["at"])
+
 def hold(state, args):
     """Makes sure of a window, and returns why there is none, or None."""
     if state["window"] and args["renew"] and state["window"].end <= now():
-        let_go(state, "window_ended")
+        let_go(state, args, "window_ended")
     if state["window"]:
         return None
-    if state["lost"] and not args["renew"]:
-        return state["lost"]
-    window = book(args["device"], args["seconds"], at = args["at"])
+    window = state["revoked"] and reclaim(state["revoked"])
+    state["revoked"] = None
+    if not window:
+        if state["lost"] and not args["renew"]:
+            return state["lost"]
+        window = book_afresh(state, args)
     if not window.ok:
         state["lost"] = window.error
         log("refused", error = window.error)
@@ -39,10 +67,15 @@ def hold(state, args):
     log("booked", **describe(window))
     return None
 
-def let_go(state, rule):
-    release(state["window"])
-    log("detached", rule = rule, id = state["window"].id)
-    state["window"], state["lost"] = None, rule
+def let_go(state, args, rule):
+    window = state["window"]
+    release(window)
+    log("detached", rule = rule, id = window.id)
+    state.update(window = None, lost = rule)
+
+    # A session on a whole domain moves to another device instead.
+    if rule in ("revoked", "outcome_unknown") and (window.device == args["device"] or not args["renew"]):
+        state.update(revoked = window, down = True)
 
 def answer(request, task, **outcome):
     body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], **outcome)
@@ -65,7 +98,7 @@ def take_shot(request, task, shot):
     if task["size"] >= SHOTS_REPLY_BYTES:
         flush_shots(request, task)
 
-def run_round(state, request, tasks):
+def run_round(state, args, request, tasks):
     """Runs tasks in the present window, and returns those to try again."""
     window, running = state["window"], {}
     for task in tasks:
@@ -105,7 +138,7 @@ def run_round(state, request, tasks):
                 flush_shots(request, task)
                 answer(request, task, device = window.device, noisy = m.noisy, value = m.value, error = error)
     if lost:
-        let_go(state, lost)
+        let_go(state, args, lost)
     return again
 
 def run_batch(state, args, request):
@@ -117,7 +150,7 @@ def run_batch(state, args, request):
             for task in tasks:
                 answer(request, task, error = error)
             return
-        tasks = run_round(state, request, tasks[:IN_FLIGHT]) + tasks[IN_FLIGHT:]
+        tasks = run_round(state, args, request, tasks[:IN_FLIGHT]) + tasks[IN_FLIGHT:]
 
 def next_message(state, args):
     """Waits for a message, and applies the rules for a silent client. None ends the session."""
@@ -130,12 +163,12 @@ def next_message(state, args):
         m = recv(timeout = max(until - now(), 0.0))
         if m:
             return m
-        let_go(state, "idle" if args["renew"] else "window_ended")
+        let_go(state, args, "idle" if args["renew"] else "window_ended")
         state["active"] = now()
     return recv(timeout = max(state["active"] + args["expire"] - now(), 0.0))
 
 def serve(args):
-    state = {"window": None, "lost": None, "backlog": [], "active": now()}
+    state = {"window": None, "lost": None, "revoked": None, "down": args["down"], "backlog": [], "active": now()}
     while True:
         m = next_message(state, args)
         if m == None:
@@ -143,7 +176,7 @@ def serve(args):
         if m.kind == "finish":
             return "finished"
         if m.kind == "fault" and state["window"] and state["window"].id in m.value.revoked:
-            let_go(state, "revoked")
+            let_go(state, args, "revoked")
         if m.kind != "client":
             continue
         if type(m.value) != "dict":

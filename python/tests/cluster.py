@@ -1,0 +1,187 @@
+"""A real cluster whose nodes are children of the tests, and a proxy that loses answers."""
+
+import dataclasses
+import json
+import os
+import select
+import signal
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import TypeVar
+
+import reprise
+
+ROOT = Path(__file__).parents[2]
+NODES = [f"{role}-{n}" for role, count in [("journal", 3), ("worker", 3), ("agent", 2)] for n in range(1, count + 1)]
+PATIENCE_S = 60
+
+T = TypeVar("T")
+
+
+def eventually(probe: Callable[[], T | None]) -> T:
+    """Returns the first true value of probe."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := probe()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.02)
+    return value
+
+
+class Cluster:
+    def __init__(self, binary: Path, folder: Path) -> None:
+        self.binary, self.folder = binary, folder
+        self.config_path = folder / "client.json"
+        self.environment = os.environ | {
+            "REPRISE_CONFIG": str(self.config_path),
+            "PATH": f"{binary.parent}{os.pathsep}{os.environ['PATH']}",
+        }
+        # `up` founds the cluster on free ports. Its nodes then become our children, which end with us.
+        try:
+            self.cli("up", "--dir", folder, "--detach")
+        finally:
+            self.cli("down", "--dir", folder)
+        # Every test then runs on a configuration as Notepad would save it.
+        settings = folder / "reprise.toml"
+        settings.write_text(settings.read_text(encoding="utf-8"), encoding="utf-8-sig", newline="\r\n")
+        self.config = reprise.Config.load(self.config_path)
+        self.operator = reprise.connect(self.config)
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.start(*NODES)
+
+    def cli(self, *arguments: object, **environment: str) -> str:
+        command = [self.binary, *map(str, arguments)]
+        done = subprocess.run(command, env=self.environment | environment, capture_output=True, text=True, timeout=150)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def cli_json(self, *arguments: object, **environment: str):
+        return json.loads(self.cli(*arguments, "--json", **environment))
+
+    def zone(self, node: str) -> str:
+        return ("UTC", "Pacific/Chatham", "America/Los_Angeles")[NODES.index(node) % 3]
+
+    def start(self, *nodes: str) -> None:
+        for node in nodes:
+            with (self.folder / "logs" / f"{node}.log").open("ab") as log:
+                command = [self.binary, "node", node, "--cluster", self.folder / "reprise.toml", "--stop-with-stdin"]
+                self._processes[node] = subprocess.Popen(
+                    command, env=os.environ | {"TZ": self.zone(node)}, stdin=subprocess.PIPE, stdout=log, stderr=log
+                )
+        self.await_health()
+
+    def await_health(self) -> None:
+        eventually(self._healthy)
+        for provider in ("alpha", "beta"):
+            with self.operator.session(f"{provider}/a0", 1) as session:
+                session.run({"omega": [0], "duration": 0.1}, shots=1, timeout=PATIENCE_S)
+
+    def _healthy(self) -> bool:
+        with suppress(reprise.Unavailable):
+            lanes = self._lanes()
+            replicas = [replica for lane in lanes for replica in lane.get("replicas", [{}])]
+            shards = [shard for lane in lanes for shard in lane.get("shards", [])]
+            return (
+                all(replica.get("healthy") for replica in replicas)
+                and all(len(shard.get("workers", [])) >= 2 for shard in shards)
+                and not any(device.down for device in self.operator.devices())
+            )
+        return False
+
+    def _lanes(self) -> list[dict]:
+        return self.operator._transport.call("GetCluster", {}).get("lanes", [{}])
+
+    def leader(self) -> str:
+        """The leader of the control lane."""
+        return eventually(lambda: self._lanes()[0].get("leader"))
+
+    def preferring(self, node: str) -> reprise.Config:
+        """A configuration whose first endpoint is that journal node's."""
+        first = NODES.index(node)
+        return dataclasses.replace(self.config, endpoints=self.config.endpoints[first:] + self.config.endpoints[:first])
+
+    @contextmanager
+    def killed(self, *nodes: str) -> Iterator[None]:
+        self._kill(nodes)
+        try:
+            yield
+        finally:
+            self.start(*nodes)
+
+    @contextmanager
+    def paused(self, *nodes: str) -> Iterator[None]:
+        for node in nodes:
+            self._processes[node].send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for node in nodes:
+                self._processes[node].send_signal(signal.SIGCONT)
+            self.await_health()
+
+    def _kill(self, nodes) -> None:
+        for node in nodes:
+            self._processes[node].kill()
+            self._processes[node].communicate()
+
+    def stop(self) -> None:
+        self.operator.close()
+        self._kill(NODES)
+
+
+class LossyProxy:
+    """Forwards connections to one journal node, and can lose what comes back."""
+
+    def __init__(self, endpoint: str) -> None:
+        host, port = endpoint.removeprefix("https://").split(":")
+        self._target = (host, int(port))
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.endpoint = f"https://127.0.0.1:{self._listener.getsockname()[1]}"
+        self.connections = 0
+        self.lost = 0
+        self.cut_after_bytes: int | None = None
+        """If set, breaks the connection that passes the next answers' nth byte, once."""
+        self.muted: set[int] = set()
+        """Connections, counted from 0, that stay open and never answer again."""
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def close(self) -> None:
+        with suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                client, _ = self._listener.accept()
+                self.connections += 1
+                threading.Thread(target=self._forward, args=(client, self.connections - 1), daemon=True).start()
+
+    def _forward(self, client: socket.socket, number: int) -> None:
+        with suppress(OSError), client, socket.create_connection(self._target) as node:
+            while data := (source := select.select([client, node], [], [])[0][0]).recv(1 << 16):
+                if source is client:
+                    node.sendall(data)
+                elif number in self.muted:
+                    self.lost += 1
+                elif self.cut_after_bytes is not None and len(data) > self.cut_after_bytes:
+                    self.lost, self.cut_after_bytes = self.lost + 1, None
+                    return
+                else:
+                    if self.cut_after_bytes is not None:
+                        self.cut_after_bytes -= len(data)
+                    client.sendall(data)
+
+
+def events(job: reprise.Job, *kinds: str) -> list[dict]:
+    """What a session has logged about itself."""
+    logged = [record.fields["value"] for record in job.records("telemetry")]
+    return [event for event in logged if not kinds or event["event"] in kinds]
+
+
+def granted(job: reprise.Job) -> list[dict]:
+    return [record.fields for record in job.records("reservation") if record.fields["kind"] == "granted"]

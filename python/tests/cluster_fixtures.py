@@ -1,0 +1,68 @@
+"""Fixtures. REPRISE_BINARY names a built reprise; without it, the tests build one."""
+
+import dataclasses
+import os
+import secrets
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import ROOT, Cluster, LossyProxy
+
+import reprise
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    if not (binary := os.environ.get("REPRISE_BINARY")):
+        binary = tmp_path_factory.mktemp("bin") / "reprise"
+        subprocess.run(["go", "build", "-o", binary, "./cmd/reprise"], cwd=ROOT, check=True)
+    # Every test then also checks a cluster folder with a space and non-ASCII letters in its name.
+    cluster = Cluster(Path(binary).resolve(), tmp_path_factory.mktemp("cluster") / "größe 格子")
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture
+def user():
+    return "ada-" + secrets.token_hex(4)
+
+
+@pytest.fixture
+def client(cluster, user):
+    """A new researcher, whose jobs are cancelled afterwards."""
+    with reprise.connect(cluster.config, user=user) as client:
+        yield client
+        for status in list(client.jobs(live_only=True)):
+            client.job(status.id).cancel()
+            client.job(status.id).wait(60)
+
+
+@pytest.fixture
+def admin(cluster):
+    return cluster.operator.admin
+
+
+@pytest.fixture
+def noiseless(admin):
+    for provider in ("alpha", "beta"):
+        admin.tune(provider, gate_error=0, two_qubit_error=0, readout_error=0)
+    yield
+    for provider in ("alpha", "beta"):
+        admin.tune(provider, gate_error=0.0001, two_qubit_error=0.001, readout_error=0.002)
+
+
+@pytest.fixture
+def proxy(cluster):
+    proxy = LossyProxy(cluster.config.endpoints[0])
+    yield proxy
+    proxy.close()
+
+
+@pytest.fixture
+def proxied(cluster, proxy, user, client):
+    """The same researcher as `client`, whose first endpoint is the proxy."""
+    config = dataclasses.replace(cluster.config, endpoints=(proxy.endpoint, *cluster.config.endpoints[1:]))
+    with reprise.connect(config, user=user) as proxied:
+        proxied.devices()  # The TLS handshake is over, so the next bytes are an answer.
+        yield proxied

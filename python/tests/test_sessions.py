@@ -1,0 +1,150 @@
+"""Sessions, bookings and the edges of windows."""
+
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from cluster import events, granted
+from programs import BELL, DICE
+
+import reprise
+from reprise import Command
+
+
+def test_one_circuit_of_ten_fails_and_nine_stay_readable(client):
+    with client.session() as session:
+        batch = session.submit([BELL] * 4 + ["OPENQASM 3.0;\nqubit q;\nnogate q;"] + [BELL] * 5, shots=100)
+    for outcomes in (batch.result(60), client.batch(batch.id).result(60)):
+        assert [sum(outcome.counts.values()) for outcome in outcomes if outcome.ok] == [100] * 9
+        with pytest.raises(reprise.DeviceError, match=r"3.*nogate"):
+            _ = outcomes[4].counts
+
+
+def test_two_runs_of_one_circuit_get_different_samples(client):
+    samples = []
+    for _ in range(2):
+        with client.session("alpha/q0", seed=1) as session:
+            samples += [session.run(DICE, shots=32, stream=True, timeout=60).shots for _ in range(2)]
+            samples += [outcome.shots for outcome in session.submit([DICE] * 2, shots=32, stream=True).result(60)]
+    assert len({tuple(shots) for shots in samples}) == 8
+
+
+def test_a_large_batch_keeps_its_order(client, noiseless):
+    flips = "OPENQASM 3.0; input float t; qubit q; bit c; rx(t * pi) q; c = measure q; //" + "." * 2000
+    bits = [n * n // 7 % 2 for n in range(700)]
+    with client.session() as session:
+        outcomes = session.submit([Command(flips, {"t": bit}) for bit in bits], shots=3).result(60)
+    assert [outcome.counts for outcome in outcomes] == [{str(bit): 3} for bit in bits]
+
+
+def test_many_streamed_shots_add_up_to_the_counts(client):
+    with client.session() as session:
+        outcome = session.run(DICE, shots=100_000, stream=True, timeout=60)
+    assert Counter(outcome.shots) == outcome.counts
+
+
+def test_an_analog_session(client):
+    pair = {"omega": [0.3, -0.3], "couplings": [[0, 1, 1.0]], "k": 0.5, "duration": 40.0}
+    with client.session("analog") as session:
+        outcome = session.run(pair, shots=2, stream=True, timeout=60)
+    assert len(outcome.shots) == 2
+    assert outcome.shots[-1] == outcome.value["phases"]
+
+
+def test_threads_share_a_session(client):
+    with client.session() as session, ThreadPoolExecutor(8) as pool:
+        totals = pool.map(lambda shots: sum(session.run(BELL, shots=shots, timeout=60).counts.values()), range(1, 41))
+        assert list(totals) == list(range(1, 41))
+
+
+def test_bad_commands_are_refused_before_they_are_sent(client):
+    with client.session() as session:
+        for error, call in [
+            (ValueError, lambda: session.run(BELL, shots=0)),
+            (ValueError, lambda: session.run(BELL, {"theta": "wide"})),
+            (ValueError, lambda: session.submit([])),
+            (TypeError, lambda: session.submit(BELL)),
+            (TypeError, lambda: session.run(42)),
+        ]:
+            with pytest.raises(error):
+                call()
+        assert session.run(BELL, timeout=60).ok
+    with pytest.raises(reprise.RepriseError, match="closed"):
+        session.run(BELL)
+
+
+def test_an_exception_cancels_the_session(client):
+    with pytest.raises(ZeroDivisionError), client.session() as session:
+        batch = session.submit([BELL])
+        batch.result(60)
+        _ = 1 / 0
+    assert session.job.wait(60).state == "cancelled"
+    assert client.batch(batch.id).so_far() == batch.so_far() != {}
+
+
+def test_a_session_renews_its_window_and_loses_no_command(client, admin):
+    admin.tune("beta/q0", shot_s=0.001)
+    try:
+        with client.session("beta/q0", 1) as session:
+            outcomes = session.submit([BELL] * 60, shots=40).result(60)
+    finally:
+        admin.tune("beta/q0", shot_s=0.000002)
+    assert all(outcome.ok for outcome in outcomes)
+    assert len(granted(session.job)) >= 3
+
+
+def test_a_booking_is_one_window(client):
+    start = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=3)
+    with client.book("alpha/q1", 1.5, at=start) as booking:
+        assert booking.hold(60) == reprise.Window(1, "alpha/q1", start, start + timedelta(seconds=1.5))
+        with pytest.raises(reprise.DeviceError, match="time_taken"):
+            client.book("alpha/q1", 1, at=start)
+        assert booking.run(BELL, timeout=60).ok
+        next(record for record in booking.job.records("telemetry", follow=True) if "rule" in record.fields["value"])
+        with pytest.raises(reprise.DeviceError, match="window_ended"):
+            booking.run(BELL, timeout=60)
+    assert len(events(booking.job, "booked")) == 1
+
+
+EDGE = """
+def work(args):
+    window = book("beta/q1", args["seconds"], at = args["at"])
+    sent, errors = [], {}
+    for offset, shots in args["commands"]:
+        sleep(max(window.end + offset - now(), 0.0))
+        sent.append(run(window, "qubit q; bit c; c = measure q;", shots = shots, wait = False))
+    while len(errors) < len(sent):
+        m = recv()
+        errors[m.command] = m.error
+    sleep(0.5)  # A second outcome would come now.
+    return {"sent": sent, "errors": [errors[command] for command in sent]}
+
+def main(args):
+    spawn(work, args, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+"""
+
+
+@pytest.mark.parametrize("overrun", [[], [(-0.5, 100_000)]], ids=["quick commands", "a command of 100 s"])
+def test_work_at_a_windows_end_gets_one_outcome_and_the_next_owner_starts_on_time(cluster, client, admin, overrun):
+    end = int(datetime.now(UTC).timestamp()) + 5
+    commands = [(-2.0, 1), *overrun, *((n / 100, 5) for n in range(-6, 4)), (0.3, 1)]
+    admin.tune("beta/q1", shot_s=0.001)
+    try:
+        job = client.submit(source=EDGE, args={"at": end - 2, "seconds": 2.0, "commands": commands})
+        # The next window is too short for its owner to wait for the other's work.
+        successor = cluster.operator.submit(source=EDGE, args={"at": end, "seconds": 1.0, "commands": [(-9.0, 1)]})
+        result = job.result(60)
+        assert successor.result(60)["errors"] == [None]
+    finally:
+        admin.tune("beta/q1", shot_s=0.000002)
+
+    logged = Counter(record.fields.get("command") for record in job.records("delivery", "rejection"))
+    assert [logged[command] for command in result["sent"]] == [1] * len(commands)
+    ran = result["errors"].count(None)
+    assert result["errors"] == [None] * ran + ["window_ended"] * (len(commands) - ran)
+    assert ran == 1 if overrun else 1 <= ran <= 7
+    assert granted(successor)[0]["start"] == granted(job)[0]["end"] == end * 10**9
+    (first,) = (record for record in successor.records("delivery") if "command" in record.fields)
+    assert first.time.timestamp() >= end - 0.05

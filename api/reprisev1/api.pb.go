@@ -2044,6 +2044,112 @@ func (x *ExportJobResponse) GetData() []byte {
 	return nil
 }
 
+type ExportTelemetryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Empty means all.
+	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportTelemetryRequest) Reset() {
+	*x = ExportTelemetryRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportTelemetryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportTelemetryRequest) ProtoMessage() {}
+
+func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportTelemetryRequest.ProtoReflect.Descriptor instead.
+func (*ExportTelemetryRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ExportTelemetryRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ExportTelemetryRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// The next piece of the file, or an empty one as a sign of life. An export that breaks off cannot be resumed.
+type ExportTelemetryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportTelemetryResponse) Reset() {
+	*x = ExportTelemetryResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportTelemetryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportTelemetryResponse) ProtoMessage() {}
+
+func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportTelemetryResponse.ProtoReflect.Descriptor instead.
+func (*ExportTelemetryResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ExportTelemetryResponse) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ExportTelemetryResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type CheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2052,7 +2158,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2170,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2183,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 type CheckpointResponse struct {
@@ -2089,7 +2195,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2207,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2220,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -2134,7 +2240,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2252,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2265,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetClusterRequest) GetWithNodes() bool {
@@ -2186,7 +2292,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2304,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2317,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -2291,7 +2397,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2409,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2422,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -2425,7 +2531,7 @@ type ListNodeUsageRequest struct {
 
 func (x *ListNodeUsageRequest) Reset() {
 	*x = ListNodeUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2543,7 @@ func (x *ListNodeUsageRequest) String() string {
 func (*ListNodeUsageRequest) ProtoMessage() {}
 
 func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2556,7 @@ func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 type ListNodeUsageResponse struct {
@@ -2463,7 +2569,7 @@ type ListNodeUsageResponse struct {
 
 func (x *ListNodeUsageResponse) Reset() {
 	*x = ListNodeUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2581,7 @@ func (x *ListNodeUsageResponse) String() string {
 func (*ListNodeUsageResponse) ProtoMessage() {}
 
 func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2594,7 @@ func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
@@ -2512,7 +2618,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2630,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2643,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeUsage) GetNode() string {
@@ -2582,7 +2688,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2700,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2713,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -2652,7 +2758,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2770,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2783,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2723,7 +2829,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2841,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2854,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 type WhoAmIResponse struct {
@@ -2761,7 +2867,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2879,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2892,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -2817,7 +2923,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2935,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2948,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -2893,7 +2999,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3011,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3024,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -2953,7 +3059,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3071,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3084,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -3003,7 +3109,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3121,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3134,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 type ListTokensResponse struct {
@@ -3040,7 +3146,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3158,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3171,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -3084,7 +3190,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3202,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3215,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3127,7 +3233,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3245,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3258,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 // Device time that a project's members may book in each period.
@@ -3170,7 +3276,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3288,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3301,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Quota) GetProject() string {
@@ -3237,7 +3343,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3355,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3368,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -3287,7 +3393,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3405,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3418,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type Usage struct {
@@ -3326,7 +3432,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3444,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3457,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -3383,7 +3489,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3501,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3514,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 type ListUsageResponse struct {
@@ -3420,7 +3526,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3538,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3551,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -3470,7 +3576,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3588,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3601,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -3534,7 +3640,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3652,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3665,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 var File_reprise_v1_api_proto protoreflect.FileDescriptor
@@ -3699,6 +3805,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"?\n" +
 	"\x11ExportJobResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"@\n" +
+	"\x16ExportTelemetryRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"E\n" +
+	"\x17ExportTelemetryResponse\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x13\n" +
 	"\x11CheckpointRequest\"*\n" +
 	"\x12CheckpointResponse\x12\x14\n" +
@@ -3800,7 +3912,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x18\n" +
-	"\x16SetMaintenanceResponse2\xee\x11\n" +
+	"\x16SetMaintenanceResponse2\xcc\x12\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -3818,7 +3930,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"ListFaults\x12\x1d.reprise.v1.ListFaultsRequest\x1a\x1e.reprise.v1.ListFaultsResponse\x12J\n" +
 	"\tReplayJob\x12\x1c.reprise.v1.ReplayJobRequest\x1a\x1d.reprise.v1.ReplayJobResponse0\x01\x12J\n" +
-	"\tExportJob\x12\x1c.reprise.v1.ExportJobRequest\x1a\x1d.reprise.v1.ExportJobResponse0\x01\x12D\n" +
+	"\tExportJob\x12\x1c.reprise.v1.ExportJobRequest\x1a\x1d.reprise.v1.ExportJobResponse0\x01\x12\\\n" +
+	"\x0fExportTelemetry\x12\".reprise.v1.ExportTelemetryRequest\x1a#.reprise.v1.ExportTelemetryResponse0\x01\x12D\n" +
 	"\aInspect\x12\x1a.reprise.v1.InspectRequest\x1a\x1b.reprise.v1.InspectResponse0\x01\x128\n" +
 	"\x03Why\x12\x16.reprise.v1.WhyRequest\x1a\x17.reprise.v1.WhyResponse0\x01\x12;\n" +
 	"\x04Diff\x12\x17.reprise.v1.DiffRequest\x1a\x18.reprise.v1.DiffResponse0\x01\x12A\n" +
@@ -3850,7 +3963,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
@@ -3888,94 +4001,96 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*ReplayJobResponse)(nil),        // 33: reprise.v1.ReplayJobResponse
 	(*ExportJobRequest)(nil),         // 34: reprise.v1.ExportJobRequest
 	(*ExportJobResponse)(nil),        // 35: reprise.v1.ExportJobResponse
-	(*CheckpointRequest)(nil),        // 36: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 37: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 38: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 39: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 40: reprise.v1.LaneStatus
-	(*ListNodeUsageRequest)(nil),     // 41: reprise.v1.ListNodeUsageRequest
-	(*ListNodeUsageResponse)(nil),    // 42: reprise.v1.ListNodeUsageResponse
-	(*NodeUsage)(nil),                // 43: reprise.v1.NodeUsage
-	(*ReplicaStatus)(nil),            // 44: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 45: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 46: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 47: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 48: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 49: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 50: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 51: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 52: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 53: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 54: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 55: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 56: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 57: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 58: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 59: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 60: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 61: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 62: reprise.v1.SetMaintenanceResponse
-	nil,                              // 63: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 64: reprise.v1.JobSpec
-	(*Job)(nil),                      // 65: reprise.v1.Job
-	(*Payload)(nil),                  // 66: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 67: google.protobuf.Timestamp
-	(*Record)(nil),                   // 68: reprise.v1.Record
-	(*Device)(nil),                   // 69: reprise.v1.Device
-	(*Reservation)(nil),              // 70: reprise.v1.Reservation
-	(*Fault)(nil),                    // 71: reprise.v1.Fault
-	(*NodeStatus)(nil),               // 72: reprise.v1.NodeStatus
-	(*durationpb.Duration)(nil),      // 73: google.protobuf.Duration
-	(*InspectRequest)(nil),           // 74: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 75: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 76: reprise.v1.DiffRequest
-	(*WhatIfRequest)(nil),            // 77: reprise.v1.WhatIfRequest
-	(*ChangeTopologyRequest)(nil),    // 78: reprise.v1.ChangeTopologyRequest
-	(*InspectResponse)(nil),          // 79: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 80: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 81: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 82: reprise.v1.WhatIfResponse
-	(*ChangeTopologyResponse)(nil),   // 83: reprise.v1.ChangeTopologyResponse
+	(*ExportTelemetryRequest)(nil),   // 36: reprise.v1.ExportTelemetryRequest
+	(*ExportTelemetryResponse)(nil),  // 37: reprise.v1.ExportTelemetryResponse
+	(*CheckpointRequest)(nil),        // 38: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 39: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 40: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 41: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 42: reprise.v1.LaneStatus
+	(*ListNodeUsageRequest)(nil),     // 43: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 44: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 45: reprise.v1.NodeUsage
+	(*ReplicaStatus)(nil),            // 46: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 47: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 48: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 49: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 50: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 51: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 52: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 53: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 54: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 55: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 56: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 57: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 58: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 59: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 60: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 61: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 62: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 63: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 64: reprise.v1.SetMaintenanceResponse
+	nil,                              // 65: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 66: reprise.v1.JobSpec
+	(*Job)(nil),                      // 67: reprise.v1.Job
+	(*Payload)(nil),                  // 68: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 69: google.protobuf.Timestamp
+	(*Record)(nil),                   // 70: reprise.v1.Record
+	(*Device)(nil),                   // 71: reprise.v1.Device
+	(*Reservation)(nil),              // 72: reprise.v1.Reservation
+	(*Fault)(nil),                    // 73: reprise.v1.Fault
+	(*NodeStatus)(nil),               // 74: reprise.v1.NodeStatus
+	(*durationpb.Duration)(nil),      // 75: google.protobuf.Duration
+	(*InspectRequest)(nil),           // 76: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 77: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 78: reprise.v1.DiffRequest
+	(*WhatIfRequest)(nil),            // 79: reprise.v1.WhatIfRequest
+	(*ChangeTopologyRequest)(nil),    // 80: reprise.v1.ChangeTopologyRequest
+	(*InspectResponse)(nil),          // 81: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 82: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 83: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 84: reprise.v1.WhatIfResponse
+	(*ChangeTopologyResponse)(nil),   // 85: reprise.v1.ChangeTopologyResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	64, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	65, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	65, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	65, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	65, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	65, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	65, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	65, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	66, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	66, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	67, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	67, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	67, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	67, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	67, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	67, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	67, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	68, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
 	14, // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	66, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	68, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
 	17, // 11: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	67, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	68, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	69, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	70, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
 	21, // 14: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	67, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	69, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	63, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	70, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	71, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	69, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	71, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	65, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	72, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	73, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
 	32, // 20: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	40, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	72, // 22: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	44, // 23: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	45, // 24: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	43, // 25: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	67, // 26: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	48, // 27: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	48, // 28: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	73, // 29: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	73, // 30: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	55, // 31: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	55, // 32: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	73, // 33: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	67, // 34: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	58, // 35: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	67, // 36: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	67, // 37: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	42, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	74, // 22: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	46, // 23: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	47, // 24: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	45, // 25: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	69, // 26: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	50, // 27: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	50, // 28: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	75, // 29: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	75, // 30: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	57, // 31: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	57, // 32: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	75, // 33: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	69, // 34: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	60, // 35: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	69, // 36: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	69, // 37: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
 	0,  // 38: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
 	2,  // 39: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
 	4,  // 40: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
@@ -3992,54 +4107,56 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	29, // 51: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
 	31, // 52: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
 	34, // 53: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	74, // 54: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	75, // 55: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	76, // 56: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	77, // 57: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	36, // 58: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	38, // 59: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	78, // 60: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	41, // 61: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	46, // 62: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	49, // 63: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	51, // 64: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	53, // 65: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	56, // 66: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	59, // 67: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	61, // 68: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 69: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 70: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 71: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 72: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 73: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 74: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 75: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 76: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 77: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 78: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 79: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 80: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 81: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 82: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 83: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 84: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	79, // 85: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	80, // 86: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	81, // 87: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	82, // 88: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	37, // 89: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	39, // 90: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	83, // 91: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	42, // 92: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	47, // 93: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	50, // 94: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	52, // 95: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	54, // 96: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	57, // 97: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	60, // 98: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	62, // 99: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	69, // [69:100] is the sub-list for method output_type
-	38, // [38:69] is the sub-list for method input_type
+	36, // 54: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	76, // 55: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	77, // 56: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	78, // 57: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	79, // 58: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	38, // 59: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	40, // 60: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	80, // 61: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	43, // 62: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	48, // 63: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	51, // 64: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	53, // 65: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	55, // 66: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	58, // 67: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	61, // 68: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	63, // 69: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 70: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 71: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 72: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 73: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 74: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 75: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 76: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 77: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 78: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 79: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 80: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 81: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 82: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 83: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 84: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 85: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 86: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	81, // 87: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	82, // 88: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	83, // 89: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	84, // 90: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	39, // 91: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	41, // 92: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	85, // 93: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	44, // 94: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	49, // 95: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	52, // 96: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	54, // 97: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	56, // 98: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	59, // 99: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	62, // 100: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	64, // 101: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	70, // [70:102] is the sub-list for method output_type
+	38, // [38:70] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
 	38, // [38:38] is the sub-list for extension extendee
 	0,  // [0:38] is the sub-list for field type_name
@@ -4060,7 +4177,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,6 +10,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/access"
 	"github.com/reprise-grid/reprise/internal/evidence"
+	"github.com/reprise-grid/reprise/internal/evidence/telemetry"
+	"github.com/reprise-grid/reprise/internal/logs"
 )
 
 const exportPieceBytes = 256 << 10
@@ -30,21 +32,64 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	case g.signer == nil:
 		return refuse(connect.CodeFailedPrecondition, "%s has no signing key; ask an operator", g.node.ID())
 	}
-	out := bufio.NewWriterSize(&pieceWriter{stream: stream}, exportPieceBytes)
+	out := bufio.NewWriterSize(&pieceWriter{send: func(offset uint64, data []byte) error {
+		return stream.Send(&reprisev1.ExportJobResponse{Offset: offset, Data: data})
+	}}, exportPieceBytes)
 	if err := evidence.Write(ctx, out, g.history, job, g.signer); err != nil {
 		return err
 	}
 	return out.Flush()
 }
 
+// ExportTelemetry streams a job's telemetry as Parquet, which a client reads far faster than it parses records.
+func (g *Gateway) ExportTelemetry(ctx context.Context, r *connect.Request[reprisev1.ExportTelemetryRequest], stream *connect.ServerStream[reprisev1.ExportTelemetryResponse]) error {
+	names := r.Msg.Names
+	if err := firstInvalid(atMost("the number of names", len(names), maxNames)); err != nil {
+		return err
+	}
+	// A writer holds a whole group of rows, so exports are limited as replays are.
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openReplays, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openReplays, 1)
+	slices.Sort(names)
+	unwanted := func(record *reprisev1.Record) bool {
+		_, named := slices.BinarySearch(names, record.GetTelemetry().GetName())
+		return len(names) > 0 && !named
+	}
+	pieces := &pieceWriter{send: func(offset uint64, data []byte) error {
+		return stream.Send(&reprisev1.ExportTelemetryResponse{Offset: offset, Data: data})
+	}}
+	table := telemetry.NewParquet(pieces)
+	var rows []telemetry.Row
+	request := &reprisev1.LogsRequest{Job: r.Msg.Job, Kinds: []string{"telemetry"}}
+	err := g.readLogs(ctx, logs.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
+		rows = rows[:0]
+		for _, block := range response.Blocks {
+			block.Records = slices.DeleteFunc(block.Records, unwanted)
+			rows = telemetry.Rows(rows, block)
+		}
+		if _, err := table.Write(rows); err != nil {
+			return err
+		}
+		return pieces.send(pieces.offset, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return table.Close()
+}
+
+// pieceWriter sends a file in pieces of bounded size.
 type pieceWriter struct {
-	stream *connect.ServerStream[reprisev1.ExportJobResponse]
+	send   func(offset uint64, data []byte) error
 	offset uint64
 }
 
 func (w *pieceWriter) Write(data []byte) (int, error) {
 	for piece := range slices.Chunk(data, exportPieceBytes) {
-		if err := w.stream.Send(&reprisev1.ExportJobResponse{Offset: w.offset, Data: piece}); err != nil {
+		if err := w.send(w.offset, piece); err != nil {
 			return 0, err
 		}
 		w.offset += uint64(len(piece))

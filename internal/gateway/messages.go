@@ -140,7 +140,7 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	listener := g.uplink.Listen(ctx, address)
-	err = stream.Send(&reprisev1.RepliesResponse{})
+	err = stream.Send(&reprisev1.RepliesResponse{Address: address})
 	for err == nil {
 		if err = g.await(ctx, listener.Ready); err != nil {
 			break

@@ -36,22 +36,27 @@ func newRecords(history logs.Source) *records {
 
 // Logs streams verified records in their original order.
 func (g *Gateway) Logs(ctx context.Context, r *connect.Request[reprisev1.LogsRequest], stream *connect.ServerStream[reprisev1.LogsResponse]) error {
+	binary := !strings.Contains(strings.ToLower(r.Header().Get("Content-Type")), "json")
+	return g.readLogs(ctx, logs.Query{Request: r.Msg, Binary: binary}, stream.Send)
+}
+
+// readLogs answers a query if the caller may ask it, and sets its Job.
+func (g *Gateway) readLogs(ctx context.Context, query logs.Query, send func(*reprisev1.LogsResponse) error) error {
 	caller := access.CallerOf(ctx)
 	if err := g.door.hold(caller, openLogs, 1); err != nil {
 		return err
 	}
 	defer g.door.release(caller, openLogs, 1)
-	query := logs.Query{Request: r.Msg, Binary: !strings.Contains(strings.ToLower(r.Header().Get("Content-Type")), "json")}
 	var err error
-	if r.Msg.Job == 0 {
+	if query.Request.Job == 0 {
 		err = operatorOnly(ctx, "read the whole grid's logs")
 	} else {
-		query.Job, err = g.job(ctx, r.Msg.Job)
+		query.Job, err = g.job(ctx, query.Request.Job)
 	}
 	if err != nil {
 		return err
 	}
-	if err = g.records.logs.Stream(ctx, query, stream.Send); errors.Is(err, logs.ErrBadQuery) {
+	if err = g.records.logs.Stream(ctx, query, send); errors.Is(err, logs.ErrBadQuery) {
 		return firstInvalid(err)
 	} else if errors.Is(err, logs.ErrDiverged) {
 		return connect.NewError(connect.CodeDataLoss, err)

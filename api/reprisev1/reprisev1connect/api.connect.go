@@ -72,6 +72,9 @@ const (
 	// RepriseServiceExportJobProcedure is the fully-qualified name of the RepriseService's ExportJob
 	// RPC.
 	RepriseServiceExportJobProcedure = "/reprise.v1.RepriseService/ExportJob"
+	// RepriseServiceExportTelemetryProcedure is the fully-qualified name of the RepriseService's
+	// ExportTelemetry RPC.
+	RepriseServiceExportTelemetryProcedure = "/reprise.v1.RepriseService/ExportTelemetry"
 	// RepriseServiceInspectProcedure is the fully-qualified name of the RepriseService's Inspect RPC.
 	RepriseServiceInspectProcedure = "/reprise.v1.RepriseService/Inspect"
 	// RepriseServiceWhyProcedure is the fully-qualified name of the RepriseService's Why RPC.
@@ -141,6 +144,8 @@ type RepriseServiceClient interface {
 	ReplayJob(context.Context, *connect.Request[reprisev1.ReplayJobRequest]) (*connect.ServerStreamForClient[reprisev1.ReplayJobResponse], error)
 	// Streams a signed file from which anyone can replay one job offline.
 	ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest]) (*connect.ServerStreamForClient[reprisev1.ExportJobResponse], error)
+	// Streams what a job has emitted so far as a Parquet file, with one row for each value.
+	ExportTelemetry(context.Context, *connect.Request[reprisev1.ExportTelemetryRequest]) (*connect.ServerStreamForClient[reprisev1.ExportTelemetryResponse], error)
 	// Replays a job up to an epoch or a record, and shows its processes' stacks, variables and mailboxes.
 	Inspect(context.Context, *connect.Request[reprisev1.InspectRequest]) (*connect.ServerStreamForClient[reprisev1.InspectResponse], error)
 	// Follows a record back to the journaled input that caused it.
@@ -278,6 +283,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("ExportJob")),
 			connect.WithClientOptions(opts...),
 		),
+		exportTelemetry: connect.NewClient[reprisev1.ExportTelemetryRequest, reprisev1.ExportTelemetryResponse](
+			httpClient,
+			baseURL+RepriseServiceExportTelemetryProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ExportTelemetry")),
+			connect.WithClientOptions(opts...),
+		),
 		inspect: connect.NewClient[reprisev1.InspectRequest, reprisev1.InspectResponse](
 			httpClient,
 			baseURL+RepriseServiceInspectProcedure,
@@ -389,6 +400,7 @@ type repriseServiceClient struct {
 	listFaults       *connect.Client[reprisev1.ListFaultsRequest, reprisev1.ListFaultsResponse]
 	replayJob        *connect.Client[reprisev1.ReplayJobRequest, reprisev1.ReplayJobResponse]
 	exportJob        *connect.Client[reprisev1.ExportJobRequest, reprisev1.ExportJobResponse]
+	exportTelemetry  *connect.Client[reprisev1.ExportTelemetryRequest, reprisev1.ExportTelemetryResponse]
 	inspect          *connect.Client[reprisev1.InspectRequest, reprisev1.InspectResponse]
 	why              *connect.Client[reprisev1.WhyRequest, reprisev1.WhyResponse]
 	diff             *connect.Client[reprisev1.DiffRequest, reprisev1.DiffResponse]
@@ -484,6 +496,11 @@ func (c *repriseServiceClient) ReplayJob(ctx context.Context, req *connect.Reque
 // ExportJob calls reprise.v1.RepriseService.ExportJob.
 func (c *repriseServiceClient) ExportJob(ctx context.Context, req *connect.Request[reprisev1.ExportJobRequest]) (*connect.ServerStreamForClient[reprisev1.ExportJobResponse], error) {
 	return c.exportJob.CallServerStream(ctx, req)
+}
+
+// ExportTelemetry calls reprise.v1.RepriseService.ExportTelemetry.
+func (c *repriseServiceClient) ExportTelemetry(ctx context.Context, req *connect.Request[reprisev1.ExportTelemetryRequest]) (*connect.ServerStreamForClient[reprisev1.ExportTelemetryResponse], error) {
+	return c.exportTelemetry.CallServerStream(ctx, req)
 }
 
 // Inspect calls reprise.v1.RepriseService.Inspect.
@@ -589,6 +606,8 @@ type RepriseServiceHandler interface {
 	ReplayJob(context.Context, *connect.Request[reprisev1.ReplayJobRequest], *connect.ServerStream[reprisev1.ReplayJobResponse]) error
 	// Streams a signed file from which anyone can replay one job offline.
 	ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest], *connect.ServerStream[reprisev1.ExportJobResponse]) error
+	// Streams what a job has emitted so far as a Parquet file, with one row for each value.
+	ExportTelemetry(context.Context, *connect.Request[reprisev1.ExportTelemetryRequest], *connect.ServerStream[reprisev1.ExportTelemetryResponse]) error
 	// Replays a job up to an epoch or a record, and shows its processes' stacks, variables and mailboxes.
 	Inspect(context.Context, *connect.Request[reprisev1.InspectRequest], *connect.ServerStream[reprisev1.InspectResponse]) error
 	// Follows a record back to the journaled input that caused it.
@@ -722,6 +741,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("ExportJob")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceExportTelemetryHandler := connect.NewServerStreamHandler(
+		RepriseServiceExportTelemetryProcedure,
+		svc.ExportTelemetry,
+		connect.WithSchema(repriseServiceMethods.ByName("ExportTelemetry")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceInspectHandler := connect.NewServerStreamHandler(
 		RepriseServiceInspectProcedure,
 		svc.Inspect,
@@ -846,6 +871,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceReplayJobHandler.ServeHTTP(w, r)
 		case RepriseServiceExportJobProcedure:
 			repriseServiceExportJobHandler.ServeHTTP(w, r)
+		case RepriseServiceExportTelemetryProcedure:
+			repriseServiceExportTelemetryHandler.ServeHTTP(w, r)
 		case RepriseServiceInspectProcedure:
 			repriseServiceInspectHandler.ServeHTTP(w, r)
 		case RepriseServiceWhyProcedure:
@@ -947,6 +974,10 @@ func (UnimplementedRepriseServiceHandler) ReplayJob(context.Context, *connect.Re
 
 func (UnimplementedRepriseServiceHandler) ExportJob(context.Context, *connect.Request[reprisev1.ExportJobRequest], *connect.ServerStream[reprisev1.ExportJobResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ExportJob is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ExportTelemetry(context.Context, *connect.Request[reprisev1.ExportTelemetryRequest], *connect.ServerStream[reprisev1.ExportTelemetryResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ExportTelemetry is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Inspect(context.Context, *connect.Request[reprisev1.InspectRequest], *connect.ServerStream[reprisev1.InspectResponse]) error {

@@ -44,6 +44,11 @@ func wishOf(a *arguments) wish {
 	if w.duration == 0 {
 		a.fail(vm.CodeValue, "seconds must be more than 0")
 	}
+	if !a.at(6).IsNone() {
+		if w.atLeast = a.duration("at_least", a.at(6)); w.atLeast == 0 || w.atLeast > w.duration {
+			a.fail(vm.CodeValue, "at_least must be more than 0, and no more than seconds")
+		}
+	}
 	if !a.at(2).IsNone() {
 		w.at = a.instant("at", a.at(2))
 	}

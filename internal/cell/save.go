@@ -200,7 +200,7 @@ func (c *Cell) walkReservation(k *codec, r *reservation) {
 	k.name(&r.window.device)
 	numbers(k, &r.window.domain)
 	numbers(k, &r.window.agent)
-	numbers(k, &r.want.duration, &r.want.at, &r.window.start, &r.window.end)
+	numbers(k, &r.want.duration, &r.want.atLeast, &r.want.at, &r.window.start, &r.window.end)
 	k.flags(&r.blocking, &r.want.patient, &r.window.borrowed)
 	pointers(k, &r.commands, func(cmd *command) { cmd.walk(k) })
 }

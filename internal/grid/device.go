@@ -76,9 +76,9 @@ func (d *device) ledger(borrowed bool) *ledger.Ledger {
 }
 
 // earliest finds the first window of a ledger that keeps clear of maintenance.
-func (d *device) earliest(borrowed bool, from, length model.Time) (ledger.Span, bool) {
+func (d *device) earliest(borrowed bool, from, least, most model.Time) (ledger.Span, bool) {
 	for {
-		window, found := d.ledger(borrowed).Earliest(from, length)
+		window, found := d.ledger(borrowed).Earliest(from, least, most)
 		clash := slices.IndexFunc(d.maintenance, func(m *journalpb.Maintenance) bool { return window.Overlaps(spanOf(m)) })
 		if !found || clash < 0 {
 			return window, found

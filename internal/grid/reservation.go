@@ -110,8 +110,9 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, borrowed bool) 
 // place finds a reservation its device and window, and takes that from the ledger.
 func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	length, at, soonest := model.Time(book.Duration), model.Time(book.At), g.now()+Lead
+	least := cmp.Or(model.Time(book.AtLeast), length)
 	switch {
-	case length <= 0:
+	case least <= 0 || least > length:
 		return reprisev1.Reason_REASON_MALFORMED
 	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld:
 		return reprisev1.Reason_REASON_LIMIT
@@ -120,7 +121,7 @@ func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	}
 	candidates := g.candidates(book)
 	for _, d := range candidates {
-		window, found := d.earliest(r.borrowed, cmp.Or(at, soonest), length)
+		window, found := d.earliest(r.borrowed, cmp.Or(at, soonest), least, length)
 		found = found && window.Start <= cmp.Or(at, g.now()+Horizon)
 		if found && (r.device == nil || window.Start < r.Start) {
 			r.device, r.Span = d, window
@@ -148,7 +149,8 @@ func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
 func (d *device) mostlyFree(from model.Time, loan ledger.Span) bool {
 	const longWait = model.Time(time.Second)
 	wait := loan.Start - from
-	hole, found := d.earliest(false, from, max(loan.Length(), wait/2))
+	length := max(loan.Length(), wait/2)
+	hole, found := d.earliest(false, from, length, length)
 	return wait > longWait && found && hole.End <= loan.Start
 }
 

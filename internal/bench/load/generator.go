@@ -19,6 +19,8 @@ import (
 const (
 	// parallelCalls is how many first submissions, or last finishes, are open at once.
 	parallelCalls = 256
+	// parallelReplacements is how many jobs are being replaced at once. The wait for a turn counts as submit wait.
+	parallelReplacements = 2048
 	// patience is how long the generator waits for a cluster that makes no progress.
 	patience     = 30 * time.Second
 	progressPoll = 10 * time.Millisecond
@@ -150,7 +152,7 @@ func (g *Generator) offer(ctx context.Context, hooks Hooks) error {
 	background(func() error { return hooks.Running(ctx, *g.clock.zero.Load()) })
 	background(func() error { return g.clients.run(ctx) })
 	for _, s := range g.roster.where(isOrdinary) {
-		background(func() error { return g.roster.occupy(ctx, s, background) })
+		background(func() error { return g.roster.occupy(ctx, s) })
 	}
 	for index := range g.plan.Events {
 		tasks.Go(func() { g.play(ctx, index) })

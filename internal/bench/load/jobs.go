@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/bench/workload"
@@ -38,6 +40,8 @@ type roster struct {
 	*shared
 	owners ranks
 	slots  [][]*slot
+	// replacing bounds the open calls. Tens of thousands of them starve the agents in this process.
+	replacing *semaphore.Weighted
 
 	mu sync.Mutex
 	// jobs is indexed by the number in the request id, which a change can name before Submit returns.
@@ -50,6 +54,7 @@ type roster struct {
 
 func newRoster(s *shared) *roster {
 	r := &roster{shared: s, owners: newRanks(s.plan.Researchers, s.plan.Skew), submitWaits: make([]Waits, len(s.plan.Classes))}
+	r.replacing = semaphore.NewWeighted(parallelReplacements)
 	for class, c := range s.plan.Classes {
 		slots := make([]*slot, c.Jobs)
 		for i := range slots {
@@ -110,7 +115,7 @@ func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
 }
 
 // occupy replaces a slot's job whenever its time is up or it is terminated, until the end of the run.
-func (r *roster) occupy(ctx context.Context, s *slot, background func(func() error)) error {
+func (r *roster) occupy(ctx context.Context, s *slot) error {
 	lifetime := workload.Seconds(r.plan.Classes[s.class].LifetimeS)
 	due := time.Duration(s.random.Float64() * float64(lifetime))
 	for {
@@ -132,10 +137,7 @@ func (r *roster) occupy(ctx context.Context, s *slot, background func(func() err
 		if r.clock.now() >= r.plan.Duration() {
 			return nil
 		}
-		if replaces == nil {
-			background(func() error { return r.finish(ctx, job) })
-		}
-		if err := r.submit(ctx, s, replaces); err != nil {
+		if err := r.replace(ctx, s, replaces); err != nil {
 			return err
 		}
 		if due >= r.plan.WarmUp() {
@@ -145,6 +147,21 @@ func (r *roster) occupy(ctx context.Context, s *slot, background func(func() err
 		}
 		due += time.Duration((0.5 + s.random.Float64()) * float64(lifetime))
 	}
+}
+
+// replace finishes a slot's job, unless it is the terminated one, and submits the next.
+// Finishing comes first, so that the next job's bookings find the time that is released.
+func (r *roster) replace(ctx context.Context, s *slot, terminated *tracked) error {
+	if err := r.replacing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.replacing.Release(1)
+	if terminated == nil {
+		if err := r.finish(ctx, s.current.Load()); err != nil {
+			return err
+		}
+	}
+	return r.submit(ctx, s, terminated)
 }
 
 func (r *roster) finish(ctx context.Context, job *tracked) error {

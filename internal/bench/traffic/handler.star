@@ -165,11 +165,11 @@ def main(args):
     # A window's results come to the part that holds it, so where the entries
     # are spread over parts, main takes them and sends them on.
     receivers = entries if n == 1 or one_entry else [me()]
-    seconds = args["window_ms"] / 1000
+    seconds, at_least = args["window_ms"] / 1000, args["gap_ms"] / 1000 or None
     devices = args["devices"][here::n] if not one_entry else args["devices"] if here == 0 else []
     for _ in range(args["reservations"]):
         for device in devices:
-            book(device, seconds, to = receivers, wait = False)
+            book(device, seconds, to = receivers, wait = False, at_least = at_least)
 
     tally, total = words(len(TALLY)), words(len(TALLY))
     locate = locator(group, words(len(TALLY)))  # passing a result on is no message of the workload
@@ -180,7 +180,7 @@ def main(args):
         if m.kind == "result":
             send(locate(m.key * group), m.value, m.tag, int(m.noisy), m.origin)
         elif m.kind == "window":
-            book(m.value.device, seconds, to = receivers, wait = False)
+            book(m.value.device, seconds, to = receivers, wait = False, at_least = at_least)
         elif m.kind == "timeout":
             tally[TIMEOUTS] += 1
         elif m.kind == "message":

@@ -76,7 +76,7 @@ func (p *Plan) Submission(class, slot int) (*reprisev1.SubmitRequest, error) {
 		"shape": c.Shape, "processes": c.Processes, "group": layout.group, "fanout": c.Fanout, "work": c.Work,
 		"message_words": c.MessageBytes / 8, "state_words": c.StateBytes / 8, "telemetry": c.Telemetry,
 		"sampled_bit": p.SampledBit(), "link": link, "service_processes": servers,
-		"domains": domains, "devices": devices, "window_ms": c.WindowMS, "reservations": c.Reservations,
+		"domains": domains, "devices": devices, "window_ms": c.WindowMS, "gap_ms": layout.gapMS, "reservations": c.Reservations,
 	})
 	spec.ArgsJson = string(args)
 	return &reprisev1.SubmitRequest{Filename: "handler.star", Source: handler, Spec: spec}, err

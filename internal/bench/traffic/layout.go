@@ -20,6 +20,10 @@ const (
 	crossingByteSeconds = 16e-9 // in fuel, which also limits a part
 	// processBytes estimates a process's memory besides its state.
 	processBytes = 4096
+	// A class whose whole windows would leave more than gapShare of its devices' time
+	// in gaps also takes gaps, down to shortestGapMS.
+	gapShare      = 0.01
+	shortestGapMS = 10
 )
 
 // Layout is how the jobs of a class are split, as their researcher would declare it.
@@ -28,6 +32,8 @@ type Layout struct {
 	// group is how many consecutive processes share a part.
 	group     int
 	memoryMiB uint32
+	// gapMS is the shortest window that the jobs accept, or 0 if they take only whole ones.
+	gapMS int
 }
 
 func layOut(w *workload.Workload, c *workload.Class) Layout {
@@ -47,6 +53,10 @@ func layOut(w *workload.Workload, c *workload.Class) Layout {
 		}
 	}
 	best.memoryMiB = uint32(256 + 2*c.Processes/best.Parts*(c.StateBytes+processBytes)>>20)
+	// A window that is cut short leaves a gap of half its length on average.
+	if c.WindowMS > shortestGapMS && float64(c.WindowMS)/2000*w.InterruptionsPerS(c) > gapShare {
+		best.gapMS = shortestGapMS
+	}
 	return best
 }
 

@@ -37,6 +37,23 @@ func (w *Workload) PeakMessagesPerS(c *Class) float64 {
 	return w.peakInputs(c) * float64(c.RouteMessages()) * w.burst()
 }
 
+// InterruptionsPerS estimates how often a running window on one of a class's
+// devices is cut short, by the end of its job or by a fault.
+func (w *Workload) InterruptionsPerS(c *Class) (rate float64) {
+	for _, p := range c.Pools {
+		rate = max(rate, p.CrashesPerHour/3600)
+	}
+	if c.LifetimeS > 0 {
+		rate += 1 / c.LifetimeS
+	}
+	for _, e := range w.Events {
+		if e.Kind == Outage || e.Kind == Churn && c.LifetimeS > 0 {
+			rate += 1 / w.DurationS
+		}
+	}
+	return rate
+}
+
 // Zipf returns the share of each of n ranks, with weight 1/rank^skew.
 func Zipf(n int, skew float64) []float64 {
 	shares, total := make([]float64, n), 0.0

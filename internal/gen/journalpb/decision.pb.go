@@ -245,7 +245,9 @@ type Book struct {
 	// A stated start, or 0 for the next free window.
 	At int64 `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
 	// The holder is under a supervisor, so a fault need not reach the job's other parts.
-	Supervised    bool `protobuf:"varint,7,opt,name=supervised,proto3" json:"supervised,omitempty"`
+	Supervised bool `protobuf:"varint,7,opt,name=supervised,proto3" json:"supervised,omitempty"`
+	// If set, an earlier hole of at least this length is taken in place of a later, whole window.
+	AtLeast       int64 `protobuf:"varint,8,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *Book) GetSupervised() bool {
 		return x.Supervised
 	}
 	return false
+}
+
+func (x *Book) GetAtLeast() int64 {
+	if x != nil {
+		return x.AtLeast
+	}
+	return 0
 }
 
 type ReservationSet struct {
@@ -1443,7 +1452,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\bescalate\x18\x05 \x01(\v2\x1c.reprise.journal.v1.EscalateH\x00R\bescalate\x12.\n" +
 	"\x04idle\x18\x06 \x01(\v2\x18.reprise.journal.v1.IdleH\x00R\x04idle\x121\n" +
 	"\x05ended\x18\a \x01(\v2\x19.reprise.journal.v1.EndedH\x00R\x05endedB\x06\n" +
-	"\x04kind\"\xbc\x01\n" +
+	"\x04kind\"\xd7\x01\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12*\n" +
@@ -1453,7 +1462,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x1e\n" +
 	"\n" +
 	"supervised\x18\a \x01(\bR\n" +
-	"supervised\"4\n" +
+	"supervised\x12\x19\n" +
+	"\bat_least\x18\b \x01(\x03R\aatLeast\"4\n" +
 	"\x0eReservationSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"f\n" +

@@ -72,12 +72,12 @@ func (l *Ledger) Remove(s Span) {
 // Forget drops the entries that are over at t.
 func (l *Ledger) Forget(t model.Time) { *l = (*l)[l.firstEndingAfter(t):] }
 
-// Earliest returns the first span of that length that starts at or after from
-// and lies inside one entry.
-func (l Ledger) Earliest(from, length model.Time) (Span, bool) {
+// Earliest returns the first span of the least length that starts at or after from
+// and lies inside one entry. It is made as long as the entry allows, up to most.
+func (l Ledger) Earliest(from, least, most model.Time) (Span, bool) {
 	for _, entry := range l[l.firstEndingAfter(from):] {
-		if hole := entry.After(from); hole.Length() >= length {
-			return Span{hole.Start, hole.Start + length}, true
+		if hole := entry.After(from); hole.Length() >= least {
+			return Span{hole.Start, hole.Start + min(most, hole.Length())}, true
 		}
 	}
 	return Span{}, false

@@ -46,7 +46,7 @@ func TestLedgerAgreesWithAnArray(t *testing.T) {
 				first = Span{at, at + length}
 			}
 		}
-		if got, found := l.Earliest(start, length); got != first || found != (first.Length() > 0) {
+		if got, found := l.Earliest(start, length, length); got != first || found != (first.Length() > 0) {
 			t.Fatalf("the earliest %d from %d in %v is %v, not %v", length, start, l, first, got)
 		}
 		probe := Span{start, start + length}

@@ -39,9 +39,9 @@ reader a gap. What it found:
 |---|---|---|
 | One broken link stalled a lane for as long as it lasted (7.1 s). Seen on separate machines; isolating whole nodes never showed it. | A marker needs two grid hosts to agree. A data leader cut off from the control leader loses that node's host, and its own goes stale. Raft saw nothing wrong. | The leader hands over to the one node that still gets seals through, and the lead does not return to a node whose host is silent. The new `cut-link` fault: 8 of 8 stalled for all 3 s before; 221 to 403 ms in 16 after; 285 ms at most on separate machines. Trusting one host was rejected, as it gives up the comparison. |
 | A paused worker stalled a device's replies for 1.03 s | A journal node had restarted just before. It fed the other copy, but the agent renewed its subscription only once a second, so that copy's outputs were dropped. | Agents subscribe with each heartbeat, every 250 ms. Twelve such sequences then stayed under 100 ms. Gateways renew every 500 ms. |
-| One job put 1.3 GB on every journal node in seconds, and took 12 s to cancel | A byte sent to another part cost about 1 fuel, though three replicas write it | 16 fuel a byte. The cancellation took about 1 s, and others waited 0.4 to 0.96 s. |
+| One job put 1.3 GB on every journal node in seconds, and took 12 s to cancel | A byte sent to another part cost about 1 fuel, though three replicas write it | 16 fuel a byte. The cancellation took about 1 s, and others waited 0.4 to 0.96 s, and 1.007 s on an overloaded machine. So bytes past 512 KiB in an epoch now cost 64: 595 to 769 ms in four storms on that machine. That is less gain than a quarter of the bytes should give, and the rest is not explained. |
 | Quiet links were dropped after 10 s | The handshake's write deadline was never cleared, once short writes set none of their own. Seen in the nodes' logs, not by a check. | It is cleared. |
-| The answer to a call could not be found in the log if the caller had ended (58 in one run) | It was rejected with tag 0, since only the caller knew the tag | Answers carry their call's tag. |
+| The answer to a call could not be found in the log if the caller had ended (up to 58 in a run) | It was rejected with tag 0, since only the caller knew the tag | Answers carry their call's tag. |
 | A job that failed while being cancelled ended as failed, with the reason `cancelled` and no error | The first order to stop fixed the reason, but part 0 fixes the state | Part 0's own failure sets both. |
 
 Two trials were themselves wrong, and were replaced. The telemetry storm never blocked, so it hit the limit on one step
@@ -51,7 +51,7 @@ device had refused it; it now has a minute.
 ## Still open
 
 - **Neighbours notice.** One operation may cost a second and cannot be paused: other jobs of the shard waited up to 751 ms.
-  A job starts with three seconds of fuel, so a storm still begins with 94 MB. On two busy cores a booking storm held routes for 1.4 s.
+  A job starts with three seconds of fuel, so a storm still begins with about 25 MB. On two busy cores a booking storm held routes for 1.4 s.
 - **Memory is measured, not capped.** With parts of 64 MiB, and one of 512, the largest node held 1.3 to 1.6 GB. No rule
   keeps the sum of the parts on a worker within its machine.
 - **Refill is slow.** After every worker's cache had been lost, reading 18,000 epochs four times took 57 s on a busy machine.

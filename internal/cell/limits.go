@@ -64,6 +64,9 @@ const (
 	fuelCrossing = 1000
 	// fuelCrossingByte is high because every replica of a shared lane writes the byte to disk.
 	fuelCrossingByte = 16
+	// fuelSurgeByte is added past steadyEpochBytes in one epoch, so that saved-up fuel cannot flood the lane.
+	fuelSurgeByte    = 48
+	steadyEpochBytes = 512 << 10
 	// fuelRequest is high because all jobs share the grid.
 	fuelRequest = 20_000
 )

@@ -42,8 +42,10 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 	p := &c.parcels[i]
 	before := len(p.body)
 	p.body, p.causes = e.append(p.body), c.withCause(p.causes)
-	c.sentBytes += len(p.body) - before
-	c.spend(fuelMessage + fuelCrossingByte*int64(len(p.body)-before))
+	size := len(p.body) - before
+	c.sentBytes += size
+	surge := min(size, max(0, c.sentBytes-steadyEpochBytes))
+	c.spend(fuelMessage + fuelCrossingByte*int64(size) + fuelSurgeByte*int64(surge))
 	if len(p.body) >= maxCrossingBytes || len(c.parcels) > maxOpenCrossings {
 		c.flushParcels()
 	}

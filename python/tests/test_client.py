@@ -81,6 +81,8 @@ def test_a_job_is_private_until_shared(cluster, client):
     with reprise.connect(cluster.config, user="grace") as grace:
         with pytest.raises(reprise.NotFound):
             grace.job(job.id)
+        with pytest.raises(reprise.NotFound):
+            reprise.Job(grace._transport, job.status()).telemetry()
         job.share("grace")
         assert grace.job(job.id).status().state == "running"
 
@@ -154,10 +156,11 @@ def test_telemetry_is_the_table_that_the_cli_exports(cluster, client, tmp_path):
         "bytes": [None, None, None, b"\x00\x01", None],
     }
     assert str(job.telemetry("odd")["float"].to_pylist()) == "[inf, -0.0]"
+    assert str(next(r.fields["floats"] for r in job.records("telemetry") if r.fields["name"] == "odd")) == "[inf, -0.0]"
     assert job.telemetry("many")["int"].to_pylist() == list(range(100000))
     assert job.telemetry("nothing").schema == table.schema
     cluster.cli("export", job.id, "--out", tmp_path / "t.parquet")
-    assert table.equals(pyarrow.parquet.read_table(tmp_path / "t.parquet").cast(table.schema))
+    assert table.equals(pyarrow.parquet.read_table(tmp_path / "t.parquet"))
 
 
 def test_following_records_ends_with_the_job(client):
@@ -181,5 +184,14 @@ def main(args):
     job.result(60)
     job = proxied.job(job.id)
     proxy.cut_after_bytes = 2_500_000
-    assert job.telemetry()["int"].to_pylist() == list(range(400000))
+    assert [n for record in job.records("telemetry") for n in record.fields["ints"]] == list(range(400000))
     assert proxy.lost == 1
+
+
+def test_a_broken_export_of_telemetry_starts_over(client, proxied, proxy):
+    job = client.submit(source="def main(args): emit_each('x', floats([random.random() for _ in range(300000)]))")
+    job.result(60)
+    whole, job = job.telemetry(), proxied.job(job.id)
+    proxy.cut_after_bytes = 1_000_000
+    assert job.telemetry().equals(whole)
+    assert (proxy.lost, whole.num_rows) == (1, 300000)

@@ -8,7 +8,7 @@ import random
 import ssl
 import struct
 import time
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import httpx
@@ -75,17 +75,24 @@ class Transport:
             except RETRYABLE as error:
                 attempts.failed(error)
 
-    def stream(self, method: str, request: Callable[[], Json], takes_s: float = 0) -> Generator[Json, None, None]:
-        """Yields a stream's responses. Whenever it breaks, ``request`` says where to go on."""
-        attempts = Attempts(self, takes_s)
+    def stream(self, method: str, request: Callable[[], Json], takes_s: float, resumes: bool = True) -> Iterator[Json]:
+        """Yields a stream's responses. Whenever it breaks, ``request`` says where to go on.
+
+        A stream that cannot resume starts over, so its progress earns it only a few more attempts.
+        """
+        attempts, restarts = Attempts(self, takes_s), 0
         while True:
+            began = False
             try:
                 with self.open_stream(method, request(), attempts) as response:
                     for message in read_frames(response):
+                        began = True
                         yield message
-                        attempts.progressed()
+                        if resumes or restarts <= len(self.endpoints):
+                            attempts.progressed()
                 return
             except RETRYABLE as error:
+                restarts += began
                 attempts.failed(error)
 
     @contextmanager

@@ -1,5 +1,6 @@
 """A handle on a job."""
 
+import base64
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
@@ -7,7 +8,7 @@ from ._transport import Transport
 from ._wire import Deadline, Json, Seconds
 from .errors import JobFailed, RepriseError
 from .messages import Connection, Sender
-from .records import LogReader, Record, records_of
+from .records import DERIVING_S, LogReader, Record, records_of
 from .views import Replay, State, Status
 
 if TYPE_CHECKING:
@@ -80,13 +81,17 @@ class Job:
 
     def telemetry(self, *names: str) -> "pyarrow.Table":
         """Returns what the job has emitted so far, under these names or any. Needs pyarrow."""
-        from ._arrow import table_of
+        import pyarrow.parquet
 
-        return table_of(LogReader(self._transport, self.id, ["telemetry"]).blocks(), names)
+        file, request = bytearray(), {"job": self.id, "names": names}
+        for piece in self._transport.stream("ExportTelemetry", lambda: request, DERIVING_S, resumes=False):
+            # After a failover the offsets start again.
+            file[int(piece.get("offset", 0)) :] = base64.b64decode(piece.get("data", ""))
+        return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(file)).read()
 
     def replay(self) -> Replay:
         """Runs the job again from the journal, without devices, and compares it with the live run."""
-        *_, verdict = {}, *self._transport.stream("ReplayJob", lambda: {"job": self.id}, _REPLAY_QUEUE_S)
+        *_, verdict = {}, *self._transport.stream("ReplayJob", lambda: {"job": self.id}, _REPLAY_QUEUE_S, resumes=False)
         if not verdict.get("done"):
             raise RepriseError(f"the replay of job {self.id} ended without a verdict; try it again")
         return Replay._parse(verdict)

@@ -11,7 +11,7 @@ from ._transport import Transport
 from ._wire import Json, decode_payload
 
 # A node that derives records again may be silent for this long.
-_DERIVING_S = 3.0
+DERIVING_S = 3.0
 
 # JSON carries 64-bit numbers as text.
 _INTEGERS = frozenset(
@@ -60,7 +60,7 @@ class LogReader:
 
         if 0 < through_epoch < start:
             return
-        for response in self._transport.stream("Logs", request, _DERIVING_S):
+        for response in self._transport.stream("Logs", request, DERIVING_S):
             for block in response.get("blocks", ()):
                 if int(block["epoch"]) > start:
                     start, read, repeats = int(block["epoch"]), 0, 0

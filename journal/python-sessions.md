@@ -1,0 +1,48 @@
+# Sessions for Python
+
+## Problem
+
+An optimiser on a laptop needs a device for minutes, a few milliseconds at a time. Its client can be killed, its
+connection can drop an answer, and the device can crash. None of that may lose or repeat a finished iteration.
+
+## A session is a job
+
+The alternative was a session API in the gateway, with state of its own to replicate, expire and audit. A Starlark
+program shipped in the package gets quotas, containment, failover and replay for nothing, and its outcomes are replies,
+which are already in the job's log. One circuit takes 9 to 12 ms in a session, against 90 to 96 ms as a job of its own.
+
+## A silent client
+
+Heartbeats were rejected without a trial: each is a journaled input for ever, and a live client that holds a device while
+its user is at lunch is no better than a dead one. So the rule looks only at requests. Queued work always runs. After `idle`
+the window is given back, and the next request books again; after `expire` more, the job ends. Both are logged.
+
+## Replies that are never lost
+
+Pushed replies can be lost without the stream breaking. Following the log alone is safe, but a follower looks only every
+50 ms, and an `ask` by push takes 5 to 9 ms. So a connection takes a push only if its number is the part's next, and
+reads the log after a gap or a quarter of a second of silence. The log names a session by a hash that the client could
+not compute without copying the gateway's rule, so the first `Replies` response now gives it.
+
+A send that is given up on may have used its numbers. Reusing them would have the next message dropped as a repeat, so
+the doubtful request is repeated first.
+
+## What failed: waiting out one's own window
+
+The first version booked a fresh window after a crash. A test on a named device then waited a full minute with the device
+idle. The calendar is blind to faults, so it still held the revoked window, and a claim for 60 s does not fit in the 59.9 s
+that were voided. A session now claims exactly the remainder, at a stated time, and asks again each time that is missed.
+A session that starts on a device that is down first books one millisecond, so that only that is lost. If the device
+fails between opening a session and its first command, the session still waits out one window.
+
+That uncovered a bug in the cell. A missed claim was always asked again of the calendar, even with a stated time that
+had passed, so the program saw `late` instead of `window_missed`.
+
+## Qiskit's traps
+
+| Trap | Answer |
+|---|---|
+| `BackendSamplerV2` never looks at `success`, and turns missing memory into shots of all zeros | A failed circuit's data raises when its memory is read |
+| The exporter declares loose bits first and then registers, whatever the circuit's order | The order of declaration travels with the command, and is undone in the result |
+| A descending `range` is exported with two passes too many | It is turned into a list first |
+| The sampler needs single shots. Shuffling the counts would be cheap, but would hide a device's drift. | Shots are streamed: 4.8 s for 1,000 circuits of 1,024 shots, against 4.3 s for counts |

@@ -114,6 +114,8 @@ A legal workload may give one process 60% of a core. The layout divided a job's 
 so two such pipeline stages, or a loop's head and its only partner, shared a part that earns one core at most. It now estimates the
 busiest part, and takes the fewest parts that bring it under 0.45 of a core, splitting pairs if need be. A `mix` round costs 3 fuel and
 not 4. A test runs every shape at 60%, with 2,000 rounds and 256-byte messages, and checks each part's fuel.
+It first offered few inputs, all in one epoch. Once crossing bytes had a price, it failed on sampling noise and then on the price of a surge,
+so it now offers 100 inputs for each process, at the class's own rate. Its limit of one core never changed.
 
 The format's limit counts only `mix`. A process at 60% with few rounds, or with large messages that cross parts at 16 fuel a byte,
 needs more than a core for the rest, and no layout can help it.

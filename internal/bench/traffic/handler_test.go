@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -243,7 +244,9 @@ func TestTheHottestLegalProcessGetsEnoughFuel(t *testing.T) {
 				load = append(load, packed)
 			}
 			before := r.spent()
-			r.step(load...)
+			for batch := range slices.Chunk(load, int(c.ClientPerS*epochLength.Seconds())+1) { // a surge costs more
+				r.step(batch...)
+			}
 			for id, fuel := range r.spent() {
 				if cores := float64(fuel-before[id]) / float64(inputs) * c.ClientPerS / 1e9; cores > 1 {
 					t.Errorf("%s of %d processes: %v of %d parts needs %.2f cores", shape, processes, id, r.plan.Layouts[0].Parts, cores)

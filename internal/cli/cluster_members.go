@@ -1,17 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/access"
 	"github.com/reprise-grid/reprise/internal/config"
 	"github.com/reprise-grid/reprise/internal/local"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -83,7 +84,7 @@ func (f folder) journalAt(hosts []string) (j config.Journal, known bool, err err
 		return j, false, err
 	}
 	for _, other := range f.Journals {
-		if other.Added && other.API == j.API && slices.Contains(f.Nodes(), config.ID(other.Name)) {
+		if other.Added && other.API == j.API && f.Knows(config.ID(other.Name)) {
 			return other, true, nil
 		}
 	}
@@ -123,7 +124,7 @@ func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 // member parses the name of a node that the folder knows, so that a typing error removes nothing.
 func (f folder) member(name string) (model.NodeID, error) {
 	id, err := model.ParseNode(name)
-	if err == nil && !slices.Contains(f.Nodes(), id) {
+	if err == nil && !f.Knows(id) {
 		err = fmt.Errorf("%s is not a node of the cluster in %s; `reprise cluster` lists them", id, f.Path())
 	}
 	return id, err
@@ -144,6 +145,18 @@ func newMemberCommands() []*cobra.Command {
 			names = append(names, id.String())
 		}
 		return "Added " + strings.Join(names, ", ") + ".", err
+	})
+	addAgent := withFolder(&cobra.Command{
+		Use:   "add-agent PROVIDER",
+		Short: "Issue credentials for a provider's device agent",
+		Args:  cobra.ExactArgs(1),
+	}, func(_ context.Context, f folder, args []string) (string, error) {
+		id := f.NextName(model.Agent)
+		if err := access.CheckName("the provider", args[0]); err != nil || strings.Contains(args[0], "/") {
+			return "", cmp.Or(err, errors.New(`a provider's name cannot hold "/", which ends it in its devices' names`))
+		}
+		return fmt.Sprintf("%s speaks for %s. Give it %s from %s.", id, args[0], strings.Join(config.CredentialFiles(id), ", "), f.Resolve(f.Credentials)),
+			f.Issue(pki.Identity{Node: id, Provider: args[0]})
 	})
 	addJournal := withFolder(&cobra.Command{
 		Use:   "add-journal [HOST[:PORT]]",
@@ -193,7 +206,7 @@ func newMemberCommands() []*cobra.Command {
 		Example: "  reprise cluster replace worker-2\n  reprise cluster replace --dir grid journal-1 j4.example.org",
 		Args:    cobra.RangeArgs(1, 2),
 	}, replaceNode)
-	return []*cobra.Command{addWorker, addJournal, drain, resume, remove, replace}
+	return []*cobra.Command{addWorker, addAgent, addJournal, drain, resume, remove, replace}
 }
 
 func replaceNode(ctx context.Context, f folder, args []string) (string, error) {

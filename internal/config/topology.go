@@ -75,6 +75,11 @@ func (c *Cluster) Nodes() (nodes []model.NodeID) {
 	return slices.DeleteFunc(nodes, func(id model.NodeID) bool { return slices.Contains(removed, id) })
 }
 
+// Knows reports whether the file names a node, or the folder has its certificate.
+func (c *Cluster) Knows(id model.NodeID) bool {
+	return slices.Contains(c.Nodes(), id) || slices.Contains(c.issued("crt"), id)
+}
+
 // NextName returns a name of that role that has never had credentials from this folder.
 func (c *Cluster) NextName(role model.Role) model.NodeID {
 	last := 0

@@ -2,13 +2,18 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/reprise-grid/reprise/internal/config"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -72,6 +77,12 @@ func TestLanesAndWorkersChangeUnderLoad(t *testing.T) {
 	_, log := u.run(0, "node", "worker-2", "--cluster", filepath.Join(stolen, config.FileName))
 	u.contains(log, "has been removed from the cluster")
 
+	u.contains(u.change("add-agent", "gamma"), "agent-3 speaks for gamma")
+	u.write(".reprise/"+config.FileName, u.read(".reprise/"+config.FileName)+"\n[[agent]]\nname = 'agent-3'\nquantum = 1\n")
+	u.ok("up", "--detach")
+	u.contains(u.ok("devices"), "gamma/q0")
+	u.change("remove", "agent-3")
+
 	u.change("remove", "worker-3")
 	u.change("drain", "worker-4")
 	u.fails("start another first", "cluster", "drain", "worker-5")
@@ -93,7 +104,23 @@ func TestEveryJournalNodeIsReplacedUnderLoad(t *testing.T) {
 	l := u.startLoad()
 	u.fails("add one first", "cluster", "drain", "journal-1")
 
+	credentials, err := u.cluster().NodeCredentials(config.ID("journal-1"))
+	u.must(err)
+	asJournal1 := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}}
+	defer asJournal1.CloseIdleConnections()
+	readHistory := func() error {
+		stream, err := historypbconnect.NewHistoryServiceClient(asJournal1, "https://"+u.cluster().Journals[1].API).
+			Read(t.Context(), connect.NewRequest(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS}))
+		u.must(err)
+		defer stream.Close()
+		stream.Receive()
+		return stream.Err()
+	}
+	u.must(readHistory())
 	u.contains(u.change("replace", "journal-1"), "journal-4 has replaced journal-1")
+	u.eventually("its certificate is refused, with a code that sends its clients elsewhere", func() bool {
+		return connect.CodeOf(readHistory()) == connect.CodeUnavailable
+	})
 	if files, _ := filepath.Glob(filepath.Join(u.dir, ".reprise/data/journal-1/history/lane-*/*")); len(files) > 0 {
 		t.Errorf("the node that was drained still has %v", files)
 	}

@@ -128,10 +128,14 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 		service.ServeHTTP(w, r)
 	}))
 	g.mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
-		if peer, err := pki.Peer(r.TLS); err == nil && peer.Node.Role() == model.Journal && (g.removed == nil || !g.removed(peer.Node)) {
-			service.ServeHTTP(w, r)
-		} else {
+		switch peer, err := pki.Peer(r.TLS); {
+		case err != nil || peer.Node.Role() != model.Journal:
 			forOperators.ServeHTTP(w, r)
+		case g.removed != nil && g.removed(peer.Node):
+			// Until it stops, the node passes this code on to its own clients, which must try another node.
+			refuseHTTP(w, r, refuse(connect.CodeUnavailable, "%s has been removed from the cluster", peer.Node))
+		default:
+			service.ServeHTTP(w, r)
 		}
 	})
 }

@@ -231,7 +231,7 @@ func (g *Group) Waiting() string {
 	if g.guard.fenced {
 		return fmt.Sprintf("catching up with its peers: at entry %d of %d", g.applied, g.guard.floor.log.index)
 	}
-	const override = "or accept that saved inputs may be lost, and restart the remaining replicas with the override"
+	const override = "or accept that saved inputs may be lost, and restart the remaining replicas with the override, --accept-loss"
 	c := g.takeCensus(0)
 	if c.lost >= majority(c.members) || len(c.unheard) == 0 && (!c.coversEveryMajority() || g.sawOnlyLeavers(c)) {
 		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), override)

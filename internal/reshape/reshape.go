@@ -81,13 +81,18 @@ func (p *plan) journal(id uint32) *journalpb.JournalNode {
 	return nil
 }
 
+func (p *plan) removed(text string) bool {
+	id, err := model.ParseNode(text)
+	return err == nil && slices.Contains(p.next.Removed, uint32(id))
+}
+
 // member parses the name of a node that may belong to the cluster. Workers and agents need not be known.
 func (p *plan) member(text string) (model.NodeID, error) {
 	id, err := model.ParseNode(text)
 	switch {
 	case err != nil:
 		return 0, err
-	case slices.Contains(p.next.Removed, uint32(id)):
+	case p.removed(text):
 		return 0, fmt.Errorf("%s has been removed, and its name cannot be used again", id)
 	case id.Role() == model.Journal && p.journal(uint32(id)) == nil:
 		return 0, fmt.Errorf("%s is not a journal node of this cluster; `reprise cluster` lists them", id)
@@ -101,7 +106,7 @@ func without(ids []uint32, id uint32) []uint32 {
 
 func (p *plan) addJournal(add *reprisev1.AddJournal) error {
 	id, err := model.ParseNode(add.Node)
-	if err != nil || id.Role() != model.Journal || slices.Contains(p.next.Removed, uint32(id)) {
+	if err != nil || id.Role() != model.Journal || p.removed(add.Node) {
 		return fmt.Errorf("%q must be a name like journal-4 that was never used", add.Node)
 	}
 	added := &journalpb.JournalNode{Id: uint32(id), MeshAddress: add.MeshAddress, ApiAddress: add.ApiAddress}
@@ -132,6 +137,9 @@ func plainHost(host string) bool {
 }
 
 func (p *plan) drain(drain *reprisev1.DrainNode) error {
+	if p.removed(drain.Node) {
+		return nil
+	}
 	id, err := p.member(drain.Node)
 	if err != nil {
 		return err
@@ -176,7 +184,7 @@ func (p *plan) resume(text string) error {
 }
 
 func (p *plan) remove(text string) error {
-	if id, err := model.ParseNode(text); err == nil && slices.Contains(p.next.Removed, uint32(id)) {
+	if p.removed(text) {
 		return nil
 	}
 	id, err := p.member(text)

@@ -46,3 +46,8 @@ had passed, so the program saw `late` instead of `window_missed`.
 | The exporter declares loose bits first and then registers, whatever the circuit's order | The order of declaration travels with the command, and is undone in the result |
 | A descending `range` is exported with two passes too many | It is turned into a list first |
 | The sampler needs single shots. Shuffling the counts would be cheap, but would hide a device's drift. | Shots are streamed: 4.8 s for 1,000 circuits of 1,024 shots, against 4.3 s for counts |
+
+## Checking the tests
+
+Six planted bugs each failed the test meant for it: no request id, no repeat of a doubtful send, no reading of the log after
+silence, and the first three answers above taken out.

@@ -135,7 +135,9 @@ func (v views) GetTimeline(ctx context.Context, r *connect.Request[reprisev1.Get
 		return err
 	}
 	reader := timeline.NewReader(v.g.history, v.g.records.logs, job)
-	progress := func() *reprisev1.GetTimelineResponse { return &reprisev1.GetTimelineResponse{Timeline: reader.Latest()} }
+	progress := func() *reprisev1.GetTimelineResponse {
+		return &reprisev1.GetTimelineResponse{Timeline: reader.Latest()}
+	}
 	return runReplay(ctx, v.g, v.turns, stream, progress, func(ctx context.Context) (*reprisev1.GetTimelineResponse, error) {
 		summary, err := reader.Summarize(ctx, r.Msg)
 		return &reprisev1.GetTimelineResponse{Timeline: summary}, err

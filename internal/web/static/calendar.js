@@ -25,7 +25,7 @@ const PAGE = 100;
 const LISTED = 500;
 const LEAST_SPAN = 10_000;
 const states = new Map(Object.entries({ g: "granted", b: "borrowed", w: "waiting", r: "revoked", m: "maintenance" }));
-const tones = new Map(Object.entries({ borrowed: "good", waiting: "warn", revoked: "bad", maintenance: "text" }));
+const tones = new Map(Object.entries({ borrowed: "loan", waiting: "warn", revoked: "bad", maintenance: "text" }));
 
 /** @param {api.DeviceCalendar} calendar @param {number} now */
 function windowsOf({ starts = [], ends = [], jobs = [], states: letters = "" }, now) {
@@ -45,7 +45,7 @@ function listWindows(device, windows) {
       h("time", { title: clock(from, "full") }, clock(from, "date")),
       duration(to - from),
       job ? link(`jobs/${job}`, `job ${job}`) : state !== "maintenance" && muted("another's"),
-      pill(state, tones.get(state) ?? ""),
+      pill(state, state === "borrowed" ? "busy" : (tones.get(state) ?? "")),
     ]);
   fill(
     drawer(device.name ?? "").body,

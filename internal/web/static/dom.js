@@ -180,7 +180,7 @@ export function drawer(/** @type {string} */ title) {
       body,
     ),
   );
-  dialog.onclick = (event) => event.target === dialog && dialog.close();
+  dialog.addEventListener("click", (event) => event.target === dialog && dialog.close());
   dialog.onclose = () => {
     closed.abort();
     dialog.remove();

@@ -4,6 +4,7 @@ import { call, stream } from "./api.js";
 import { button, drawer, empty, facts, fill, h, link, muted, pill, table, worker } from "./dom.js";
 import { clock, count, number, pid, plural, word } from "./format.js";
 
+const FOLLOW_PAUSE = 2000;
 const tones = new Map(Object.entries({ escalation: "bad", fault: "bad", rejection: "warn", reservation: "busy" }));
 const kindPill = (/** @type {api.Event} */ { kind = "" }) => pill(kind.replace("_", " "), tones.get(kind) ?? "");
 
@@ -18,11 +19,16 @@ export function eventList(/** @type {AbortSignal} */ visit) {
   const element = h("div", "events");
   const start = worker(element, visit);
 
-  /** @param {api.ListEventsRequest} request @param {api.Place[]} pages Where the second and later pages start. */
-  function show(request, pages = []) {
+  /** @param {api.ListEventsRequest} request @param {boolean} follow Whether the last page may still grow. @param {api.Place[]} pages Where the second and later pages start. */
+  function show(request, follow = false, pages = []) {
+    let listed = -1;
     const focused = element.contains(document.activeElement);
-    start(async (signal) => {
+    start(async (signal, again) => {
+      if (again && element.contains(document.activeElement)) return FOLLOW_PAUSE;
       const { events = [], next } = await call("ViewService/ListEvents", { ...request, start: pages.at(-1) }, signal);
+      if (events.length === listed && !next) return FOLLOW_PAUSE;
+      const scrolled = again ? element.querySelector("ol")?.scrollTop : 0;
+      listed = events.length;
       const items = events.map((event) => {
         const item = button("", () => explain({ ...event.place }), "event");
         item.append(
@@ -33,11 +39,13 @@ export function eventList(/** @type {AbortSignal} */ visit) {
         );
         return h("li", "", item);
       });
-      const earlier = pages.length > 0 && button("← Earlier", () => show(request, pages.slice(0, -1)));
-      const later = next && button("Later →", () => show(request, [...pages, next]));
+      const earlier = pages.length > 0 && button("← Earlier", () => show(request, follow, pages.slice(0, -1)));
+      const later = next && button("Later →", () => show(request, follow, [...pages, next]));
       const none = empty(next ? "Nothing so far matches, and there is more to search." : "No record matches.");
       fill(element, items.length ? h("ol", "", items) : none, (earlier || later) && h("div", "pager", earlier, later));
-      if (focused) element.querySelector("button")?.focus();
+      element.querySelector("ol")?.scrollTo(0, scrolled ?? 0);
+      if (focused && !again) element.querySelector("button")?.focus();
+      return follow && !next ? FOLLOW_PAUSE : undefined;
     });
   }
   return { element, show };

@@ -74,6 +74,11 @@ export function word(/** @type {string | undefined} */ name) {
 
 export const sentence = (/** @type {string} */ text) => text.charAt(0).toUpperCase() + text.slice(1);
 
+/** What a job waits for, with any time in it made local. */
+export function waiting(/** @type {string | undefined} */ text) {
+  return text?.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:[\d.]+Z/, (time) => (millis(time) ? clock(time, "date") : time));
+}
+
 /** A process's number, after its part if that is not 0. */
 export function pid(/** @type {Count} */ id) {
   const part = Math.floor(number(id) / 2 ** 32);

@@ -18,7 +18,21 @@ import {
   worker,
 } from "./dom.js";
 import { eventList, explain, progressBar } from "./events.js";
-import { bounds, bytes, clock, compact, count, duration, hex, millis, number, pid, plural, word } from "./format.js";
+import {
+  bounds,
+  bytes,
+  clock,
+  compact,
+  count,
+  duration,
+  hex,
+  millis,
+  number,
+  pid,
+  plural,
+  waiting,
+  word,
+} from "./format.js";
 import { age, faultLinks, jobName } from "./jobs.js";
 import { lanes } from "./lanes.js";
 import { plots } from "./plots.js";
@@ -52,7 +66,7 @@ function describe(/** @type {api.Job} */ job) {
       "Shared with": spec.sharedWith?.join(", "),
       Faults: faultLinks(job.faults, 8),
       Reason: word(job.reason),
-      "Waits for": job.waitingFor,
+      "Waits for": waiting(job.waitingFor),
       Arguments: spec.argsJson !== "{}" && excerpt(spec.argsJson),
       Result: result.raw ? bytes(atob(result.raw).length) : result.json !== "null" && excerpt(result.json),
     }),
@@ -107,7 +121,7 @@ async function replay(job, target, signal) {
 }
 
 /** Builds the timeline, the plots and the records. @param {import("./dom.js").Visit} visit */
-function history({ id, query, signal }) {
+function pastOf({ id, query, signal }) {
   /** @type {Span | undefined} */
   let span = query.has("from") ? { from: Number(query.get("from")), to: Number(query.get("to")) } : undefined;
   if (span && !(span.from < span.to && span.from >= 0 && span.to < 1e14)) span = undefined;
@@ -118,6 +132,8 @@ function history({ id, query, signal }) {
   /** @type {api.Timeline} */
   let latest = {};
   let live = false;
+  /** @type {string | undefined} Where the records start, if the first span was only the end of a large job. */
+  let since;
 
   const chart = lanes({ label: "Timeline", rowHeight: 26, signal, onZoom: zoom });
   const telemetry = plots(signal, zoom);
@@ -137,7 +153,8 @@ function history({ id, query, signal }) {
       text && button(`${text} ✕`, () => pick({}), "chip"),
       picked.process && !onlyProcess && button("Plot only this process", () => isolate(process)),
     );
-    records.show({ job: id, process, kinds: kind.value === ALL_KINDS ? [] : [kind.value], ...bounds(moment ?? span) });
+    const kinds = kind.value === ALL_KINDS ? [] : [kind.value];
+    records.show({ job: id, process, kinds, from: since, ...bounds(moment ?? span) }, live && !moment && !span);
   }
 
   /** @type {import("./timeline.js").Pick} */
@@ -160,7 +177,7 @@ function history({ id, query, signal }) {
     const [first, last] = [Math.floor(millis(latest.first)), Math.ceil(millis(latest.last))];
     const length = asked ? Math.max(1, Math.min(asked.to - asked.from, last - first)) : 0;
     const from = Math.max(first, Math.min(asked?.from ?? 0, last - length));
-    [span, picked] = [asked && { from, to: from + length }, {}];
+    [span, picked, since] = [asked && { from, to: from + length }, {}, undefined];
     remember(new URLSearchParams(span && { from: String(Math.floor(span.from)), to: String(Math.ceil(span.to)) }));
     if (span) chart.show(span);
     refresh();
@@ -171,9 +188,14 @@ function history({ id, query, signal }) {
     latest = timeline;
     const shown = spanOf(timeline);
     const whole = { from: millis(timeline.first), to: millis(timeline.last) };
-    const partial = shown.from > whole.from || shown.to < whole.to;
+    // A live job has always grown a little since its whole span was asked for.
+    const partial = shown.from > whole.from || shown.to < whole.to - (live ? (whole.to - whole.from) / 10 : 0);
+    if (!span && partial && !since) {
+      since = bounds(shown).from;
+      listRecords();
+    }
     const read = (millis(timeline.readTo) - shown.from) / (shown.to - shown.from);
-    chart.show(shown, timelineRows(timeline, devices, pick), faultMarkers(faults));
+    chart.show(shown, timelineRows(timeline, devices, faults, pick), faultMarkers(faults));
     telemetry.show(timeline);
     const notes = [
       read < 1 && `${Math.floor(100 * read)}% read`,
@@ -228,7 +250,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const startReplay = worker(verdict, signal);
   const why = button("Why did it end?", () => explain({ job: id }));
   const started = job.state !== "JOB_STATE_REFUSED";
-  const past = started ? history(visit) : undefined;
+  const past = started ? pastOf(visit) : undefined;
   fill(
     main,
     h(

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { choice, empty, fill, h, heading, link, muted, remember, searchBox, statePill, table, worker } from "./dom.js";
-import { clock, duration, millis, word } from "./format.js";
+import { clock, duration, millis, waiting, word } from "./format.js";
 
 const PAGE = 50;
 
@@ -25,7 +25,7 @@ export function faultLinks(/** @type {string[]} */ ids = [], most = 3) {
     h(
       "span",
       "links",
-      ids.slice(-most).map((id) => link(`faults/${id}`, id)),
+      ids.slice(-most).map((id) => link(`faults/${id}`, `#${id}`)),
       ids.length > most && muted(`+${ids.length - most}`),
     )
   );
@@ -51,7 +51,9 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
     start(load);
   };
 
-  async function load(/** @type {AbortSignal} */ signal) {
+  async function load(/** @type {AbortSignal} */ signal, /** @type {boolean} */ again) {
+    // New jobs would push a row away from whoever is about to choose it.
+    if (again && list.querySelector("tbody:hover, a:focus-visible")) return 1000;
     const text = query.get("text") ?? "";
     const request = {
       text,
@@ -66,7 +68,7 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
       link(`jobs/${job.id}`, h("bdi", "clip", jobName(job))),
       h("bdi", "clip", job.owner),
       statePill(job.state),
-      muted(job.waitingFor ? `waits for ${job.waitingFor}` : word(job.reason)),
+      h("bdi", "clip wide muted", job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason)),
       faultLinks(job.faults),
       h("time", { title: clock(job.submittedAt, "full") }, clock(job.submittedAt, "date")),
       age(job),

@@ -176,10 +176,14 @@ export function lanes({ label, rowHeight, signal, onZoom }) {
         );
       [span, rows, markers] = [newSpan, newRows, newMarkers];
       const inside = markers.filter(({ time }) => time >= span.from && time <= span.to);
-      fill(
-        overlay,
-        inside.map(({ time, tone, label }) => placed(h("div", `marker ${tone}`, h("span", "", label)), time)),
-      );
+      const flags = inside.map(({ time, tone, label }, i) => {
+        const flag = placed(h("div", `marker ${tone}`, h("span", "", label)), time);
+        // Labels that are close go one below another.
+        const near = inside.slice(0, i).filter((other) => Math.abs(share(other.time) - share(time)) < 0.12);
+        flag.style.setProperty("--level", String(near.length % Math.max(1, rows.length)));
+        return flag;
+      });
+      fill(overlay, flags);
       draw();
     },
   };

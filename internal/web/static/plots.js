@@ -50,7 +50,7 @@ function newPlot(name, onZoom) {
           splits: (plot) => marks(plot).map(({ time }) => time),
           values: (plot) => marks(plot).map(({ label }) => label),
         },
-        { ...axis, size: 62, space: 28, values: (_, values) => values.map((value) => measure(value, 6)) },
+        { ...axis, size: 70, space: 28, values: (_, values) => values.map((value) => measure(value, 6)) },
       ],
       series: [
         {},

@@ -55,14 +55,20 @@ function trackRow(timeline, track, pick) {
   };
 }
 
-/** @param {string} device @param {api.Reservation[]} reservations @param {string} tone @param {Pick} pick @returns {Row} */
-function deviceRow(device, reservations, tone, pick) {
+/** @param {string} device @param {api.Reservation[]} reservations @param {string} tone @param {api.Fault[]} faults @param {Pick} pick @returns {Row} */
+function deviceRow(device, reservations, tone, faults, pick) {
+  const failures = faults.filter((fault) => fault.devices?.includes(device)).map((fault) => millis(fault.at));
   const windows = reservations.map((window) => ({ ...window, from: millis(window.start), to: millis(window.end) }));
   const tones = new Map(Object.entries({ revoked: "bad", forfeited: "bad", waiting: "warn" }));
   return {
-    label: [h("bdi", "clip device", device), muted(plural(windows.length, "window"))],
+    label: [h("bdi", { className: "clip device", title: device }, device), muted(plural(windows.length, "window"))],
     paint(brush) {
-      for (const { from, to, state = "" } of windows) brush(from, to, tones.get(state) ?? tone, 0.62, 0.45);
+      for (const { from, to, state = "" } of windows) {
+        // A window that was open when its device failed had been of use until then.
+        const lost = Math.min(...failures.filter((time) => tones.get(state) === "bad" && time > from && time < to));
+        if (lost < to) brush(from, lost, tone, 0.62, 0.45);
+        brush(lost < to ? lost : from, to, tones.get(state) ?? tone, 0.62, 0.45);
+      }
     },
     at(near) {
       const window = windows.findLast(({ from, to }) => from <= near.to && to >= near.from);
@@ -74,8 +80,8 @@ function deviceRow(device, reservations, tone, pick) {
   };
 }
 
-/** @param {api.Timeline} timeline @param {api.Device[]} devices @param {Pick} pick @returns {Row[]} */
-export function timelineRows(timeline, devices, pick) {
+/** @param {api.Timeline} timeline @param {api.Device[]} devices @param {api.Fault[]} faults @param {Pick} pick @returns {Row[]} */
+export function timelineRows(timeline, devices, faults, pick) {
   const domains = new Map(devices.map((device) => [device.name, device.domain]));
   /** @type {Map<string, api.Reservation[]>} */
   const held = new Map();
@@ -90,7 +96,7 @@ export function timelineRows(timeline, devices, pick) {
         .map((track) => trackRow(timeline, track, pick)),
       ...[...held]
         .filter(([device]) => word(domains.get(device)) === domain)
-        .map(([device, windows]) => deviceRow(device, windows, domain || "muted", pick)),
+        .map(([device, windows]) => deviceRow(device, windows, domain || "muted", faults, pick)),
     ];
     return rows.length ? [{ label: sentence(domain || "domain unknown"), section: domain || "muted" }, ...rows] : [];
   });

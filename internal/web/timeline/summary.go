@@ -132,9 +132,10 @@ func (s *summary) addTelemetry(packed record.Packed, column int) (count int) {
 	for _, message, _ := nextField(packed); len(message) > 0; {
 		field, content, rest := nextField(message)
 		message = rest
-		if field == nameField {
+		switch field {
+		case nameField:
 			name = content
-		} else if field == intsField || field == floatsField {
+		case intsField, floatsField:
 			count += len(content) / 8
 			if series := s.seriesNamed(name); series != nil {
 				series.add(column, content, field == floatsField)

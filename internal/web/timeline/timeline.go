@@ -20,9 +20,9 @@ import (
 
 const (
 	// openingBytes is how much of a job's start is read to learn its processes, when the span begins later.
-	openingBytes = 8 << 20
+	openingBytes = 4 << 20
 	// defaultBytes is about how much a span holds if the request names none.
-	defaultBytes = 32 << 20
+	defaultBytes = 12 << 20
 	// probeEpochs is how many epochs are read to estimate that.
 	probeEpochs = 32
 )

@@ -16,7 +16,8 @@ const (
 	// A new leader waits adoptTicks to hear what the workers already run.
 	adoptTicks = 5
 	// deadTicks without a hello, a worker's shards go elsewhere.
-	deadTicks = 10
+	// Its twins carry on meanwhile, so only verification waits.
+	deadTicks = 20
 	// A copy within caughtUpEpochs of the lane can take over from another.
 	caughtUpEpochs = 30
 	// Reports to the control lane are between reportGap and reportTicks apart.
@@ -98,7 +99,7 @@ func (d *dataDuties) describe(shard int) placement.Shard {
 			continue
 		}
 		// A copy that is catching up looks heavier than the shard is.
-		if s.CaughtUp(node) && run.Millicores > 0 && (!measured || run.Millicores < s.Millicores) {
+		if run.Millicores > 0 && (!measured || run.Millicores < s.Millicores) {
 			s.Millicores, measured = run.Millicores, true
 		}
 		d.wakeSoon = d.wakeSoon || run.Wake != 0 && run.Wake < d.ledger.Seal.Time+model.Time(busyFor+idleEpoch)

@@ -14,8 +14,9 @@ const (
 	baseMillicores = 20
 	// A move must narrow the gap between two workers by a share of the heavier's load.
 	worthwhileShare = 5
-	// maxMoves of shards that are not idle go on at once, since each replays part of the lane.
-	maxMoves = 2
+	// A shard that is not idle moves only after the gap has lasted patience ticks, and
+	// one at a time: a move replays part of the lane, which an overloaded cluster can ill afford.
+	patience = 50
 )
 
 // Shard is what placement needs to know of one shard.
@@ -37,6 +38,8 @@ type Lane struct {
 	// outvoted is the worker whose copy of a shard last diverged, or 0.
 	outvoted [model.ShardsPerLane]model.NodeID
 	members  []*member
+	// uneven counts the ticks for which some busy shard has been worth moving.
+	uneven int
 }
 
 type member struct {
@@ -46,15 +49,16 @@ type member struct {
 	load    int
 }
 
-// Hello notes that a worker is alive. It keeps what a new one already runs, unless others have taken over.
+// Hello notes that a worker is alive. A new one keeps what it already runs. If that makes three
+// copies, the latest to start goes once the other two have caught up.
 func (l *Lane) Hello(node model.NodeID, leaving bool, running []int) {
 	m := l.member(node)
 	if m == nil {
 		m = &member{node: node}
 		l.members = append(l.members, m)
 		for _, shard := range running {
-			if len(l.Workers[shard]) < 2 && !slices.Contains(l.Workers[shard], node) {
-				l.Workers[shard] = append(l.Workers[shard], node)
+			if workers := l.Workers[shard]; len(workers) < 3 && !slices.Contains(workers, node) && node != l.outvoted[shard] {
+				l.Workers[shard] = slices.Insert(slices.Clone(workers), min(1, len(workers)), node)
 			}
 		}
 	}
@@ -158,26 +162,39 @@ func (l *Lane) lightest(shard int) *member {
 }
 
 func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
-	moves := 0
+	moving, wanted := false, false
 	for shard := range shards {
-		if l.retiring[shard] != 0 && !shards[shard].idle() {
-			moves++
-		}
+		moving = moving || len(l.Workers[shard]) > 2 && !shards[shard].idle()
 	}
 	for shard := range shards {
 		s := &shards[shard]
-		to := l.lightest(shard)
-		if to == nil || to.leaving || to.node == l.outvoted[shard] || len(l.Workers[shard]) != 2 || moves >= maxMoves && !s.idle() {
+		from, to := l.bestMove(shard, s)
+		if from == nil {
 			continue
 		}
-		for _, node := range l.Workers[shard] {
-			from := l.member(node)
-			if from.leaving || from.load-(to.load+s.weight()) > max(from.load/worthwhileShare, baseMillicores/2) {
-				l.add(shard, to, s.weight())
-				l.retiring[shard], from.load = node, from.load-s.weight()
-				moves++
-				break
-			}
+		wanted = wanted || !s.idle()
+		if s.idle() || !moving && (from.leaving || l.uneven >= patience) {
+			l.add(shard, to, s.weight())
+			l.retiring[shard], from.load = from.node, from.load-s.weight()
+			moving = moving || !s.idle()
 		}
 	}
+	if l.uneven++; !wanted {
+		l.uneven = 0
+	}
+}
+
+// bestMove returns the workers between which one copy of a shard is worth moving, or nil.
+func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
+	to = l.lightest(shard)
+	if to == nil || to.leaving || to.node == l.outvoted[shard] || len(l.Workers[shard]) != 2 {
+		return nil, nil
+	}
+	for _, node := range l.Workers[shard] {
+		from = l.member(node)
+		if from.leaving || from.load-(to.load+s.weight()) > max(from.load/worthwhileShare, baseMillicores/2) {
+			return from, to
+		}
+	}
+	return nil, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
 )
@@ -168,5 +169,35 @@ func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
 	}
 	if outvoted == 0 {
 		t.Error("no divergence was journaled")
+	}
+}
+
+func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
+	w := newWorld(1, nil)
+	bad := model.NodeOf(model.Worker, 2)
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		if w.net.Now() > faultsFor/2 {
+			return true
+		}
+		switch m := msg.(type) {
+		case *meshpb.Feed:
+			if to.Node == bad {
+				corrupt(m)
+			}
+		case *meshpb.Report:
+			return from.Node != bad
+		}
+		return true
+	})
+	w.net.After(faultsFor/2, func() {
+		w.net.Node(bad).Crash()
+		w.net.Node(bad).Start()
+	})
+	if result := w.run(); len(result.Violations) > 0 {
+		t.Fatal(result.Violations)
+	}
+	divergences := w.journal.ledgers[0].Divergences
+	if len(divergences) == 0 || slices.ContainsFunc(divergences, func(d *journalpb.Divergence) bool { return !d.Unbalanced }) {
+		t.Errorf("want only unbalanced epochs, and some; got %v", divergences)
 	}
 }

@@ -1,0 +1,23 @@
+# The seeded simulator
+
+`reprise sim` runs the production journal nodes, workers and agents as actors on the runtime of
+[simulated-runtime.md](simulated-runtime.md). The gateway and the history's index are ordinary goroutines, so a small client
+stands in for the first, and a plain scan of the committed entries for the second. The audit covers both on real processes.
+
+- **Faults are drawn from a random subset of the kinds.** With all fifteen in every run, no run would dwell on one.
+- **The truth is derived a third way.** The checkers run each lane once more, with its carried bytes, in a single set of cells. Replay
+  (without carried bytes) and queries (through the workers' damaged caches) are compared with the journal and with that.
+- **Replicas are compared as they commit,** not only at the end, so an entry that is overwritten later is seen.
+- **Disks that forget are a fixed minority.** Anything else may fail all at once.
+- **Each checker has a planted bug** in the tests, and the test fails unless that promise is the one reported.
+
+## What it found
+
+| Where | What |
+|---|---|
+| 45 of the first 100 seeds | Our checker: it counted the grid's rejection of a late `finish` as an outcome of the result with the same number |
+| Seed 113 | A divergence with no record: [wrong-copies.md](wrong-copies.md) |
+| 165 of 200 seeds | The second containment test matched stamps in the wrong order: [replay.md](replay.md) |
+
+The seeds that found bugs in the system are in `internal/sim/testdata/failed_seeds.txt`. A seed's run changes whenever the code
+sends other messages, so an old seed no longer repeats its old failure exactly. Each such bug needs a directed test as well.

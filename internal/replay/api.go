@@ -14,7 +14,8 @@ type Options struct {
 	// Through is the last epoch. 0 means the latest whose hash is saved.
 	Through model.Epoch
 	// Workers is how many workers share the cells. With 0, everything runs on
-	// the caller's goroutine, in one fixed order.
+	// the caller's goroutine, in one fixed order. Many goroutine workers also run
+	// stretches of the history side by side, unless Carried is set.
 	Workers int
 	// Command, if set, starts each worker as a process that calls ServeWorker.
 	// Otherwise workers are goroutines.
@@ -49,6 +50,9 @@ type Report struct {
 	// Hash is the derived hash of the last verified epoch, or for one job, the
 	// head of its chain.
 	Hash model.Hash
+	// Stretches counts the parts of the history that Grid ran side by side and
+	// joined. It has no bearing on the verdict.
+	Stretches int
 	// Divergence is the earliest difference, or nil. Job 0 is the grid.
 	Divergence *reprisev1.Divergence
 }

@@ -18,6 +18,8 @@ import (
 type sink struct {
 	crossing func(*model.Input)
 	block    func(model.CellDigest, []byte)
+	// checkpoint is nil if the cells are never to be saved.
+	checkpoint func(state []byte)
 }
 
 func (s sink) Crossing(in *model.Input, _ bool) {
@@ -28,14 +30,16 @@ func (s sink) Crossing(in *model.Input, _ bool) {
 
 func (s sink) Block(digest model.CellDigest, records []byte) { s.block(digest, records) }
 func (sink) Output(*meshpb.Output)                           {}
-func (sink) Checkpoint(model.Epoch, []byte)                  {}
+func (s sink) Checkpoint(_ model.Epoch, state []byte)        { s.checkpoint(state) }
 
 func loadSet(state []byte, programs *cell.Programs, out sink) (*shard.Set, error) {
 	set, err := shard.Load(state, programs, out)
 	if err != nil {
 		return nil, err
 	}
-	set.SkipCheckpoints()
+	if out.checkpoint == nil {
+		set.SkipCheckpoints()
+	}
 	return set, nil
 }
 

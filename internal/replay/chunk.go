@@ -77,7 +77,12 @@ func newReader(ctx context.Context, src history.Source, from, through model.Epoc
 			return nil, fmt.Errorf("there is no checkpoint of the whole grid at epoch %d; start at epoch %d", from, earlier)
 		}
 	}
-	return &reader{src: src, head: head, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs}, nil
+	return (&reader{src: src, head: head}).span(from, through), nil
+}
+
+// span returns a reader of some of the epochs, which sees the same head.
+func (r *reader) span(from, through model.Epoch) *reader {
+	return &reader{src: r.src, head: r.head, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs}
 }
 
 func (r *reader) dataLanes() int { return max(len(r.head.Topology.GetLanes())-1, 0) }

@@ -71,7 +71,10 @@ func (c *controller) dispatch(e *epochInputs, outcome *grid.Outcome) {
 		decisions[w] = in.Append(decisions[w])
 		run.carry(in)
 	}
-	marker := e.seal.Input(model.KindMarker)
+	// Cells are saved only where the next stretch has to be proved.
+	seal := e.seal
+	seal.Checkpoint = run.stretch.closing != nil && seal.Epoch == run.stretch.through
+	marker := seal.Input(model.KindMarker)
 	packedMarker := marker.Append(nil)
 	for w, order := range run.workers {
 		inputs := append(make([][]byte, 0, 2+len(e.lanes)), packedMarker, decisions[w])

@@ -3,10 +3,10 @@ package replay
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -18,17 +18,20 @@ import (
 // MaxWorkers is the most workers that a replay can use.
 const MaxWorkers = 4096
 
-// gridRun is one replay of the whole grid. The caller's goroutine reads the
-// history; the controller, the workers and the verifier are stations.
+// gridRun is one replay of the whole grid over one stretch. The caller's goroutine
+// reads the history; the controller, the workers and the verifier are stations.
 type gridRun struct {
 	options    Options
+	stretch    *stretch
 	reader     *reader
 	scheduler  *scheduler
 	slicing    slicing
 	controller *controller
 	verifier   *verifier
 	workers    []func(*journalpb.ReplayOrder)
-	carrying   sync.Mutex
+	// locals are the workers, unless they are processes.
+	locals   []*worker
+	carrying sync.Mutex
 }
 
 // Grid replays every cell and the grid from a checkpoint, without carried bytes:
@@ -38,34 +41,46 @@ func Grid(ctx context.Context, src history.Source, options Options) (*Report, er
 	if options.Workers < 0 || options.Workers > MaxWorkers {
 		return nil, fmt.Errorf("a replay can use up to %d workers, not %d", MaxWorkers, options.Workers)
 	}
-	reader, err := newReader(ctx, src, options.From, options.Through)
+	whole, err := newReader(ctx, src, options.From, options.Through)
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{From: reader.from, Through: reader.through}
-	if reader.from != 0 {
-		hashes, err := savedHashes(ctx, src, reader.from, 1)
-		if err != nil {
-			return nil, err
-		}
-		report.Hash = hashes[0]
+	cuts, err := chooseCuts(ctx, whole, options)
+	if err != nil {
+		return nil, err
 	}
-	run := &gridRun{options: options, reader: reader, scheduler: newScheduler(ctx, options.Workers == 0)}
+	return newRelay(whole, options).run(ctx, cuts)
+}
+
+// replayStretch replays the epochs of one reader, and leaves the outcome in the stretch.
+func replayStretch(ctx context.Context, reader *reader, options Options, s *stretch) error {
+	if reader.from != 0 {
+		hashes, err := savedHashes(ctx, reader.src, reader.from, 1)
+		if err != nil {
+			return err
+		}
+		s.hash = hashes[0]
+	}
+	run := &gridRun{options: options, stretch: s, reader: reader, scheduler: newScheduler(ctx, options.Workers == 0)}
 	defer run.scheduler.stop()
 	ctx = run.scheduler.ctx
-	if err = run.start(ctx, report.Hash); err == nil {
-		err = run.play(ctx, report)
+	err := run.start(ctx)
+	if err == nil {
+		err = run.play(ctx)
 	}
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	return report, nil
+	if s.opening != nil || s.closing != nil {
+		run.noteSeams()
+	}
+	return nil
 }
 
 func (r *gridRun) workerOf(id model.CellID) int { return r.slicing.sliceOf(id) % len(r.workers) }
 
 // start loads the checkpoint into a controller and the workers.
-func (r *gridRun) start(ctx context.Context, hash model.Hash) error {
+func (r *gridRun) start(ctx context.Context) error {
 	workers, shards := max(r.options.Workers, 1), max(r.reader.dataLanes(), 1)*model.ShardsPerLane
 	r.slicing = slicesFor(shards, workers)
 	r.workers = make([]func(*journalpb.ReplayOrder), workers)
@@ -79,16 +94,26 @@ func (r *gridRun) start(ctx context.Context, hash model.Hash) error {
 	if err != nil {
 		return err
 	}
-	r.controller, r.verifier = newController(r, g), newVerifier(r, hash, workers)
+	r.controller, r.verifier = newController(r, g), newVerifier(r, r.stretch.hash, workers)
 	states, outboxes, err := r.readShards(ctx)
 	if err != nil {
 		return err
+	}
+	if seam := r.stretch.opening; seam != nil {
+		seam.grid = sha256.Sum256(checkpoint.GetState())
+		for _, outbox := range outboxes {
+			for in := range model.Inputs(outbox) {
+				seam.addInFlight(in)
+			}
+		}
 	}
 	programs := new(cell.Programs)
 	for w := range r.workers {
 		receive := func(result *journalpb.ReplayResult) { r.receive(w, result) }
 		if len(r.options.Command) == 0 || r.scheduler.serial {
-			r.workers[w] = startLocal(r.scheduler, programs, receive)
+			local := newWorker(programs, receive)
+			local.seamed = r.stretch.opening != nil
+			r.locals, r.workers[w] = append(r.locals, local), startLocal(r.scheduler, local)
 		} else if r.workers[w], err = startProcess(r.scheduler, r.options.Command, receive); err != nil {
 			return fmt.Errorf("start worker process %d of %d: %w", w+1, workers, err)
 		}
@@ -131,8 +156,8 @@ func (r *gridRun) readShards(ctx context.Context) (states, outboxes [][]byte, er
 }
 
 // play reads each chunk while the one before is being run.
-func (r *gridRun) play(ctx context.Context, report *Report) error {
-	var firstTime model.Time
+func (r *gridRun) play(ctx context.Context) error {
+	s := r.stretch
 	for {
 		epochs, err := r.reader.read(ctx)
 		if err != nil {
@@ -142,8 +167,7 @@ func (r *gridRun) play(ctx context.Context, report *Report) error {
 			break
 		}
 		first := epochs[0].seal
-		firstTime = cmp.Or(firstTime, first.Time)
-		report.LogicalTime = time.Duration(epochs[len(epochs)-1].seal.Time - firstTime)
+		s.firstTime, s.lastTime = cmp.Or(s.firstTime, first.Time), epochs[len(epochs)-1].seal.Time
 		r.controller.station.post(func() { r.controller.queue = append(r.controller.queue, epochs...) })
 		reached := func() bool { return r.verifier.next() >= first.Epoch }
 		if err := r.scheduler.wait(reached); err != nil {
@@ -157,8 +181,8 @@ func (r *gridRun) play(ctx context.Context, report *Report) error {
 		return err
 	}
 	stopped := r.verifier.next()
-	report.EpochsVerified, report.Hash = uint64(stopped-1-report.From), r.verifier.hash
-	if stopped > report.Through {
+	s.verified, s.hash = stopped-1, r.verifier.hash
+	if stopped > s.through {
 		return nil
 	}
 	for _, order := range r.workers {
@@ -166,7 +190,7 @@ func (r *gridRun) play(ctx context.Context, report *Report) error {
 	}
 	err := r.scheduler.rest()
 	if err == nil {
-		report.Divergence, err = r.verifier.explain(ctx, r.controller.matcher.stalls(stopped))
+		s.divergence, err = r.verifier.explain(ctx, r.controller.matcher.stalls(stopped))
 	}
 	return err
 }
@@ -208,7 +232,5 @@ func (r *gridRun) carry(in *model.Input) {
 func (r *gridRun) advance(verified model.Epoch) {
 	r.controller.station.post(func() { r.controller.verified = verified })
 	signal(r.scheduler.changed)
-	if r.options.Progress != nil {
-		r.options.Progress(uint64(verified-r.reader.from), uint64(r.reader.through-r.reader.from))
-	}
+	r.stretch.progress(verified)
 }

@@ -204,7 +204,7 @@ func TestPlantedDivergencesAreNamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			j := eventful(t, 6)
 			want := plant(t, j)
-			for _, options := range []replay.Options{{}, {Workers: 7}, {Workers: 2, Command: workerCommand}} {
+			for _, options := range []replay.Options{{}, {Workers: 3}, sideBySide, {Workers: 2, Command: workerCommand}} {
 				report, err := replay.Grid(t.Context(), j, options)
 				must(t, err)
 				checkDivergence(t, report, want)
@@ -235,7 +235,7 @@ func TestUnusableHistoryIsAnError(t *testing.T) {
 
 func TestCancelStopsTheReplay(t *testing.T) {
 	j := eventful(t, 8)
-	for _, options := range []replay.Options{{}, {Workers: 3}, {Workers: 2, Command: workerCommand}} {
+	for _, options := range []replay.Options{{}, {Workers: 3}, sideBySide, {Workers: 2, Command: workerCommand}} {
 		ctx, cancel := context.WithCancel(t.Context())
 		options.Progress = func(uint64, uint64) { cancel() }
 		if _, err := replay.Grid(ctx, j, options); !errors.Is(err, context.Canceled) {

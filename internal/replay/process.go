@@ -56,8 +56,7 @@ func ServeWorker(in io.Reader, out io.Writer) error {
 }
 
 // startLocal runs a worker on a station, and returns the way to send it orders.
-func startLocal(s *scheduler, programs *cell.Programs, receive func(*journalpb.ReplayResult)) func(*journalpb.ReplayOrder) {
-	w := newWorker(programs, receive)
+func startLocal(s *scheduler, w *worker) func(*journalpb.ReplayOrder) {
 	st := s.add(w.step)
 	return func(order *journalpb.ReplayOrder) { st.post(func() { w.take(order) }) }
 }

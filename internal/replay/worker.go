@@ -39,6 +39,9 @@ type worker struct {
 	epoch, complete model.Epoch
 	orders          uint32
 	failed          bool
+	// seamed asks for the prints of the state that is loaded. opening holds those, and closing those of the state that is saved.
+	seamed           bool
+	opening, closing cellPrints
 
 	crossings, digests []byte
 	// kept are the blocks of unverified epochs, oldest first, in case one turns out to differ.
@@ -62,7 +65,7 @@ type keptEpoch struct {
 }
 
 func newWorker(programs *cell.Programs, send func(*journalpb.ReplayResult)) *worker {
-	w := &worker{programs: programs, send: send, byIndex: map[int]*workerSlice{}}
+	w := &worker{programs: programs, send: send, byIndex: map[int]*workerSlice{}, opening: cellPrints{}, closing: cellPrints{}}
 	w.matcher = newMatcher(func(in *model.Input) {
 		s := w.sliceOf(in.Cell)
 		s.set.Supply(in.Source, in.Seq, in.Body)
@@ -79,9 +82,13 @@ func (w *worker) take(order *journalpb.ReplayOrder) {
 		return
 	}
 	if err := w.obey(order); err != nil {
-		w.failed = true
-		w.send(&journalpb.ReplayResult{Error: err.Error()})
+		w.fail(err)
 	}
+}
+
+func (w *worker) fail(err error) {
+	w.failed = true
+	w.send(&journalpb.ReplayResult{Error: err.Error()})
 }
 
 func (w *worker) obey(order *journalpb.ReplayOrder) error {
@@ -115,8 +122,16 @@ func (w *worker) obey(order *journalpb.ReplayOrder) error {
 func (w *worker) setUp(setup *journalpb.ReplaySetup) error {
 	w.slicing, w.epoch, w.complete = slicing(setup.Split), model.Epoch(setup.From), model.Epoch(setup.From)
 	out := sink{crossing: func(in *model.Input) { w.crossings = in.Append(w.crossings) }, block: w.keep}
+	out.checkpoint = func(state []byte) {
+		if err := w.closing.add(state); err != nil {
+			w.fail(err)
+		}
+	}
 	for _, saved := range setup.Slices {
 		set, err := loadSet(saved.State, w.programs, out)
+		if err == nil && w.seamed {
+			err = w.opening.add(saved.State)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,156 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+const (
+	// workersPerStretch is about how many cores one stretch can keep busy. Nearly every
+	// seal waits for requests from the epoch before, so its cells cannot run far apart.
+	workersPerStretch = 4
+	// maxStretches bounds memory, as each stretch holds the state of the whole grid.
+	maxStretches = 8
+)
+
+// stretch is the epochs after one checkpoint, through the next cut, and what came of replaying them.
+type stretch struct {
+	from, through model.Epoch
+	// opening and closing are nil at an end that is not a cut.
+	opening, closing *seam
+	progress         func(verified model.Epoch)
+	done             chan struct{}
+
+	err                 error
+	verified            model.Epoch
+	hash                model.Hash
+	divergence          *reprisev1.Divergence
+	firstTime, lastTime model.Time
+}
+
+// chooseCuts returns the checkpoints that cut a replay into the most even stretches.
+func chooseCuts(ctx context.Context, whole *reader, options Options) ([]model.Epoch, error) {
+	wanted := min((options.Workers+workersPerStretch-1)/workersPerStretch, maxStretches)
+	// What a stretch derives is not known to be right until it is joined, so Carried must not see it.
+	if wanted < 2 || len(options.Command) > 0 || options.Carried != nil {
+		return nil, nil
+	}
+	checkpoints, err := whole.src.Checkpoints(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the checkpoints: %w", err)
+	}
+	checkpoints = slices.DeleteFunc(slices.Clone(checkpoints), func(e model.Epoch) bool { return e <= whole.from || e >= whole.through })
+	if len(checkpoints) < wanted {
+		return checkpoints, nil
+	}
+	var cuts []model.Epoch
+	for i := 1; i < wanted; i++ {
+		even := whole.from + (whole.through-whole.from)*model.Epoch(i)/model.Epoch(wanted)
+		distance := func(e model.Epoch) model.Epoch { return max(e, even) - min(e, even) }
+		cuts = append(cuts, slices.MinFunc(checkpoints, func(a, b model.Epoch) int { return cmp.Compare(distance(a), distance(b)) }))
+	}
+	return slices.Compact(cuts), nil
+}
+
+// relay replays stretches side by side. A stretch counts only once its checkpoint
+// is proved to be what the stretch before it derived, so the verdict is that of one
+// unbroken replay.
+type relay struct {
+	whole   *reader
+	options Options
+
+	mutex sync.Mutex
+	// reached holds the last verified epoch of each stretch, by its start. told never goes back.
+	reached map[model.Epoch]model.Epoch
+	told    uint64
+}
+
+func newRelay(whole *reader, options Options) *relay {
+	return &relay{whole: whole, options: options, reached: map[model.Epoch]model.Epoch{}}
+}
+
+func (r *relay) run(ctx context.Context, cuts []model.Epoch) (*Report, error) {
+	joined, broken := r.sideBySide(ctx, slices.Concat([]model.Epoch{r.whole.from}, cuts, []model.Epoch{r.whole.through}))
+	if broken {
+		// The next checkpoint is unusable, which says nothing about the journal. So go past it without a stop.
+		last := len(joined) - 1
+		rest, _ := r.sideBySide(ctx, []model.Epoch{joined[last].from, r.whole.through})
+		joined[last] = rest[0]
+	}
+	last := joined[len(joined)-1]
+	if last.err != nil {
+		return nil, last.err
+	}
+	return &Report{
+		From: r.whole.from, Through: r.whole.through, EpochsVerified: uint64(last.verified - r.whole.from),
+		LogicalTime: time.Duration(last.lastTime - joined[0].firstTime),
+		Hash:        last.hash, Stretches: len(joined), Divergence: last.divergence,
+	}, nil
+}
+
+// sideBySide replays the stretches between some epochs. It returns those that count,
+// up to the first with a divergence or an error, or else up to a cut that is broken.
+func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []*stretch, broken bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	for from := range r.reached {
+		if from >= bounds[0] {
+			delete(r.reached, from)
+		}
+	}
+	stretches := make([]*stretch, len(bounds)-1)
+	for i := range stretches {
+		s := &stretch{from: bounds[i], through: bounds[i+1], done: make(chan struct{})}
+		s.progress = func(verified model.Epoch) { r.tell(s.from, verified) }
+		stretches[i] = s
+		replay := func() {
+			defer close(s.done)
+			s.err = replayStretch(ctx, r.whole.span(s.from, s.through), r.options, s)
+		}
+		if i < len(stretches)-1 {
+			s.closing = newSeam()
+		}
+		if i > 0 {
+			s.opening = newSeam()
+		}
+		if len(stretches) == 1 {
+			replay()
+		} else {
+			running.Go(replay)
+		}
+	}
+	for i, s := range stretches {
+		<-s.done
+		if i > 0 && (s.err != nil || !join(stretches[i-1], s)) {
+			return stretches[:i], true
+		}
+		if s.err != nil || s.divergence != nil {
+			return stretches[:i+1], false
+		}
+	}
+	return stretches, false
+}
+
+func (r *relay) tell(from, verified model.Epoch) {
+	if r.options.Progress == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reached[from] = verified
+	var sum uint64
+	for from, verified := range r.reached {
+		sum += uint64(verified - from)
+	}
+	r.told = max(r.told, sum)
+	r.options.Progress(r.told, uint64(r.whole.through-r.whole.from))
+}

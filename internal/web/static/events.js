@@ -137,7 +137,9 @@ function inspect(/** @type {api.Place} */ { job, epoch, part = 0, index = 0 }) {
         body,
         h("pre", "", stoppedAt?.text),
         processes.length
-          ? processes.map((process) => processState(process, processes.length <= 4))
+          ? processes.map((process) =>
+              processState(process, processes.length <= 4 || /^(running|failed)$/.test(process.state ?? "")),
+            )
           : empty("No process was live."),
         nextProcess &&
           h(

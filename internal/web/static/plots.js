@@ -4,7 +4,7 @@ import { color, darkMode, empty, fill, h, muted } from "./dom.js";
 import { clock, count, measure, plural } from "./format.js";
 import { ticks } from "./lanes.js";
 import { spanOf } from "./timeline.js";
-import uPlot from "./vendor/uplot/uPlot.js";
+import uPlot from "./third_party/uplot/uPlot.js";
 
 const HEIGHT = 160;
 // Beyond this, an axis's range overflows.

@@ -1,0 +1,70 @@
+# Changing and watching a running cluster
+
+## One step per request
+
+A change such as "drain journal-2" takes seconds to hours, and the node that serves the request may be the one that goes.
+We considered a controller inside the control lane's leader, with the goal journaled. That is more state to recover and
+to simulate, for a thing that an operator is watching anyway. Instead `ChangeTopology` surveys the lanes, computes one
+step in a pure function (`internal/reshape`), saves it with a compare-and-swap on the version, and says what is still
+awaited. The CLI repeats it. Every request names an end state, so hedged and repeated ones are harmless, and the
+simulator drives the same function.
+
+The step is planned on the control leader's topology, not the gateway's. A node's founding topology took its semantics
+version from the executable, so after an upgrade the next `add-lane` would have switched the version unasked. The
+founding version is now in the file too, and the upgrade test adds a lane halfway.
+
+## What a moving lane needed
+
+Raft's side was there: add a learner, promote it, remove the old voter. Four things around it were not.
+
+- **A leader that is leaving.** It kept the lead until the newcomer voted. But clock samples, lane reports and gateways go
+  only to the wanted replicas, so seals and hashes would have waited for the whole copy. It now hands over at once.
+- **Freeing the disk.** Compacting the lane to its last entry needs no new record. But a node that later took the lane back
+  would have a snapshot that no archive segment ends at, and as leader would pass that hole on. So the log has a record
+  that drops a lane. A node writes it three epochs after the leader stops listing it.
+- **Founders that come back.** Founders with empty logs who hear only each other found the lane again, and after a drop they
+  are empty on purpose. We thought of forbidding a return. Instead the topology marks a lane as moved, and its replicas
+  then never start from nothing. `TestFoundersThatHaveLeftDoNotBeginTheLaneAgain` fails without the mark.
+- **A leaver that loses its disk.** Its peers wait to hear from it after a power cut, and it had no reason to run the lane.
+  The topology names the last leaver, which starts an empty replica until it is let go.
+
+## Who is there
+
+Workers do not listen, and most talk to few journal nodes, so they cannot be asked. Each node sends its status to the
+control replicas every 2 s. The answer carries a newer topology, or the news that the node is removed. Journal nodes are
+asked directly, since their status is most wanted when there is no majority.
+
+Certificates are refused by a list in the topology. A revocation list in TLS would not end open connections, and would
+need the authority's key on a node.
+
+A leader's view of its peers is half a second old, and a worker's status up to five. So `may-stop` trusts neither: it
+asks each journal node, and waits until an epoch that began afterwards is verified.
+
+## What the runs found
+
+| Run | Result |
+|---|---|
+| 200 simulated seeds with an operator among the faults | 2 made no progress. Lane 0 had moved to three other nodes, and the simulated client, like the agent, never asked for the topology. Agents now ask each second. |
+| 2,000 such seeds afterwards | No violation. |
+| All three journal nodes replaced under a light load, one of them dead | Every message delivered once and in order; the longest wait for an acknowledgement 58 and 61 ms in two runs. |
+| Rolling upgrade to a build with semantics 2, same load | Longest wait 121 ms. |
+| `corvane.json` for 35 s, with a lane and a worker added, a worker and a journal node replaced, and then a rolling restart | The first run failed. Peers refused the removed node's reads of history as unauthenticated, and in the 2 s before it stopped it passed that final code to a client. With `unavailable`, all six checks pass. Replacing the worker took 17 s and the journal node 11 s. The longest route took 385 ms, on 32 cores with a load average over 50. |
+
+In the last run the clock ended during the restarts. We have not timed a move of an hour's log, which is about 100 GB.
+
+## The scrub
+
+Damage in old segments was found only by a read. Two disks could then lose the same entry years apart. The scrub just
+reads every entry through the usual path, which already fetches what it cannot read. Checking files in the log's own
+package would be faster, but would be a second way to decide what is damaged. At 8 MiB/s it does not keep up with
+Corvane's 27 MB/s, and need not: what is compacted has been read back from the archive.
+
+## Three replica tests, looked at again
+
+Each had been changed after it failed.
+
+| Change | Finding |
+|---|---|
+| Chaos counts a never-written disk as stale | **Weaker, and it hides a real limit.** Under the old rule 1 seed of 1,500 fails (655; seed 2367 no longer does). One replica has never got an entry, a second is wiped, and the lane refuses to start though only one disk was lost. Nothing is lost. On disk this is the same as two wipes, so going on by itself would give up detecting those. The limit stays, and a test now pins the refusal, its message, and that the override loses nothing. |
+| The repair test damages fixed offsets | **Stricter in its assertion, narrower in its damage.** The random flips pass on 300 seeds of 300; in 17, node 1 needed no patch, which the old assertion took for a failure. The random version is back beside it. |
+| Replacement settles before the power cut | **Weaker.** Cut at the instant that the leader applies the last removal, 300 seeds of 300 wait for the node that has just left: no disk has the new commit index yet. That is the cold-start rule at work, and is safe. It would have been a real fault had we deleted the lane or removed the node at that instant, so both now wait for later epochs. A new test cuts the power there. |

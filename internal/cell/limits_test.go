@@ -291,3 +291,21 @@ def main(args):
 		t.Errorf("ending took %d fuel with 2 processes, and %d with 2000", few, many)
 	}
 }
+
+// A lane refuses a longer body, and a worker whose input is refused stops.
+func TestNoProgramMakesACrossingThatALaneRefuses(t *testing.T) {
+	for name, body := range map[string]string{
+		"bookings":    "avoid = ['p/' + ('%d' % (1000 + i)) + 'x' * 249 for i in range(256)]\n    for _ in range(600):\n        book('quantum', 1, avoid=avoid, wait=False)",
+		"messages":    "send(pid(1, 0), 'x' * 4000000)\n    send(pid(1, 0), 'x' * 16000000)",
+		"a result":    "return 'x' * 17000000",
+		"a traceback": "fail('x' * 17000000)",
+	} {
+		l := started(t, "def main(args):\n    "+body, &reprisev1.JobSpec{Parts: 2, Millicores: 1000})
+		l.outcome(1 << 40)
+		for _, in := range l.crossings {
+			if len(in.Body) > model.MaxBody {
+				t.Errorf("%s: a crossing of %d bytes", name, len(in.Body))
+			}
+		}
+	}
+}

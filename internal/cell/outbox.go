@@ -3,6 +3,8 @@ package cell
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -15,6 +17,8 @@ type outbox struct {
 	parcels  []parcel
 	requests []*journalpb.Request
 	streams  []stream
+	// requestBytes is the encoded size of requests.
+	requestBytes int
 	// requestCauses, like a parcel's causes, is empty unless the cell is observed.
 	requestCauses []*Cause
 }
@@ -53,10 +57,11 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 
 // tell adds a request to the next crossing to the grid.
 func (c *Cell) tell(request *journalpb.Request) {
-	if len(c.requests) == maxRequests {
+	if len(c.requests) == maxRequests || c.requestBytes >= maxCrossingBytes {
 		c.flushRequests(false)
 	}
 	c.spend(fuelRequest)
+	c.requestBytes += proto.Size(request)
 	c.requests, c.requestCauses = append(c.requests, request), c.withCause(c.requestCauses)
 }
 
@@ -78,7 +83,7 @@ func (c *Cell) flushRequests(last bool) {
 	if len(c.requests) > 0 {
 		c.detail.Contents = c.requestCauses
 		c.cross(model.Grid, model.Marshal(&journalpb.Requests{Requests: c.requests}), last)
-		c.requests, c.requestCauses = nil, nil
+		c.requests, c.requestCauses, c.requestBytes = nil, nil, 0
 	}
 }
 

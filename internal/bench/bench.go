@@ -113,7 +113,7 @@ func (r *run) offer(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.meter = &meter{api: api, nodes: map[string]*metered{}}
+	r.meter = &meter{api: api.RetryingFor(clusterWait), nodes: map[string]*metered{}}
 	r.evidence = check.Evidence{Plan: plan, NodeFaults: r.NodeFaults || r.OutsideFaults, Logs: api.Logs}
 	r.say("submitting the first jobs")
 	r.evidence.Outcome, err = generator.Run(ctx, load.Hooks{Ready: r.checkpoint, Running: r.accompany})

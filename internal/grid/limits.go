@@ -23,7 +23,7 @@ const (
 	maxLiveJobs     = 1 << 20
 	maxName         = 256
 	maxNames        = 1024
-	maxAgentDevices = 4096
+	maxAgentDevices = 16_384
 	maxDetail       = 16 << 10
 	maxJobFaults    = 256
 

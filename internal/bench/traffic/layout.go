@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -20,6 +21,10 @@ const (
 	crossingByteSeconds = 16e-9 // in fuel, which also limits a part
 	// processBytes estimates a process's memory besides its state.
 	processBytes = 4096
+	// A part has room for the messages of openRoutes, at messageBytes each besides the payload.
+	openRoutes, messageBytes = 8, 256
+	// A part tells all its processes of a fault, and saves them, before it takes its next input.
+	partProcesses = 32_768
 	// A class whose whole windows would leave more than gapShare of its devices' time
 	// in gaps also takes gaps, down to shortestGapMS.
 	gapShare      = 0.01
@@ -42,8 +47,9 @@ func layOut(w *workload.Workload, c *workload.Class) Layout {
 		best.group = 1
 	}
 	largestGroup := best.group
+	best.Parts = min(fewestParts(c), max(c.Processes/largestGroup, 1), model.MaxParts)
 	if least := best.peakCores(w, c); least > wholeCores {
-		for parts := 2; parts <= min(c.Processes, model.MaxParts) && least > partCores; parts++ {
+		for parts := best.Parts + 1; parts <= min(c.Processes, model.MaxParts) && least > partCores; parts++ {
 			for group := largestGroup; group > 0; group-- {
 				l := Layout{Parts: parts, group: group}
 				if cores := l.peakCores(w, c); parts*group <= c.Processes && cores < worthwhile*least {
@@ -52,12 +58,27 @@ func layOut(w *workload.Workload, c *workload.Class) Layout {
 			}
 		}
 	}
-	best.memoryMiB = uint32(256 + 2*c.Processes/best.Parts*(c.StateBytes+processBytes)>>20)
+	inFlight := (c.Fanout + 1) * (c.MessageBytes + messageBytes) * openRoutes
+	waiting, size := w.PeakBacklog(c)
+	// Only half of a part's memory may hold inputs that wait.
+	memory := 2*stateBytes(c)/best.Parts + inFlight + 2*waiting*(size+messageBytes)
+	best.memoryMiB = uint32(min(cell.DefaultMemoryMiB+memory>>20, cell.MaxMemoryMiB))
 	// A window that is cut short leaves a gap of half its length on average.
 	if c.WindowMS > shortestGapMS && float64(c.WindowMS)/2000*w.InterruptionsPerS(c) > gapShare {
 		best.gapMS = shortestGapMS
 	}
 	return best
+}
+
+func stateBytes(c *workload.Class) int { return c.Processes * (c.StateBytes + processBytes) }
+
+// fewestParts returns the parts that a job needs whatever its load.
+func fewestParts(c *workload.Class) int {
+	parts := 1 + stateBytes(c)/(cell.MaxMemoryMiB<<20/2)
+	if c.Shape == workload.Wide || c.Shape == workload.Stream { // their routes cross at most twice
+		parts = max(parts, 1+c.Processes/partProcesses)
+	}
+	return parts
 }
 
 // share returns the part of its job's messages that a process handles.

@@ -54,6 +54,27 @@ func (w *Workload) InterruptionsPerS(c *Class) (rate float64) {
 	return rate
 }
 
+// PeakBacklog estimates the most inputs or calls that wait in one job of a class,
+// after a hold or a burst, and gives the size of the largest.
+func (w *Workload) PeakBacklog(c *Class) (inputs, bytes int) {
+	seconds := 0.0
+	for _, e := range w.Events {
+		if e.Kind == Hold || e.Kind == Burst {
+			seconds += e.ForS
+		}
+	}
+	bytes = c.MessageBytes
+	for _, p := range c.Pools {
+		bytes = max(bytes, p.ResultBytes)
+	}
+	for _, caller := range w.Classes {
+		if c.Shape == Service && caller.Linked {
+			bytes = max(bytes, caller.MessageBytes)
+		}
+	}
+	return int(seconds * w.PeakMessagesPerS(c) / float64(c.RouteMessages())), bytes
+}
+
 // Zipf returns the share of each of n ranks, with weight 1/rank^skew.
 func Zipf(n int, skew float64) []float64 {
 	shares, total := make([]float64, n), 0.0

@@ -139,6 +139,7 @@ func (f *Follower) chunkAnswered(m *meshpb.OfferReply) bool {
 	if seq := m.Id - a.source; m.Status == meshpb.OfferReply_STATUS_SAVED && seq > a.acked {
 		a.acked, a.sent, a.progressed = seq, max(a.sent, seq), f.env.Uptime()
 		a.resendAt = a.progressed + uploadResend
+		f.sendChunks(a, a.progressed) // or a large state would get only one window for each tick
 	}
 	return true
 }

@@ -60,3 +60,7 @@ type Env interface {
 	Rand() *rand.Rand
 	Log() *slog.Logger
 }
+
+// OnBeat sends msg to the actor itself at the next multiple of period in the
+// node's uptime. Actors that tick this way share their wake-ups and packets.
+func OnBeat(env Env, period time.Duration, msg any) { env.After(period-env.Uptime()%period, msg) }

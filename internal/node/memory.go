@@ -13,6 +13,9 @@ import (
 // would collect a small heap many times a second.
 const headroomBytes = 192 << 20
 
+// leastPercent halves how often a large heap is marked, which slows every route while it lasts.
+const leastPercent = 200
+
 // PaceCollector keeps that headroom until the context ends, unless GOGC is set.
 func PaceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
@@ -30,7 +33,7 @@ func PaceCollector(ctx context.Context) {
 		}
 		metrics.Read(live)
 		// A heap that is still small may be about to grow, so it gets less.
-		next := int(min(max(100, 100*headroomBytes/max(live[0].Value.Uint64(), smallestHeap)), 500))
+		next := int(min(max(leastPercent, 100*headroomBytes/max(live[0].Value.Uint64(), smallestHeap)), 500))
 		if next != percent {
 			percent = next
 			debug.SetGCPercent(percent)

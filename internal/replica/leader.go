@@ -13,8 +13,8 @@ import (
 const (
 	busyBeat  = 40 * time.Millisecond
 	quietBeat = 200 * time.Millisecond
-	// busyProposals between two heartbeats make a lane busy for busyFor.
-	busyProposals = 3
+	// busyProposals within busyFor make a lane busy for that long. The seals of an idle cluster stay below it.
+	busyProposals = 10
 	busyFor       = time.Second
 
 	handoverTimeout = 200 * time.Millisecond
@@ -30,7 +30,8 @@ type leadership struct {
 	pendingBytes int
 
 	beatAt, busyUntil time.Duration
-	proposals         int    // since the last heartbeat
+	countedFrom       time.Duration
+	proposals         int    // since countedFrom
 	beatCommit        uint64 // the commit index at the last heartbeat
 	changeIndex       uint64 // of its latest change of members
 
@@ -109,12 +110,15 @@ func (g *Group) checkLeadership() {
 	if lead.proposals >= busyProposals {
 		lead.busyUntil = g.now + busyFor
 	}
+	if lead.proposals >= busyProposals || g.now >= lead.countedFrom+busyFor {
+		lead.proposals, lead.countedFrom = 0, g.now
+	}
 	interval := quietBeat
 	if g.now < lead.busyUntil {
 		interval = busyBeat
 	}
 	// A node's lanes beat at the same moments, and so share their wake-ups and packets.
-	lead.proposals, lead.beatAt = 0, g.now.Truncate(interval)+interval
+	lead.beatAt = g.now.Truncate(interval)+interval
 	g.wakeBy(lead.beatAt)
 	g.command(raftpb.MsgBeat)
 	g.retrySnapshots()

@@ -44,7 +44,7 @@ type tick struct{}
 func New(env actor.Env, store *telemetry.Store) *Host {
 	h := &Host{env: env, telemetry: store.Writer()}
 	h.follower = follower.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
-	env.After(follower.TickEvery, tick{})
+	actor.OnBeat(env, follower.TickEvery, tick{})
 	return h
 }
 
@@ -64,7 +64,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case tick:
 		h.tick()
-		h.env.After(follower.TickEvery, tick{})
+		actor.OnBeat(h.env, follower.TickEvery, tick{})
 	case lane.Leadership:
 		h.leader = m.Leader
 	case lane.BarrierPassed:

@@ -160,7 +160,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		if l.ID == model.ControlLane {
 			l.toControlReplicas(from.Port, &meshpb.ClockSample{Now: int64(l.env.Now())})
 		}
-		l.env.After(slowTickEvery, slowTick{})
+		actor.OnBeat(l.env, slowTickEvery, slowTick{})
 	case *journalpb.Topology:
 		l.adopt(m)
 	case *feedRead:

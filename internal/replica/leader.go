@@ -118,7 +118,7 @@ func (g *Group) checkLeadership() {
 		interval = busyBeat
 	}
 	// A node's lanes beat at the same moments, and so share their wake-ups and packets.
-	lead.beatAt = g.now.Truncate(interval)+interval
+	lead.beatAt = g.now.Truncate(interval) + interval
 	g.wakeBy(lead.beatAt)
 	g.command(raftpb.MsgBeat)
 	g.retrySnapshots()

@@ -9,6 +9,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -231,14 +232,38 @@ func (a *Archive) createMessage(ctx context.Context, key string, msg, stored pro
 	defer cancel()
 	data := model.Marshal(msg)
 	data = binary.LittleEndian.AppendUint32(data, index.Checksum(data))
-	err := a.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: contentType, IfNotExist: true})
-	if err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition {
+	if err := a.createWhole(ctx, key, data); err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition {
 		return err
 	}
 	if err := a.sync(key); err != nil {
 		return err
 	}
 	return readMessage(ctx, a.bucket, key, stored)
+}
+
+// createWhole syncs an object in a folder before it gets its name. Fileblob only renames, so a
+// power cut could leave an empty object, which would count as damaged and could never be replaced.
+func (a *Archive) createWhole(ctx context.Context, key string, data []byte) error {
+	ctx, discard := context.WithCancel(ctx)
+	defer discard()
+	var temporary *os.File
+	object, err := a.bucket.NewWriter(ctx, key, &blob.WriterOptions{
+		ContentType: contentType, IfNotExist: true, MaxConcurrency: 1,
+		BeforeWrite: func(as func(any) bool) error {
+			as(&temporary)
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if _, err = object.Write(data); err == nil && a.folder != "" {
+		err = temporary.Sync()
+	}
+	if err != nil {
+		discard()
+	}
+	return cmp.Or(err, object.Close())
 }
 
 const contentType = "application/octet-stream"

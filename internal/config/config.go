@@ -16,6 +16,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/lane"
 	"github.com/reprise-grid/reprise/internal/model"
 )
@@ -39,6 +40,8 @@ type Cluster struct {
 	CheckpointEvery Duration `toml:"checkpoint_every,omitempty"`
 	// TelemetryMiB bounds each node's cache of records; 0 means the default.
 	TelemetryMiB int64 `toml:"telemetry_mib,omitempty"`
+	// NodeMemoryMiB is what each node may use; 0 means a share of its machine.
+	NodeMemoryMiB int64 `toml:"node_memory_mib,omitempty"`
 	// Archive is a folder or a URL. Without one, the journal stays on the nodes' disks.
 	Archive string `toml:"archive,omitempty"`
 	// KeepLocal is how long journal nodes keep what is archived; 0 means the default.
@@ -125,7 +128,7 @@ func (c *Cluster) Save() error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.Path(), text, 0o644)
+	return disk.WritePath(c.Path(), text, 0o644)
 }
 
 func (c *Cluster) validate() error {
@@ -141,6 +144,8 @@ func (c *Cluster) validate() error {
 		return fmt.Errorf("workers is %d; every cell runs on two, so at least 2 are needed", c.Workers)
 	case c.Epoch != 0 && (c.Epoch < Duration(time.Millisecond) || c.Epoch > Duration(250*time.Millisecond)):
 		return errors.New("epoch must be from 1ms to 250ms")
+	case c.NodeMemoryMiB != 0 && (c.NodeMemoryMiB < 1<<10 || c.NodeMemoryMiB > 1<<30):
+		return fmt.Errorf("node_memory_mib is %d; it must be from 1024 to 1073741824, or left out", c.NodeMemoryMiB)
 	case c.CheckpointEvery < 0 || c.TelemetryMiB < 0 || c.KeepLocal < 0 || c.ScrubEvery < 0:
 		return errors.New("checkpoint_every, telemetry_mib, keep_local and scrub_every cannot be negative")
 	}

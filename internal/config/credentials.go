@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/pki"
 )
@@ -34,8 +35,8 @@ func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
 
 func (c *Cluster) writePair(name string, pair pki.Pair) error {
 	return errors.Join(
-		os.WriteFile(c.credential(name+".crt"), pair.Cert, 0o644),
-		os.WriteFile(c.credential(name+".key"), pair.Key, 0o600),
+		disk.WritePath(c.credential(name+".crt"), pair.Cert, 0o644),
+		disk.WritePath(c.credential(name+".key"), pair.Key, 0o600),
 	)
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/pki"
 )
@@ -31,7 +32,7 @@ func Found(dir string, c *Cluster, providers []string) error {
 	if err := c.validate(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(c.Resolve(c.Credentials), 0o700); err != nil {
+	if err := disk.MakeDir(c.Resolve(c.Credentials)); err != nil {
 		return err
 	}
 	clientConfig, err := c.makeKeys()
@@ -64,7 +65,7 @@ func (c *Cluster) makeKeys() (config client.Config, err error) {
 	if err != nil {
 		return config, err
 	}
-	if err := os.WriteFile(c.credential(signingKeyFile), text, 0o600); err != nil {
+	if err := disk.WritePath(c.credential(signingKeyFile), text, 0o600); err != nil {
 		return config, err
 	}
 	key, err := c.SigningKey()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/lane"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -114,7 +115,7 @@ func (c *Cluster) AddJournal(j Journal) error {
 	}
 	_, err = fmt.Fprintf(file, "\n%s", table)
 	c.Journals = grown.Journals
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // removedEnding marks, in the credentials folder, a name that cannot be used again.
@@ -122,7 +123,7 @@ const removedEnding = "removed"
 
 // Retire deletes a removed node's credentials, and leaves a mark in their place.
 func (c *Cluster) Retire(id model.NodeID) error {
-	if err := os.WriteFile(c.credential(id.String()+"."+removedEnding), nil, 0o644); err != nil {
+	if err := disk.WritePath(c.credential(id.String()+"."+removedEnding), nil, 0o644); err != nil {
 		return err
 	}
 	for _, name := range CredentialFiles(id) {

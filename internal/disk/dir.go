@@ -26,7 +26,7 @@ type Dir struct {
 
 // OpenDir creates the folder if need be, and locks it until Close or the end of the process.
 func OpenDir(name string) (*Dir, error) {
-	if err := makeDurableDir(filepath.Clean(name)); err != nil {
+	if err := MakeDir(name); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(name)
@@ -46,19 +46,30 @@ func OpenDir(name string) (*Dir, error) {
 	return &Dir{root: root, lock: lock}, nil
 }
 
-// makeDurableDir is os.MkdirAll that also syncs the entry of each folder that it makes.
-func makeDurableDir(name string) error {
+// MakeDir is os.MkdirAll that also syncs the entry of each folder that it makes.
+func MakeDir(name string) error {
+	name = filepath.Clean(name)
 	if _, err := os.Stat(name); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(name)
-	if err := makeDurableDir(parent); err != nil {
+	if err := MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(name, 0o700); err != nil {
 		return err
 	}
 	return syncAndClose(os.Open(parent))
+}
+
+// WritePath is os.WriteFile for a file that must outlive a power cut, such as a key.
+func WritePath(name string, data []byte, mode fs.FileMode) error {
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, syncAndClose(f, nil), syncAndClose(os.Open(filepath.Dir(name))))
 }
 
 func syncAndClose(f *os.File, err error) error {

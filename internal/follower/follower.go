@@ -17,7 +17,7 @@ const (
 	TickEvery = 250 * time.Millisecond
 	// renewEvery keeps a subscription alive. The replica answers each renewal,
 	// so a lost feed message is noticed within this time even on a quiet lane.
-	renewEvery = 500 * time.Millisecond
+	renewEvery = 450 * time.Millisecond
 	// rewindGap spaces out requests to start the feed again.
 	rewindGap = 20 * time.Millisecond
 )
@@ -172,6 +172,9 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))
 	f.News.Checkpoint = max(f.News.Checkpoint, model.Epoch(m.CheckpointEpoch))
 	f.News.Settled = max(f.News.Settled, model.Epoch(m.SettledEpoch))
+	if len(m.States) > 0 {
+		f.uploads.agreed = m.States
+	}
 	switch {
 	case m.Gone:
 		f.begin()
@@ -184,8 +187,9 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 	}
 	f.next = m.Next
 	f.received += uint64(len(m.Inputs))
-	indexes := m.SealIndexes
-	for in := range model.Inputs(m.Inputs) {
+	indexes, unread := m.SealIndexes, m.Inputs
+	for in, packed := range model.Inputs(m.Inputs) {
+		unread = unread[len(packed):]
 		switch {
 		case in.Kind == model.KindSeal || in.Kind == model.KindMarker:
 			if err := f.advance(in, indexes[0]); err != nil {
@@ -204,7 +208,7 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 			return nil
 		}
 	}
-	return nil
+	return model.Validate(unread)
 }
 
 func (f *Follower) advance(in *model.Input, index uint64) error {

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -25,8 +27,6 @@ const (
 	// under a new source, well within the time that a lane remembers it.
 	uploadResend  = time.Second
 	uploadRestart = time.Minute
-	// heldCheckpoints bounds those that wait to be verified or uploaded.
-	heldCheckpoints = 2
 )
 
 // uploads holds a copy's checkpoints until the lane has them.
@@ -35,11 +35,14 @@ type uploads struct {
 	cuts   []checkpoint
 	saved  []checkpoint
 	active *upload
+	// agreed are the digests that the lane has journaled. This copy's own may be wrong.
+	agreed []*journalpb.StateDigest
 }
 
 type checkpoint struct {
 	epoch       model.Epoch
 	resumeIndex uint64
+	digest      uint64
 	pieces      [][]byte
 }
 
@@ -65,20 +68,36 @@ func (u *uploads) savedThrough() model.Epoch {
 
 // AddCheckpoint takes the machine's state at the next epoch that asked for one.
 func (f *Follower) AddCheckpoint(state *journalpb.ShardCheckpoint) {
+	f.AddHashedCheckpoint(state, xxhash.Sum64(state.State))
+}
+
+// AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state.
+// Without the state itself, the checkpoint is compared but never uploaded.
+func (f *Follower) AddHashedCheckpoint(state *journalpb.ShardCheckpoint, stateHash uint64) {
 	u := &f.uploads
 	c := u.cuts[0]
-	c.pieces = encode(state)
-	u.cuts, u.saved = u.cuts[1:], append(u.saved, c)
-	if len(u.saved) > heldCheckpoints {
+	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
+	digest, hash := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, xxhash.NewWithSeed(stateHash)
+	_, _ = hash.Write(state.Outbox)
+	c.digest = hash.Sum64()
+	binary.BigEndian.PutUint64(digest.Digest[:], c.digest)
+	f.AddDigest(digest)
+	if u.cuts = u.cuts[1:]; state.State != nil {
+		c.pieces = encode(state)
+		u.saved = append(u.saved, c)
+	}
+	if len(u.saved) > ledger.HeldCheckpoints {
 		u.saved = slices.Delete(u.saved, 0, 1)
 	}
-	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
-	digest, hash := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, xxhash.New()
-	for _, piece := range c.pieces {
-		_, _ = hash.Write(piece)
-	}
-	hash.Sum(digest.Digest[:0])
-	f.AddDigest(digest)
+}
+
+// StateOf returns what a report's digest of StateCell says about a shard.
+func StateOf(shard int, d model.CellDigest) *journalpb.StateDigest {
+	return &journalpb.StateDigest{Shard: uint32(shard), Epoch: uint64(d.Epoch), Digest: binary.BigEndian.Uint64(d.Digest[:])}
+}
+
+func (u *uploads) isAgreed(c checkpoint) bool {
+	return slices.ContainsFunc(u.agreed, func(s *journalpb.StateDigest) bool { return s.Epoch == uint64(c.epoch) && s.Digest == c.digest })
 }
 
 // encode returns a checkpoint's encoding in chunks, without copying its state.
@@ -93,7 +112,7 @@ func encode(c *journalpb.ShardCheckpoint) (pieces [][]byte) {
 
 // Upload moves checkpoints into the lane, at a pace that spreads them out. Only
 // the keeper of a shard sends, but every copy is ready to take over. A checkpoint
-// is sent once two copies agree on it, and if its epoch is at most safe.
+// is sent once the lane has journaled its very digest, and if its epoch is at most safe.
 func (f *Follower) Upload(keeper bool, safe model.Epoch) {
 	u := &f.uploads
 	u.saved = slices.DeleteFunc(u.saved, func(c checkpoint) bool { return c.epoch <= f.News.Checkpoint })
@@ -101,10 +120,10 @@ func (f *Follower) Upload(keeper bool, safe model.Epoch) {
 	if a := u.active; a != nil && (!keeper || a.epoch <= f.News.Checkpoint || now > a.progressed+uploadRestart) {
 		u.active = nil
 	}
-	if u.active == nil && keeper && len(u.saved) > 0 && u.saved[0].epoch <= min(safe, f.News.Verified, f.reporter.acked) {
+	if at := slices.IndexFunc(u.saved, u.isAgreed); u.active == nil && keeper && at >= 0 && u.saved[at].epoch <= safe {
 		u.active = &upload{
-			checkpoint: u.saved[0], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
-			total: uint64(len(u.saved[0].pieces)), began: now, progressed: now,
+			checkpoint: u.saved[at], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
+			total: uint64(len(u.saved[at].pieces)), began: now, progressed: now,
 		}
 	}
 	if u.active != nil {

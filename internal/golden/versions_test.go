@@ -66,6 +66,15 @@ func TestANodeStopsAtLaterSemantics(t *testing.T) {
 	}))
 }
 
+func TestANodeStopsAtALaterTopology(t *testing.T) {
+	wantRefusal(t, "a topology file", runJournalNode(t, func(_ *nodetest.Cluster, folder string) {
+		dir, err := disk.OpenDir(folder)
+		must(t, err)
+		defer dir.Close()
+		must(t, journalnode.SaveTopology(dir, &journalpb.Topology{Format: future}))
+	}))
+}
+
 func TestANodeStopsAtALaterLogFormat(t *testing.T) {
 	segment, err := os.ReadFile(filepath.Join(open(t, current).folder, wal.Dir, "000000000001.log"))
 	must(t, err)
@@ -102,6 +111,14 @@ func TestEveryReaderRefusesLaterVersions(t *testing.T) {
 	wantRefusal(t, "the grid's checkpoint", err)
 	marker := model.Seal{Epoch: 1, Lanes: 1, Semantics: future}.Input(model.KindMarker)
 	wantRefusal(t, "a data lane's marker", ledger.New(1).Apply(1, marker.Append(nil)))
+	for what, in := range map[string]model.Input{
+		"an input":   {Kind: future},
+		"a topology": {Kind: model.KindTopology, Body: model.Marshal(&journalpb.Topology{Format: future})},
+	} {
+		wantRefusal(t, what, ledger.New(0).Apply(1, in.Append(nil)))
+	}
+	_, err = ledger.Load(1, model.Marshal(&journalpb.LaneState{Format: future}))
+	wantRefusal(t, "a lane's state", err)
 	loadShard := func(state proto.Message) error {
 		_, err := shard.Load(model.Marshal(state), new(cell.Programs), new(outputs))
 		return err

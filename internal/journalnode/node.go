@@ -43,12 +43,16 @@ type Node struct {
 
 // Open reads the node's disk. Spawning Start at PortMain then runs the node.
 func Open(cfg Config) (*Node, error) {
+	saved, err := LoadTopology(cfg.Disk)
+	if err != nil {
+		return nil, err
+	}
 	log, err := wal.Open(cfg.Disk, cfg.Log)
 	if err != nil {
 		return nil, fmt.Errorf("opening the journal: %w", err)
 	}
 	n := &Node{cfg: cfg, log: log, topology: cfg.Topology, views: map[model.LaneID]*lane.View{}}
-	if saved := LoadTopology(cfg.Disk); saved.GetVersion() > cfg.Topology.Version {
+	if saved.GetVersion() > cfg.Topology.Version {
 		n.topology = saved
 	}
 	return n, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/gridhost"
 	"github.com/reprise-grid/reprise/internal/lane"
+	"github.com/reprise-grid/reprise/internal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/telemetry"
 	"github.com/reprise-grid/reprise/internal/wal"
@@ -148,10 +149,11 @@ func SaveTopology(fs disk.FS, topology *journalpb.Topology) error {
 }
 
 // LoadTopology returns what SaveTopology saved, or nil if the file is missing or damaged: peers have it too.
-func LoadTopology(fs disk.FS) *journalpb.Topology {
+// The only error is for one of a later release.
+func LoadTopology(fs disk.FS) (*journalpb.Topology, error) {
 	var topology journalpb.Topology
 	if saved, err := disk.ReadChecked(fs, topologyFile); err != nil || proto.Unmarshal(saved, &topology) != nil {
-		return nil
+		return nil, nil
 	}
-	return &topology
+	return &topology, ledger.CheckTopology(&topology)
 }

@@ -38,6 +38,8 @@ type subscriber struct {
 	out *meshpb.Feed
 	// usual is a recent size of out, which spares the next one from growing.
 	usual int
+	// stateEpoch is that of the latest agreed checkpoint that it has been told of.
+	stateEpoch uint64
 	// owed says that a renewal awaits its answer.
 	live, reading, owed bool
 }
@@ -200,6 +202,9 @@ func (l *Lane) sendFeed(s *subscriber) {
 	out.Session, out.Attempt = s.session, s.attempt
 	out.VerifiedEpoch, out.SettledEpoch = uint64(l.ledger.Verified), uint64(l.ledger.Seal.Settled)
 	out.CheckpointEpoch = l.ledger.Checkpoints[s.shard].GetEpoch()
+	if states := l.ledger.States[s.shard]; len(states) > 0 && (s.owed || states[len(states)-1].Epoch != s.stateEpoch) {
+		out.States, s.stateEpoch = states, states[len(states)-1].Epoch
+	}
 	s.usual = (s.usual + min(2*len(out.Inputs), feedBytes/16)) / 2
 	s.out, s.owed = &meshpb.Feed{From: out.Next, Next: out.Next}, false
 	if s.sent += uint64(len(out.Inputs)); s.sent >= s.limit {

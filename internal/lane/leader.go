@@ -89,7 +89,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 			l.held.expire(l.env.Uptime())
 			l.verifier.expire()
 			l.duties.tick()
-			l.env.After(leaderTickEvery, m)
+			actor.OnBeat(l.env, leaderTickEvery, m)
 		}
 	case *meshpb.Report:
 		if l.mayRunCopies(from.Node) {
@@ -142,6 +142,10 @@ func (l *leader) beginEpoch(seal model.Seal, packed []byte) {
 	l.entry = append(l.entry, packed...)
 	l.epoch = seal.Epoch
 	l.streams.Advance(seal)
+	// The most decisions and the largest input together would pass the log's limit on an entry.
+	if len(l.entry) >= entryBytes {
+		l.propose()
+	}
 	l.retryHeld()
 	l.propose()
 }

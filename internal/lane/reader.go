@@ -3,6 +3,7 @@ package lane
 import (
 	"errors"
 	"fmt"
+	"path"
 
 	"google.golang.org/protobuf/proto"
 
@@ -81,15 +82,17 @@ func (r *reader) sendChunk(to actor.Addr, m *meshpb.GetChunk) {
 	}
 }
 
-// ForgetLedger deletes the saved ledger of a lane that has left the node.
+// ForgetLedger deletes a lane's saved ledger, if it has one.
 func ForgetLedger(fs disk.FS, lane model.LaneID) {
-	_ = fs.Remove(ledgerFile(lane)) // There may be none, and one that stays is passed over.
+	if name := ledgerFile(lane); fs.Remove(name) == nil {
+		_ = fs.SyncDir(path.Dir(name)) // A disk that fails here takes no new entries either.
+	}
 }
 
 func ledgerFile(lane model.LaneID) string { return fmt.Sprintf("ledgers/lane-%d", lane) }
 
 // loadLedger returns the newest ledger that the log can carry on from. The
-// saved file is only a shortcut, so one that is damaged or does not fit is passed over.
+// saved file is only a shortcut, so one that is damaged is passed over, and one that does not fit is deleted.
 func (l *Lane) loadLedger() *ledger.Ledger {
 	snapshot := l.Log.Snapshot(l.ID)
 	if file, err := disk.ReadChecked(l.Disk, ledgerFile(l.ID)); err == nil {
@@ -97,6 +100,8 @@ func (l *Lane) loadLedger() *ledger.Ledger {
 		if err == nil && saved.Index >= snapshot.Index && saved.Index <= min(l.Log.State(l.ID).Commit, l.Log.Last(l.ID)) {
 			return saved
 		}
+		// After the override the log may reach that index again, with other entries.
+		ForgetLedger(l.Disk, l.ID)
 	}
 	restored, err := ledger.Load(l.ID, snapshot.Data)
 	if err != nil {

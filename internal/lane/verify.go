@@ -98,8 +98,13 @@ func (l *leader) journalDigests() {
 		return
 	}
 	var cells []model.CellDigest
-	for _, s := range v.shards {
-		cells = append(cells, s.Between(v.journaled, through)...)
+	var states []*journalpb.StateDigest
+	for shard, s := range v.shards {
+		for _, d := range s.Between(v.journaled, through) {
+			if cells = append(cells, d); d.Cell == follower.StateCell {
+				states = append(states, follower.StateOf(shard, d))
+			}
+		}
 	}
 	sent := make([]uint64, through-v.journaled)
 	cells = slices.DeleteFunc(cells, func(d model.CellDigest) bool {
@@ -111,6 +116,7 @@ func (l *leader) journalDigests() {
 	slices.SortFunc(cells, model.CompareDigests)
 	l.record(model.KindDigests, &journalpb.Digests{
 		FromEpoch: uint64(v.journaled + 1), ThroughEpoch: uint64(through), Cells: model.AppendDigests(nil, cells...), Sent: sent,
+		States: states,
 	})
 	v.journaled, v.nextAt = through, l.env.Uptime()+digestsGap
 }

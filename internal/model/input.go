@@ -112,7 +112,9 @@ var ErrMalformed = errors.New("malformed packed data")
 // Read unpacks the first input of buf and returns its packed size. The body aliases buf.
 func (in *Input) Read(buf []byte) (int, error) {
 	r := reader{buf: buf}
-	in.Kind = Kind(r.byte())
+	if in.Kind = Kind(r.byte()); in.Kind >= kindLimit {
+		return 0, Later("an input has kind", uint64(in.Kind), uint64(kindLimit-1))
+	}
 	in.Cell = CellID(r.uvarint())
 	in.Source = r.uvarint()
 	in.Seq = r.uvarint()
@@ -123,7 +125,7 @@ func (in *Input) Read(buf []byte) (int, error) {
 		in.Check = r.fixed64()
 	}
 	in.Body = r.bytes()
-	if r.failed || in.Kind == 0 || in.Kind >= kindLimit {
+	if r.failed || in.Kind == 0 {
 		return 0, ErrMalformed
 	}
 	return r.at, nil
@@ -147,12 +149,13 @@ func Inputs(buf []byte) iter.Seq2[*Input, []byte] {
 
 // Validate checks that buf is a whole number of packed inputs.
 func Validate(buf []byte) error {
-	rest := len(buf)
-	for _, packed := range Inputs(buf) {
-		rest -= len(packed)
-	}
-	if rest != 0 {
-		return ErrMalformed
+	var in Input
+	for len(buf) > 0 {
+		n, err := in.Read(buf)
+		if err != nil {
+			return err
+		}
+		buf = buf[n:]
 	}
 	return nil
 }

@@ -28,7 +28,12 @@ const (
 // members starts from the topology on the node's disk, or else the founding one.
 func (o *Options) members(fs disk.FS) *access.Members {
 	members := access.NewMembers(o.Cluster.Topology())
-	members.Adopt(journalnode.LoadTopology(fs))
+	// A journal node stops at the same error. For any other, the file is only a hint.
+	if saved, err := journalnode.LoadTopology(fs); err != nil {
+		o.Log.Warn("cannot use the saved topology", "error", err)
+	} else {
+		members.Adopt(saved)
+	}
 	return members
 }
 

@@ -115,11 +115,15 @@ func (a *Authority) Credentials(id Identity) (*Credentials, error) {
 	return LoadCredentials(a.Cert, pair)
 }
 
+// MeshProtocol names, in the TLS handshake, the version of the frames and messages between nodes.
+// A release that changes their meaning offers its own name and then this one, so that upgrades can roll.
+const MeshProtocol = "reprise-mesh/1"
+
 // MeshServer returns the configuration of a mesh port, which admits only the cluster's nodes.
 func (c *Credentials) MeshServer() *tls.Config {
 	config := c.base.Clone()
 	config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
-	config.DynamicRecordSizingDisabled = true
+	config.DynamicRecordSizingDisabled, config.NextProtos = true, []string{MeshProtocol}
 	return config
 }
 
@@ -127,6 +131,7 @@ func (c *Credentials) MeshServer() *tls.Config {
 func (c *Credentials) MeshClient(peer model.NodeID) *tls.Config {
 	config := c.base.Clone()
 	config.ServerName, config.DynamicRecordSizingDisabled = meshName(peer), true
+	config.NextProtos = []string{MeshProtocol}
 	return config
 }
 

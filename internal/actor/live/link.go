@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -81,6 +83,10 @@ func (l *link) shakeHands() (err error) {
 		return err
 	}
 	if err = l.tls.Handshake(); err != nil {
+		// Neither side's error for this has a type of its own.
+		if strings.Contains(err.Error(), "application protocol") {
+			return fmt.Errorf("the peer does not speak %s; upgrade the older of the two nodes: %w", pki.MeshProtocol, err)
+		}
 		return err
 	}
 	// Only a write that has to wait sets a deadline, so this one would end a healthy link.

@@ -32,7 +32,9 @@ type Topology struct {
 	// The version of the rules that seals put in force. 0 means 1.
 	Semantics uint32 `protobuf:"varint,5,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	// Nodes whose certificates are refused.
-	Removed       []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	Removed []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	// The version of this message's layout, where version counts its changes. 0 means 1.
+	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Topology) GetRemoved() []uint32 {
 		return x.Removed
 	}
 	return nil
+}
+
+func (x *Topology) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type JournalNode struct {
@@ -258,7 +267,9 @@ type Digests struct {
 	// Packed model.CellDigest values, by epoch and then by cell.
 	Cells []byte `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
 	// For each epoch, the sum of the marks of the crossings that the lane's cells sent.
-	Sent          []uint64 `protobuf:"fixed64,4,rep,packed,name=sent,proto3" json:"sent,omitempty"`
+	Sent []uint64 `protobuf:"fixed64,4,rep,packed,name=sent,proto3" json:"sent,omitempty"`
+	// The checkpoints of these epochs that two copies agree on.
+	States        []*StateDigest `protobuf:"bytes,5,rep,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +332,74 @@ func (x *Digests) GetSent() []uint64 {
 	return nil
 }
 
+func (x *Digests) GetStates() []*StateDigest {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+// The XXH64 of a shard's checkpoint.
+type StateDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateDigest) Reset() {
+	*x = StateDigest{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateDigest) ProtoMessage() {}
+
+func (x *StateDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
+func (*StateDigest) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StateDigest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *StateDigest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StateDigest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // The body of a hashes input: the chained hashes of consecutive epochs, 32 bytes each.
 type Hashes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +411,7 @@ type Hashes struct {
 
 func (x *Hashes) Reset() {
 	*x = Hashes{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +423,7 @@ func (x *Hashes) String() string {
 func (*Hashes) ProtoMessage() {}
 
 func (x *Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +436,7 @@ func (x *Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hashes.ProtoReflect.Descriptor instead.
 func (*Hashes) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hashes) GetFromEpoch() uint64 {
@@ -390,7 +469,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +481,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +494,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chunk) GetShard() uint32 {
@@ -465,7 +544,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +556,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +569,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -523,7 +602,7 @@ type CheckpointRef struct {
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +614,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +627,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -616,14 +695,18 @@ type LaneState struct {
 	Hash           []byte    `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
 	CheckpointTime int64     `protobuf:"varint,16,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
 	// For each epoch after the seal's chained one: marks sent from the lane, less marks stamped in it.
-	Balances      []uint64 `protobuf:"fixed64,17,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	Balances []uint64 `protobuf:"fixed64,17,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	// The version of this message's layout. 0 means 1.
+	Format uint32 `protobuf:"varint,18,opt,name=format,proto3" json:"format,omitempty"`
+	// The checkpoints that are agreed and not yet uploaded.
+	States        []*StateDigest `protobuf:"bytes,19,rep,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +718,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +731,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -770,6 +853,20 @@ func (x *LaneState) GetBalances() []uint64 {
 	return nil
 }
 
+func (x *LaneState) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *LaneState) GetStates() []*StateDigest {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
 // How far a producer's numbered inputs have come.
 type Stream struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -785,7 +882,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +894,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +907,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -852,14 +949,15 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xe3\x01\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xfb\x01\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x1e.reprise.journal.v1.LaneConfigR\x05lanes\x12\x18\n" +
 	"\adrained\x18\x04 \x03(\rR\adrained\x12\x1c\n" +
 	"\tsemantics\x18\x05 \x01(\rR\tsemantics\x12\x18\n" +
-	"\aremoved\x18\x06 \x03(\rR\aremoved\"a\n" +
+	"\aremoved\x18\x06 \x03(\rR\aremoved\x12\x16\n" +
+	"\x06format\x18\a \x01(\rR\x06format\"a\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
@@ -872,13 +970,18 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\rR\aleaving\"w\n" +
+	"\aleaving\x18\x05 \x01(\rR\aleaving\"\xb0\x01\n" +
 	"\aDigests\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +
 	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\x12\x14\n" +
 	"\x05cells\x18\x03 \x01(\fR\x05cells\x12\x12\n" +
-	"\x04sent\x18\x04 \x03(\x06R\x04sent\"?\n" +
+	"\x04sent\x18\x04 \x03(\x06R\x04sent\x127\n" +
+	"\x06states\x18\x05 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"Q\n" +
+	"\vStateDigest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"?\n" +
 	"\x06Hashes\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12\x16\n" +
@@ -898,7 +1001,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\x04R\x06source\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
-	"\aindexes\x18\x06 \x03(\x04R\aindexes\"\xa2\x05\n" +
+	"\aindexes\x18\x06 \x03(\x04R\aindexes\"\xf3\x05\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -917,7 +1020,9 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\rchained_epoch\x18\x0e \x01(\x04R\fchainedEpoch\x12\x12\n" +
 	"\x04hash\x18\x0f \x01(\fR\x04hash\x12'\n" +
 	"\x0fcheckpoint_time\x18\x10 \x01(\x03R\x0echeckpointTime\x12\x1a\n" +
-	"\bbalances\x18\x11 \x03(\x06R\bbalances\"t\n" +
+	"\bbalances\x18\x11 \x03(\x06R\bbalances\x12\x16\n" +
+	"\x06format\x18\x12 \x01(\rR\x06format\x127\n" +
+	"\x06states\x18\x13 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"t\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x12\n" +
@@ -937,33 +1042,36 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
 	(*JournalNode)(nil),     // 1: reprise.journal.v1.JournalNode
 	(*LaneConfig)(nil),      // 2: reprise.journal.v1.LaneConfig
 	(*Digests)(nil),         // 3: reprise.journal.v1.Digests
-	(*Hashes)(nil),          // 4: reprise.journal.v1.Hashes
-	(*Chunk)(nil),           // 5: reprise.journal.v1.Chunk
-	(*ShardCheckpoint)(nil), // 6: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 7: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 8: reprise.journal.v1.LaneState
-	(*Stream)(nil),          // 9: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 10: reprise.journal.v1.Divergence
+	(*StateDigest)(nil),     // 4: reprise.journal.v1.StateDigest
+	(*Hashes)(nil),          // 5: reprise.journal.v1.Hashes
+	(*Chunk)(nil),           // 6: reprise.journal.v1.Chunk
+	(*ShardCheckpoint)(nil), // 7: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 8: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 9: reprise.journal.v1.LaneState
+	(*Stream)(nil),          // 10: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 11: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
 	2,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
-	9,  // 2: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	7,  // 3: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	7,  // 4: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	10, // 5: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 6: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 2: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
+	10, // 3: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	8,  // 4: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	8,  // 5: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	11, // 6: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 7: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	4,  // 8: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -978,7 +1086,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -359,8 +359,10 @@ type Feed struct {
 	CheckpointEpoch uint64 `protobuf:"varint,7,opt,name=checkpoint_epoch,json=checkpointEpoch,proto3" json:"checkpoint_epoch,omitempty"`
 	SettledEpoch    uint64 `protobuf:"varint,8,opt,name=settled_epoch,json=settledEpoch,proto3" json:"settled_epoch,omitempty"`
 	// The replica no longer has the entry asked for.
-	Gone          bool   `protobuf:"varint,9,opt,name=gone,proto3" json:"gone,omitempty"`
-	Attempt       uint64 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Gone    bool   `protobuf:"varint,9,opt,name=gone,proto3" json:"gone,omitempty"`
+	Attempt uint64 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The shard's checkpoints that are agreed and not yet uploaded. They are sent when there is a new one, and on renewals.
+	States        []*journalpb.StateDigest `protobuf:"bytes,11,rep,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *Feed) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *Feed) GetStates() []*journalpb.StateDigest {
+	if x != nil {
+		return x.States
+	}
+	return nil
 }
 
 // From a copy to its lane's leader: its digests for the epochs after..through.
@@ -1242,7 +1251,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
-	"\breceived\x18\x06 \x01(\x04R\breceived\"\xa8\x02\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceived\"\xe1\x02\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -1254,7 +1263,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\rsettled_epoch\x18\b \x01(\x04R\fsettledEpoch\x12\x12\n" +
 	"\x04gone\x18\t \x01(\bR\x04gone\x12\x18\n" +
 	"\aattempt\x18\n" +
-	" \x01(\x04R\aattempt\"\xce\x01\n" +
+	" \x01(\x04R\aattempt\x127\n" +
+	"\x06states\x18\v \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"\xce\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1342,18 +1352,20 @@ var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*LaneReport)(nil),              // 16: reprise.mesh.v1.LaneReport
 	(*ClockSample)(nil),             // 17: reprise.mesh.v1.ClockSample
 	(*journalpb.CheckpointRef)(nil), // 18: reprise.journal.v1.CheckpointRef
-	(*journalpb.Divergence)(nil),    // 19: reprise.journal.v1.Divergence
+	(*journalpb.StateDigest)(nil),   // 19: reprise.journal.v1.StateDigest
+	(*journalpb.Divergence)(nil),    // 20: reprise.journal.v1.Divergence
 }
 var file_reprise_mesh_v1_lane_proto_depIdxs = []int32{
 	18, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
-	11, // 1: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
-	13, // 2: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
-	19, // 3: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	19, // 1: reprise.mesh.v1.Feed.states:type_name -> reprise.journal.v1.StateDigest
+	11, // 2: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
+	13, // 3: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
+	20, // 4: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_lane_proto_init() }

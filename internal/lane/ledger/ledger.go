@@ -14,6 +14,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
+// HeldCheckpoints bounds those of a shard that wait to be uploaded.
+const HeldCheckpoints = 2
+
 // Ledger is the state of one lane after some entry. Only Apply may change it.
 type Ledger struct {
 	Lane  model.LaneID
@@ -30,6 +33,8 @@ type Ledger struct {
 	// Checkpoints holds each shard's latest complete checkpoint, or nil.
 	Checkpoints []*journalpb.CheckpointRef
 	uploads     []*journalpb.CheckpointRef
+	// States holds the digests of each shard's later checkpoints that are agreed. A list is never changed in place.
+	States [][]*journalpb.StateDigest
 	// Divergences are the lane's own; the control lane has those of every lane.
 	Divergences []*journalpb.Divergence
 
@@ -48,6 +53,7 @@ func New(lane model.LaneID) *Ledger {
 		Lane:        lane,
 		Streams:     loadStreams(nil, model.Seal{}),
 		Checkpoints: make([]*journalpb.CheckpointRef, lane.Shards()),
+		States:      make([][]*journalpb.StateDigest, lane.Shards()),
 	}
 }
 
@@ -99,7 +105,7 @@ func (l *Ledger) apply(in *model.Input) error {
 	case model.KindTopology:
 		return decoded(in, func(t *journalpb.Topology) error {
 			l.Topology = t
-			return nil
+			return CheckTopology(t)
 		})
 	case model.KindDecision:
 	}
@@ -183,6 +189,9 @@ func (l *Ledger) applyDigests(d *journalpb.Digests) error {
 	if d.FromEpoch > d.ThroughEpoch || model.Epoch(d.ThroughEpoch) > l.Seal.Epoch {
 		return fmt.Errorf("digests of epochs %d to %d are saved in epoch %d", d.FromEpoch, d.ThroughEpoch, l.Seal.Epoch)
 	}
+	if err := l.addStates(d.States); err != nil {
+		return err
+	}
 	for i, marks := range d.Sent {
 		l.addBalance(model.Epoch(d.FromEpoch)+model.Epoch(i), marks)
 	}
@@ -193,6 +202,17 @@ func (l *Ledger) applyDigests(d *journalpb.Digests) error {
 			n++
 		}
 		l.Unchained, cells = append(l.Unchained, model.LaneDigest(cells[:n])), cells[n:]
+	}
+	return nil
+}
+
+func (l *Ledger) addStates(states []*journalpb.StateDigest) error {
+	for _, s := range states {
+		if int(s.Shard) >= len(l.States) {
+			return fmt.Errorf("digest of shard %d, which does not exist", s.Shard)
+		}
+		held := l.States[s.Shard]
+		l.States[s.Shard] = append(slices.Clip(held[max(0, len(held)+1-HeldCheckpoints):]), s)
 	}
 	return nil
 }
@@ -229,6 +249,9 @@ func (l *Ledger) applyChunk(in *model.Input, c *journalpb.Chunk) error {
 	upload.Indexes = append(upload.Indexes, l.Index)
 	if len(upload.Indexes) == int(upload.Total) {
 		l.Checkpoints[upload.Shard] = upload
+		l.States[upload.Shard] = slices.DeleteFunc(slices.Clone(l.States[upload.Shard]), func(s *journalpb.StateDigest) bool {
+			return s.Epoch <= upload.Epoch
+		})
 		l.uploads = slices.DeleteFunc(l.uploads, func(u *journalpb.CheckpointRef) bool {
 			return u.Shard == upload.Shard && u.Epoch <= upload.Epoch
 		})

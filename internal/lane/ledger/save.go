@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -9,9 +11,21 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
+// The versions of the layouts of journalpb.LaneState and journalpb.Topology.
+const (
+	stateFormat    = 1
+	topologyFormat = 1
+)
+
+// CheckTopology refuses a topology that only a later release can follow.
+func CheckTopology(t *journalpb.Topology) error {
+	return model.Later("the topology has format", uint64(t.GetFormat()), topologyFormat)
+}
+
 // Save returns the ledger as an encoded journalpb.LaneState.
 func (l *Ledger) Save() []byte {
 	state := &journalpb.LaneState{
+		Format: stateFormat, States: slices.Concat(l.States...),
 		Index: l.Index, Streams: l.Streams.save(), VerifiedEpoch: uint64(l.Verified),
 		LaneDigests: model.JoinHashes(l.Unchained), Balances: l.balances, Uploads: l.uploads, Divergences: l.Divergences,
 		Inputs: l.Inputs, Crossings: l.Crossings, Bytes: l.Bytes, CarriedBytes: l.CarriedBytes,
@@ -36,8 +50,11 @@ func Load(lane model.LaneID, saved []byte) (*Ledger, error) {
 		return nil, fmt.Errorf("state of lane %d: %w", lane, err)
 	}
 	l := New(lane)
+	err := cmp.Or(model.Later("it has format", uint64(state.Format), stateFormat), CheckTopology(state.Topology), l.addStates(state.States))
+	if err != nil {
+		return nil, fmt.Errorf("state of lane %d: %w", lane, err)
+	}
 	for in := range model.Inputs(state.Seal) {
-		var err error
 		if l.Seal, err = in.Seal(); err != nil {
 			return nil, fmt.Errorf("state of lane %d: %w", lane, err)
 		}

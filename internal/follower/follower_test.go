@@ -1,0 +1,71 @@
+package follower
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/actor/actortest"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+var replica = actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.LanePort(1)}
+
+type idleMachine struct{}
+
+func (idleMachine) Restore(model.Epoch, *journalpb.ShardCheckpoint) error { return nil }
+func (idleMachine) Advance(model.Seal, *model.Input) error                { return nil }
+func (idleMachine) Push(*model.Input) error                               { return nil }
+func (idleMachine) Backlog() int                                          { return 0 }
+
+// started returns a copy at the start of lane 1.
+func started() (*Follower, *actortest.Env) {
+	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
+	f := New(env, 1, 0, replica.Node, idleMachine{}, func(msg any) { env.Send(replica, msg) })
+	f.Receive(replica, &meshpb.FoundCheckpoint{Session: f.session})
+	return f, env
+}
+
+func give(f *Follower, m *meshpb.Feed) {
+	m.Session, m.Attempt, m.From, m.Next = f.session, f.attempt, f.next, f.next+uint64(len(m.SealIndexes))
+	f.Receive(replica, m)
+}
+
+// A leader acknowledges the reports of a copy that it outvotes, or that lags too far to be compared.
+func TestOnlyTheAgreedCheckpointIsUploaded(t *testing.T) {
+	f, env := started()
+	cut, next := model.Seal{Epoch: 1, Lanes: 1, Checkpoint: true}.Input(model.KindMarker), model.Seal{Epoch: 2, Lanes: 1}.Input(model.KindMarker)
+	give(f, &meshpb.Feed{Inputs: next.Append(cut.Append(nil)), SealIndexes: []uint64{1, 2}})
+	f.AddCheckpoint(&journalpb.ShardCheckpoint{State: []byte("this copy's state")})
+	f.Report(Status{Complete: 1})
+	reported, err := model.ReadDigests(actortest.Take[*meshpb.Report](env)[0].Digests)
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := binary.BigEndian.Uint64(reported[0].Digest[:])
+	f.Receive(replica, &meshpb.ReportAck{Session: f.session, Have: 1})
+
+	uploads := func(agreed uint64) bool {
+		give(f, &meshpb.Feed{VerifiedEpoch: 1, States: []*journalpb.StateDigest{{Epoch: 1, Digest: agreed}}})
+		f.Upload(true, 1)
+		return len(actortest.Take[*meshpb.Offer](env)) > 0
+	}
+	if uploads(own + 1) {
+		t.Fatal("the copy uploads its checkpoint, although two others agreed on another")
+	}
+	if !uploads(own) {
+		t.Fatal("the copy keeps the agreed checkpoint to itself")
+	}
+}
+
+func TestACopyStopsAtAnInputThatItCannotRead(t *testing.T) {
+	f, env := started()
+	later := model.Input{Kind: 99}
+	give(f, &meshpb.Feed{Inputs: later.Append(nil)})
+	if env.Err == nil || !strings.Contains(env.Err.Error(), "upgrade") {
+		t.Fatalf("the copy went on without the rest of its feed, or says %v", env.Err)
+	}
+}

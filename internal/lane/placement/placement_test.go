@@ -148,3 +148,17 @@ func TestRosterGivesEachWorkerFewLanes(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleShardsStayPutWhileLoadComesAndGoes(t *testing.T) {
+	r := newRig(1, 2, 3)
+	before := r.Workers
+	for shard := range r.shards {
+		r.shards[shard].Millicores = 500 // as while a new copy restores a large state
+		r.run(2)
+		r.shards[shard].Millicores = 0
+		r.run(1)
+		if !slices.EqualFunc(before[:], r.Workers[:], slices.Equal) {
+			t.Fatalf("brief load on shard %d moved copies from %v to %v", shard, before, r.Workers)
+		}
+	}
+}

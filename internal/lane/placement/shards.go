@@ -192,9 +192,24 @@ func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
 	}
 	for _, node := range l.Workers[shard] {
 		from = l.member(node)
+		// An idle shard moves only to even out the counts. If its state is large, the move itself is load
+		// that would set off the next, and a copy that never stays never finishes uploading a checkpoint.
+		if s.idle() && !from.leaving && l.count(node) <= l.count(to.node)+1 {
+			continue
+		}
 		if from.leaving || from.load-(to.load+s.weight()) > max(from.load/worthwhileShare, baseMillicores/2) {
 			return from, to
 		}
 	}
 	return nil, nil
+}
+
+// count returns how many copies a worker runs, apart from those that are moving away.
+func (l *Lane) count(node model.NodeID) (copies int) {
+	for shard, workers := range l.Workers {
+		if l.retiring[shard] != node && slices.Contains(workers, node) {
+			copies++
+		}
+	}
+	return copies
 }

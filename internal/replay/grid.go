@@ -49,11 +49,16 @@ func Grid(ctx context.Context, src history.Source, options Options) (*Report, er
 	if err != nil {
 		return nil, err
 	}
-	return newRelay(whole, options).run(ctx, cuts)
+	var threads *pool
+	if options.Workers > 0 {
+		threads = newPool(threadsFor(options.Workers))
+		defer threads.close()
+	}
+	return newRelay(whole, options, threads).run(ctx, cuts)
 }
 
 // replayStretch replays the epochs of one reader, and leaves the outcome in the stretch.
-func replayStretch(ctx context.Context, reader *reader, options Options, s *stretch) error {
+func replayStretch(ctx context.Context, reader *reader, options Options, threads *pool, s *stretch) error {
 	if reader.from != 0 {
 		hashes, err := savedHashes(ctx, reader.src, reader.from, 1)
 		if err != nil {
@@ -61,7 +66,7 @@ func replayStretch(ctx context.Context, reader *reader, options Options, s *stre
 		}
 		s.hash = hashes[0]
 	}
-	run := &gridRun{options: options, stretch: s, reader: reader, scheduler: newScheduler(ctx, options.Workers == 0)}
+	run := &gridRun{options: options, stretch: s, reader: reader, scheduler: newScheduler(ctx, threads)}
 	defer run.scheduler.stop()
 	ctx = run.scheduler.ctx
 	err := run.start(ctx)
@@ -81,10 +86,10 @@ func (r *gridRun) workerOf(id model.CellID) int { return r.slicing.sliceOf(id) %
 
 // start loads the checkpoint into a controller and the workers.
 func (r *gridRun) start(ctx context.Context) error {
-	workers, shards := max(r.options.Workers, 1), max(r.reader.dataLanes(), 1)*model.ShardsPerLane
+	workers, shards := sharesFor(r.options), max(r.reader.dataLanes(), 1)*model.ShardsPerLane
 	r.slicing = slicesFor(shards, workers)
 	r.workers = make([]func(*journalpb.ReplayOrder), workers)
-	r.reader.serial, r.reader.bins, r.reader.binOf = r.scheduler.serial, workers, r.workerOf
+	r.reader.serial, r.reader.bins, r.reader.binOf = r.scheduler.serial(), workers, r.workerOf
 
 	checkpoint, err := r.reader.checkpoint(ctx, model.ControlLane, 0)
 	if err != nil {
@@ -110,7 +115,7 @@ func (r *gridRun) start(ctx context.Context) error {
 	programs := new(cell.Programs)
 	for w := range r.workers {
 		receive := func(result *journalpb.ReplayResult) { r.receive(w, result) }
-		if len(r.options.Command) == 0 || r.scheduler.serial {
+		if len(r.options.Command) == 0 || r.scheduler.serial() {
 			local := newWorker(programs, receive)
 			local.seamed = r.stretch.opening != nil
 			r.locals, r.workers[w] = append(r.locals, local), startLocal(r.scheduler, local)
@@ -129,16 +134,6 @@ func (r *gridRun) start(ctx context.Context) error {
 	return nil
 }
 
-// slicesFor cuts shards finely enough for workers to get about equal shares.
-func slicesFor(shards, workers int) slicing {
-	const enoughPerWorker = 8
-	split := 1
-	for shards*split%workers != 0 && shards*split < enoughPerWorker*workers {
-		split++
-	}
-	return slicing(split)
-}
-
 // readShards returns the checkpoint's state for each slice, and its outbox for each shard.
 func (r *gridRun) readShards(ctx context.Context) (states, outboxes [][]byte, err error) {
 	split := int(r.slicing)
@@ -146,10 +141,13 @@ func (r *gridRun) readShards(ctx context.Context) (states, outboxes [][]byte, er
 	states = make([][]byte, len(outboxes)*split)
 	err = r.reader.each(ctx, len(outboxes), func(ctx context.Context, i int) error {
 		checkpoint, err := r.reader.checkpoint(ctx, model.LaneID(1+i/model.ShardsPerLane), i%model.ShardsPerLane)
-		outboxes[i] = checkpoint.GetOutbox()
-		for slice := i * split; slice < (i+1)*split && err == nil; slice++ {
-			states[slice], err = filterState(checkpoint.GetState(), func(id model.CellID) bool { return r.slicing.sliceOf(id) == slice })
+		if err != nil {
+			return err
 		}
+		outboxes[i] = checkpoint.GetOutbox()
+		first := i * split
+		parts, err := splitState(checkpoint.GetState(), split, func(id model.CellID) int { return r.slicing.sliceOf(id) - first })
+		copy(states[first:], parts)
 		return err
 	})
 	return states, outboxes, err

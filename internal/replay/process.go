@@ -29,7 +29,9 @@ func readMessage(r *bufio.Reader, m proto.Message) error {
 // ServeWorker is the whole of a worker process: it takes orders from the replay
 // that started it, and returns when that closes its input.
 func ServeWorker(in io.Reader, out io.Writer) error {
-	s := newScheduler(context.Background(), false)
+	threads := newPool(1)
+	defer threads.close()
+	s := newScheduler(context.Background(), threads)
 	defer s.stop()
 	writer := bufio.NewWriterSize(out, pipeBuffer)
 	w := newWorker(new(cell.Programs), func(result *journalpb.ReplayResult) {
@@ -58,7 +60,7 @@ func ServeWorker(in io.Reader, out io.Writer) error {
 // startLocal runs a worker on a station, and returns the way to send it orders.
 func startLocal(s *scheduler, w *worker) func(*journalpb.ReplayOrder) {
 	st := s.add(w.step)
-	return func(order *journalpb.ReplayOrder) { st.post(func() { w.take(order) }) }
+	return func(order *journalpb.ReplayOrder) { st.enqueue(func() { w.take(order) }, len(order.Crossings) > 0) }
 }
 
 // startProcess is startLocal for a worker in a process, which ends with the scheduler.

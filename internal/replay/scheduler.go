@@ -6,15 +6,17 @@ import (
 	"sync/atomic"
 )
 
-// scheduler runs stations, each on a goroutine or all on the caller's. It counts
+// scheduler runs stations, on a pool or all on the caller's goroutine. It counts
 // the work that is under way, so it knows exactly when nothing more can happen.
 // That is how a replay finds an underivable stamp, with no timeout.
 type scheduler struct {
-	ctx    context.Context
-	fail   context.CancelCauseFunc
-	serial bool
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	// pool is nil if no goroutine is to be started.
+	pool *pool
 
 	stations []*station
+	// running counts the stations on the pool, and the goroutines that end with the context.
 	running  sync.WaitGroup
 	underWay atomic.Int64
 	changed  chan struct{}
@@ -26,21 +28,22 @@ type station struct {
 	scheduler *scheduler
 	// step does a little of the work that tasks left, and reports whether there is more.
 	step func() bool
-	wake chan struct{}
 
 	mutex sync.Mutex
 	inbox []func()
+	// active says that the station is ready or running, which counts as work under way.
+	active bool
 
 	spare []func()
-	// unsettled counts the tasks that were run since step last had nothing to do.
-	unsettled int
 }
 
-func newScheduler(ctx context.Context, serial bool) *scheduler {
-	s := &scheduler{serial: serial, changed: make(chan struct{}, 1)}
+func newScheduler(ctx context.Context, pool *pool) *scheduler {
+	s := &scheduler{pool: pool, changed: make(chan struct{}, 1)}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	return s
 }
+
+func (s *scheduler) serial() bool { return s.pool == nil }
 
 func signal(c chan struct{}) {
 	select {
@@ -50,30 +53,34 @@ func signal(c chan struct{}) {
 }
 
 func (s *scheduler) add(step func() bool) *station {
-	st := &station{scheduler: s, step: step, wake: make(chan struct{}, 1)}
+	st := &station{scheduler: s, step: step}
 	s.stations = append(s.stations, st)
-	if !s.serial {
-		s.running.Go(func() {
-			for {
-				select {
-				case <-st.wake:
-					for st.turn() && s.ctx.Err() == nil {
-					}
-				case <-s.ctx.Done():
-					return
-				}
-			}
-		})
-	}
 	return st
 }
 
-func (st *station) post(task func()) {
-	st.scheduler.begin(1)
+// post adds a task that others are likely to be waiting for.
+func (st *station) post(task func()) { st.enqueue(task, true) }
+
+func (st *station) enqueue(task func(), urgent bool) {
 	st.mutex.Lock()
 	st.inbox = append(st.inbox, task)
+	idle := !st.active
+	if idle {
+		st.active = true
+		st.scheduler.begin(1)
+	}
 	st.mutex.Unlock()
-	signal(st.wake)
+	if idle && !st.scheduler.serial() {
+		st.scheduler.running.Add(1)
+		st.scheduler.pool.put(st, urgent)
+	}
+}
+
+// run takes turns until the station has nothing to do.
+func (st *station) run() {
+	defer st.scheduler.running.Done()
+	for st.turn() {
+	}
 }
 
 func (st *station) turn() (more bool) {
@@ -81,18 +88,23 @@ func (st *station) turn() (more bool) {
 	tasks := st.inbox
 	st.inbox = st.spare
 	st.mutex.Unlock()
-	for _, task := range tasks {
-		task()
+	if st.scheduler.ctx.Err() == nil {
+		for _, task := range tasks {
+			task()
+		}
+		more = st.step()
 	}
-	st.unsettled += len(tasks)
 	clear(tasks)
 	st.spare = tasks[:0]
-	if st.unsettled == 0 {
-		return false
+	if more {
+		return true
 	}
-	if more = st.step(); !more {
-		st.scheduler.settle(st.unsettled)
-		st.unsettled = 0
+	st.mutex.Lock()
+	more = len(st.inbox) > 0
+	st.active = more
+	st.mutex.Unlock()
+	if !more {
+		st.scheduler.settle(1)
 	}
 	return more
 }
@@ -110,9 +122,11 @@ func (s *scheduler) settle(n int) {
 // done true must signal changed.
 func (s *scheduler) wait(done func() bool) error {
 	for s.ctx.Err() == nil && s.underWay.Load() > 0 && !done() {
-		if s.serial {
+		if s.serial() {
 			for _, st := range s.stations {
-				st.turn()
+				if st.active {
+					st.turn()
+				}
 			}
 			continue
 		}

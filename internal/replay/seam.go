@@ -17,11 +17,15 @@ type seam struct {
 	cells cellPrints
 	// inFlight are the crossings that wait for their stamps.
 	inFlight map[crossingKey]model.Hash
+	// awaited are the stamps that wait for their crossings, where a replay has diverged.
+	awaited map[crossingKey]waitingStamp
 	// irregular marks a state that no checkpoint can stand for.
 	irregular bool
 }
 
-func newSeam() *seam { return &seam{cells: cellPrints{}, inFlight: map[crossingKey]model.Hash{}} }
+func newSeam() *seam {
+	return &seam{cells: cellPrints{}, inFlight: map[crossingKey]model.Hash{}, awaited: map[crossingKey]waitingStamp{}}
+}
 
 func (s *seam) addInFlight(in *model.Input) {
 	_, twice := s.inFlight[keyOf(in)]
@@ -67,6 +71,7 @@ func (r *gridRun) noteSeams() {
 	}
 	for _, m := range matchers {
 		s.closing.irregular = s.closing.irregular || len(m.superseded) > 0
+		maps.Copy(s.closing.awaited, m.stamps)
 		for _, in := range m.derived {
 			s.closing.addInFlight(&in)
 		}
@@ -77,15 +82,21 @@ func (r *gridRun) noteSeams() {
 // had that gone on. If so, its closing seam is made the one that would have resulted.
 //
 // A checkpoint's outbox holds every crossing in flight, and also some that had been
-// stamped already. Those spare ones are harmless only if no stamp has used them again.
+// stamped already. So either side may have spare ones that the other lacks. They are
+// harmless only if no later stamp has asked for them.
 func join(before, after *stretch) bool {
 	derived, loaded := before.closing, after.opening
 	if derived.irregular || loaded.irregular || derived.grid != loaded.grid || !maps.Equal(derived.cells, loaded.cells) {
 		return false
 	}
 	for key, crossing := range derived.inFlight {
-		if loaded.inFlight[key] != crossing {
+		other, held := loaded.inFlight[key]
+		_, awaited := after.closing.awaited[key]
+		if held && other != crossing || !held && awaited {
 			return false
+		}
+		if _, sentAgain := after.closing.inFlight[key]; !held && !sentAgain {
+			after.closing.inFlight[key] = crossing
 		}
 	}
 	for key, crossing := range loaded.inFlight {

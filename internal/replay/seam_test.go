@@ -10,12 +10,15 @@ import (
 func TestJoinNoticesEveryDifference(t *testing.T) {
 	due, spare := &model.Input{Source: 5, Seq: 2, Body: []byte("due")}, &model.Input{Source: 5, Seq: 1, Body: []byte("spare")}
 	for name, spoil := range map[string]func(before, after *stretch){
-		"":                 func(_, _ *stretch) {},
-		"grid":             func(_, after *stretch) { after.opening.grid[0]++ },
-		"state":            func(_, after *stretch) { after.opening.cells[7] = cellPrint{state: model.Hash{1}} },
-		"program":          func(_, after *stretch) { after.opening.cells[7] = cellPrint{program: model.Hash{1}} },
-		"extra cell":       func(_, after *stretch) { after.opening.cells[8] = cellPrint{} },
-		"lost crossing":    func(_, after *stretch) { delete(after.opening.inFlight, keyOf(due)) },
+		"":           func(_, _ *stretch) {},
+		"grid":       func(_, after *stretch) { after.opening.grid[0]++ },
+		"state":      func(_, after *stretch) { after.opening.cells[7] = cellPrint{state: model.Hash{1}} },
+		"program":    func(_, after *stretch) { after.opening.cells[7] = cellPrint{program: model.Hash{1}} },
+		"extra cell": func(_, after *stretch) { after.opening.cells[8] = cellPrint{} },
+		"lost crossing": func(_, after *stretch) {
+			delete(after.opening.inFlight, keyOf(due))
+			after.closing.awaited[keyOf(due)] = waitingStamp{}
+		},
 		"other crossing":   func(_, after *stretch) { after.opening.inFlight[keyOf(due)] = model.Hash{1} },
 		"doubled crossing": func(_, after *stretch) { after.opening.addInFlight(due) },
 		"spare used":       func(_, after *stretch) { clear(after.closing.inFlight) },

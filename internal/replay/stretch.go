@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// workersPerStretch is about how many cores one stretch can keep busy. Nearly every
-	// seal waits for requests from the epoch before, so its cells cannot run far apart.
+	// workersPerStretch is about how many cores one stretch is sure to keep busy. It
+	// goes no faster than its heaviest cell, and every seal waits for some cells' requests.
 	workersPerStretch = 4
 	// maxStretches bounds memory, as each stretch holds the state of the whole grid.
 	maxStretches = 8
@@ -65,6 +65,7 @@ func chooseCuts(ctx context.Context, whole *reader, options Options) ([]model.Ep
 type relay struct {
 	whole   *reader
 	options Options
+	threads *pool
 
 	mutex sync.Mutex
 	// reached holds the last verified epoch of each stretch, by its start. told never goes back.
@@ -72,8 +73,8 @@ type relay struct {
 	told    uint64
 }
 
-func newRelay(whole *reader, options Options) *relay {
-	return &relay{whole: whole, options: options, reached: map[model.Epoch]model.Epoch{}}
+func newRelay(whole *reader, options Options, threads *pool) *relay {
+	return &relay{whole: whole, options: options, threads: threads, reached: map[model.Epoch]model.Epoch{}}
 }
 
 func (r *relay) run(ctx context.Context, cuts []model.Epoch) (*Report, error) {
@@ -114,7 +115,7 @@ func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []
 		stretches[i] = s
 		replay := func() {
 			defer close(s.done)
-			s.err = replayStretch(ctx, r.whole.span(s.from, s.through), r.options, s)
+			s.err = replayStretch(ctx, r.whole.span(s.from, s.through), r.options, r.threads, s)
 		}
 		if i < len(stretches)-1 {
 			s.closing = newSeam()

@@ -106,5 +106,10 @@ func TestOutboxCannotVouchForAStamp(t *testing.T) {
 			!stampedAgain && got.Stretches != 6 {
 			t.Errorf("got %+v\nwant %+v", got, want)
 		}
+		// The stale crossing is then left over at the next cut, whose outbox rightly lacks it.
+		got, err = replay.Grid(t.Context(), src, replay.Options{From: spoiledEpoch, Through: spoiledEpoch + 80, Workers: 32})
+		if !stampedAgain && (err != nil || got.Divergence != nil || got.Stretches != 2) {
+			t.Errorf("from the checkpoint with a stale crossing: %+v, %v", got, err)
+		}
 	}
 }

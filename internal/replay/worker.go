@@ -13,20 +13,7 @@ import (
 // and looks for new ones. Other workers may be waiting for them.
 const stepFuel = 100_000
 
-// slicing cuts each shard into that many slices, so that a replay can use more
-// workers than there are shards. Slices are numbered lane by lane.
-type slicing int
-
-func (s slicing) perLane() int { return int(s) * model.ShardsPerLane }
-
-func (s slicing) sliceOf(id model.CellID) int {
-	scattered := uint64(id) * 0xd1342543de82ef95 >> 40
-	return (int(id.Lane())-1)*s.perLane() + id.Shard()*int(s) + int(scattered%uint64(s))
-}
-
-func (s slicing) laneOf(slice int) int { return 1 + slice/s.perLane() }
-
-// worker runs some slices. It is the same on a goroutine and in a process of its own.
+// worker runs some slices. It is the same on the pool and in a process of its own.
 type worker struct {
 	programs *cell.Programs
 	send     func(*journalpb.ReplayResult)

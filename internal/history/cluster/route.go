@@ -208,21 +208,17 @@ func (s *Source) stream(ctx context.Context, request *historypb.ReadRequest, fro
 // whole reads all of one replica's answer into a message, and returns the epoch of its last piece.
 func (s *Source) whole(ctx context.Context, r replica, request *historypb.ReadRequest, into proto.Message) (model.Epoch, error) {
 	var (
-		answer []byte
+		pieces [][]byte
 		last   model.Epoch
 	)
 	err := s.read(ctx, r, request, func(data []byte, epoch model.Epoch) error {
-		if last = epoch; answer == nil {
-			answer = slices.Clip(data)
-		} else {
-			answer = append(answer, data...)
-		}
+		pieces, last = append(pieces, data), epoch
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
-	return last, proto.Unmarshal(answer, into)
+	return last, proto.Unmarshal(slices.Concat(pieces...), into)
 }
 
 // ask reads the answer to a request without a range, from whichever replica can give it.

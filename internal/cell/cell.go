@@ -24,6 +24,8 @@ type Env struct {
 	Sink     Sink
 	// Observer may be nil.
 	Observer Observer
+	// Yield, if set, is the vm.Config.Yield of every cell. It may let others run: see SetAside.
+	Yield func(allocating int64)
 
 	// Scratch space, which spares each of many idle cells its own.
 	machines vm.Scratch
@@ -260,7 +262,7 @@ func (c *Cell) takeInput() {
 }
 
 func (c *Cell) machineConfig() vm.Config {
-	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Owner: c}
+	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Yield: c.yield, Owner: c}
 }
 
 // countMemory reports all that the cell keeps on its program's behalf.

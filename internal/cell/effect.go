@@ -81,6 +81,7 @@ func (c *Cell) intend(e effect) error {
 func (c *Cell) commit() {
 	p := c.step.process
 	for i := range c.step.effects {
+		before := c.overhead
 		switch e := &c.step.effects[i]; e.kind {
 		case effectSend:
 			c.post(e.target, e.message)
@@ -102,6 +103,9 @@ func (c *Cell) commit() {
 			c.release(c.reservations.get(e.target))
 		case effectCommand:
 			c.issue(e.target, e.command)
+		}
+		if i >= keptEffects { // few steps have so many
+			c.m.Pace(fuelMessage + c.overhead - before)
 		}
 	}
 	c.clearStep()

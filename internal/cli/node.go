@@ -46,6 +46,7 @@ func newNodeCommand() *cobra.Command {
 					stop()
 				}()
 			}
+			node.LimitMemory(options.Cluster)
 			go node.PaceCollector(ctx)
 			return node.Run(ctx, options)
 		},

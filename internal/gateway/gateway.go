@@ -42,6 +42,10 @@ type Config struct {
 	Problems func() []string
 	// Removed, if set, reports whether a node's certificate is to be refused.
 	Removed func(model.NodeID) bool
+	// LargestPart, if set, is the most memory in bytes that the workers can give one part of a job.
+	LargestPart int64
+	// ReplayRoom, if set, is the check of replay.WithRoom.
+	ReplayRoom func(allocating int64) error
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }
@@ -60,10 +64,12 @@ type Gateway struct {
 	door     *door
 	programs *programs
 	known    *knownJobs
-	records  *records
-	mux      *http.ServeMux
-	server   *http.Server
-	stop     context.CancelFunc
+
+	largestPart int64
+	records     *records
+	mux         *http.ServeMux
+	server      *http.Server
+	stop        context.CancelFunc
 }
 
 // Start runs a gateway, which takes requests once Serve is called.
@@ -72,8 +78,8 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, signer: config.SigningKey,
 		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
-		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
-		records: newRecords(config.History), mux: http.NewServeMux(), stop: stop,
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), largestPart: config.LargestPart,
+		records: newRecords(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
 	}
 	g.tokens = access.NewTokens(config.Bootstrap, func(ctx context.Context) ([]*journalpb.Token, error) {
 		tokens, err := g.savedTokens(ctx)

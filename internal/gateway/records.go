@@ -28,10 +28,13 @@ type records struct {
 	replays *semaphore.Weighted
 	// whatIfs has one turn, since each runs every job.
 	whatIfs *semaphore.Weighted
+	room    func(allocating int64) error
 }
 
-func newRecords(history logs.Source) *records {
-	return &records{logs: logs.New(history), replays: semaphore.NewWeighted(max(2, spareCores())), whatIfs: semaphore.NewWeighted(1)}
+func newRecords(history logs.Source, room func(int64) error) *records {
+	return &records{
+		logs: logs.New(history), replays: semaphore.NewWeighted(max(2, spareCores())), whatIfs: semaphore.NewWeighted(1), room: room,
+	}
 }
 
 // Logs streams verified records in their original order.
@@ -56,12 +59,14 @@ func (g *Gateway) readLogs(ctx context.Context, query logs.Query, send func(*rep
 	if err != nil {
 		return err
 	}
-	if err = g.records.logs.Stream(ctx, query, send); errors.Is(err, logs.ErrBadQuery) {
+	if err = g.records.logs.Stream(replay.WithRoom(ctx, g.records.room), query, send); errors.Is(err, logs.ErrBadQuery) {
 		return firstInvalid(err)
 	} else if errors.Is(err, logs.ErrDiverged) {
 		return connect.NewError(connect.CodeDataLoss, err)
 	} else if errors.Is(err, cluster.ErrUnavailable) {
 		return connect.NewError(connect.CodeUnavailable, err)
+	} else if lacksRoom(err) {
+		return replayError(err)
 	}
 	return err
 }
@@ -107,7 +112,7 @@ func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.W
 		err := turns.Acquire(ctx, 1)
 		if err == nil {
 			defer turns.Release(1)
-			result, err = work(ctx)
+			result, err = work(replay.WithRoom(ctx, g.records.room))
 		}
 		done <- err
 	}()
@@ -126,6 +131,11 @@ func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.W
 	}
 }
 
+func lacksRoom(err error) bool {
+	_, lacks := errors.AsType[replay.NoRoomError](err)
+	return lacks
+}
+
 func replayError(err error) error {
 	_, diverged := errors.AsType[replay.DivergedError](err)
 	switch {
@@ -133,6 +143,8 @@ func replayError(err error) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, logs.ErrBadQuery):
 		return firstInvalid(err)
+	case lacksRoom(err): // a code that clients do not retry, at this node or the next
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, debugger.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
 	case diverged, errors.Is(err, logs.ErrDiverged):

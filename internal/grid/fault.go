@@ -52,7 +52,7 @@ func (g *Grid) revoke(f *fault, lost []*reservation) {
 		h.lost = append(h.lost, r)
 	}
 	slices.SortFunc(hits, func(a, b *hit) int { return cmp.Compare(a.job.id, b.job.id) })
-	g.strike(f, hits)
+	g.strike(f, g.reachGroups(hits))
 }
 
 // escalate raises the fault of a process that passed its last supervisor.
@@ -61,11 +61,23 @@ func (g *Grid) escalate(id uint64, p *part, e *journalpb.Escalate) {
 		return
 	}
 	f := g.newFault(id, cmp.Or(e.Reason, reprisev1.Reason_REASON_PROGRAM_ERROR), e.Error)
-	g.strike(f, []*hit{{job: p.job, action: reprisev1.Action_ACTION_TERMINATE, own: true}})
+	g.strike(f, g.reachGroups([]*hit{{job: p.job, action: reprisev1.Action_ACTION_TERMINATE, own: true}}))
 	// Part 0 decides the final state, so a job that fails before its cancellation reaches it must say why.
 	if info := p.job.info; p.cell.Part() == 0 && info.Error == "" {
 		info.Reason, info.Error = f.info.Reason, f.info.Detail
 	}
+}
+
+// shed terminates a job for which a worker has no room. The job's group is spared: whether this
+// fault arises depends on earlier ones, and so it must reach no job that they did not.
+func (g *Grid) shed(id uint64, worker model.NodeID, s *journalpb.Shed) reprisev1.Reason {
+	if j := g.job(model.JobID(s.Job)); j != nil && j.live() && !j.stopped && id != g.omitted {
+		f := g.newFault(id, reprisev1.Reason_REASON_LIMIT, fmt.Sprintf(
+			"%s ran out of memory: its jobs may hold %d KiB together, and this one was among the largest with %d KiB; "+
+				"hold less, or ask for more workers or a higher node_memory_mib", worker, s.Share>>10, s.Bytes>>10))
+		g.strike(f, []*hit{{job: j, action: reprisev1.Action_ACTION_TERMINATE}})
+	}
+	return accepted
 }
 
 // divergence logs that a copy was outvoted. No process is acted on, since the
@@ -88,7 +100,6 @@ func (g *Grid) divergence(id uint64, d *journalpb.Divergence) {
 
 // strike logs a fault's scope, and then acts on every job in it.
 func (g *Grid) strike(f *fault, hits []*hit) {
-	hits = g.reachGroups(hits)
 	for _, h := range hits {
 		f.info.Affected = append(f.info.Affected, &reprisev1.Affected{
 			Job: h.job.info.Id, Action: h.action, Revoked: uint32(len(h.lost)), ThroughJob: uint64(h.through),
@@ -176,6 +187,8 @@ func (g *Grid) terminate(f *fault, h *hit) {
 		j.info.Error = f.info.Detail
 	case len(h.lost) > 0:
 		j.info.Error = fmt.Sprintf("fault %d revoked its time on %s", f.info.Id, h.lost[0].device.name)
+	case h.through == 0:
+		j.info.Error = f.info.Detail
 	default:
 		j.info.Error = fmt.Sprintf("fault %d terminated job %d of the same group", f.info.Id, h.through)
 	}

@@ -150,6 +150,10 @@ func (g *Grid) executeControl(in *input) {
 		reason = g.fromAgent(in)
 	case model.Journal:
 		reason = g.fromJournal(in)
+	case model.Worker:
+		if shed := in.control.GetShed(); shed != nil {
+			reason = g.shed(in.ordinal, model.SourceNode(in.source), shed)
+		}
 	}
 	if reason != accepted {
 		g.reject(in, reason)

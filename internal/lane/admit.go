@@ -148,7 +148,7 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 	case model.KindClient:
 		allowed = !control && role == model.Journal
 	case model.KindControl:
-		allowed = control && role != model.Worker && own
+		allowed = control && own
 	case model.KindCrossing:
 		allowed = role == model.Worker
 	case model.KindChunk:

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journalnode"
 	"github.com/reprise-grid/reprise/internal/monitor"
 	"github.com/reprise-grid/reprise/internal/pki"
+	"github.com/reprise-grid/reprise/internal/worker/budget"
 )
 
 func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
@@ -75,9 +76,11 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	if err != nil {
 		return err
 	}
+	memory := MemoryBudget(o.Cluster)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: signingKey, History: history.Source(),
 		Problems: health.problems, Removed: members.Removed, Log: o.Log,
+		LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
 	})
 	defer api.Close()
 	api.MountInternal(history.Handler())

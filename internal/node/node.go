@@ -118,7 +118,10 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	defer mesh.Close()
 	mesh.Spawn(actor.PortUsage, newMeter)
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
-		return worker.New(env, worker.Config{Topology: members.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20})
+		return worker.New(env, worker.Config{
+			Topology: members.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
+			MemoryBytes: MemoryBudget(o.Cluster), Heap: new(processHeap),
+		})
 	})
 	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members, Probe: probeWorker(mesh, fs)}, fs)
 }

@@ -2,13 +2,8 @@ package replay
 
 import (
 	"context"
-	"fmt"
-	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/cell"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/shard"
@@ -45,24 +40,17 @@ func loadSet(state []byte, programs *cell.Programs, out sink) (*shard.Set, error
 
 // filterState returns a shard's checkpoint with only some of its cells.
 func filterState(state []byte, keep func(model.CellID) bool) ([]byte, error) {
-	var saved journalpb.ShardState
-	if err := proto.Unmarshal(state, &saved); err != nil {
-		return nil, fmt.Errorf("a shard's checkpoint is damaged; start at an earlier one: %w", err)
-	}
-	saved.Cells = slices.DeleteFunc(saved.Cells, func(c *journalpb.CellState) bool { return !keep(model.CellID(c.Id)) })
-	return proto.Marshal(&saved)
+	kept, err := splitState(state, 1, func(id model.CellID) int {
+		if keep(id) {
+			return 0
+		}
+		return -1
+	})
+	return kept[0], err
 }
 
 // runDry runs cells until none can go on.
-func runDry(ctx context.Context, set *shard.Set) error {
-	const fuelBetweenChecks = 1 << 22
-	for set.Run(fuelBetweenChecks) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+func runDry(ctx context.Context, set *shard.Set) error { return set.RunAll(checkFor(ctx)) }
 
 // block is the records of one machine in one epoch.
 type block struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +26,9 @@ type cut struct {
 	epoch   model.Epoch
 	missing int
 	cells   []savedCell
+	// Under a Governor, sum is that of the cells' hashes, and skipped says that a doomed cell left its state out.
+	sum     uint64
+	skipped bool
 
 	// Once no cell is missing, the pieces are copied to encoded, a slice at a time.
 	encoded []byte
@@ -39,8 +43,10 @@ type savedCell struct {
 
 // saving is a cell that has been saved in part.
 type saving struct {
-	saver  *cell.Saver
-	pieces [][]byte
+	saver   *cell.Saver
+	pieces  [][]byte
+	hash    *xxhash.Digest
+	skipped bool
 }
 
 func (s *Set) startCut(epoch model.Epoch) {
@@ -62,7 +68,9 @@ func (s *Set) saveSome(limit int64) {
 	for s.canSave() && s.fuel < limit {
 		if len(s.cuts) > 0 && s.cuts[0].missing == 0 {
 			s.assemble(s.cuts[0], limit)
-		} else if sl := *s.unsaved.first(); sl.at != nil || s.save(sl, s.epoch+1, limit) {
+		} else if sl := *s.unsaved.first(); sl.at == nil && sl.resume != nil {
+			s.unsaved.push(s.unsaved.pop()) // it is being weighed
+		} else if sl.at != nil || s.save(sl, s.epoch+1, limit) {
 			s.unsaved.pop()
 		}
 		s.fuel += turnFuel
@@ -80,11 +88,18 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 	}
 	if sl.cell.Live() {
 		if sl.saver == nil {
-			sl.saver = sl.cell.NewSaver()
+			sl.saver, sl.hash = sl.cell.NewSaver(), xxhash.NewWithSeed(uint64(sl.cell.ID()))
 		}
 		piece, last := sl.saver.Next(s.bytesWithin(limit))
 		s.fuel += int64(len(piece)) * saveFuelPerByte
-		if sl.pieces = append(sl.pieces, piece); !last {
+		if sl.pieces = append(sl.pieces, piece); s.governor != nil {
+			_, _ = sl.hash.Write(piece)
+			// The doomed grow one at a time, and a checkpoint would hold them all at once.
+			if sl.skipped = sl.skipped || sl.account != nil && sl.account.Doomed(); sl.skipped {
+				sl.pieces = nil
+			}
+		}
+		if !last {
 			return false
 		}
 	}
@@ -93,6 +108,7 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 		sl.owed = slices.Delete(sl.owed, 0, 1)
 		if c.missing--; sl.cell.Live() {
 			c.cells = append(c.cells, savedCell{sl.cell.ID(), sl.cell.Program(), sl.pieces})
+			c.sum, c.skipped = c.sum+sl.hash.Sum64(), c.skipped || sl.skipped
 		}
 	}
 	sl.saving = saving{}
@@ -101,7 +117,7 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 
 // assemble carries on with the oldest checkpoint, which has all its cells.
 func (s *Set) assemble(c *cut, limit int64) {
-	if c.encoded == nil {
+	if c.encoded == nil && !c.skipped {
 		c.layOut()
 	}
 	for len(c.pieces) > 0 && s.fuel < limit {
@@ -115,6 +131,9 @@ func (s *Set) assemble(c *cut, limit int64) {
 	}
 	if len(c.pieces) == 0 {
 		s.cuts = slices.Delete(s.cuts, 0, 1)
+		if s.governor != nil {
+			s.governor.Fingerprint(c.sum)
+		}
 		s.sink.Checkpoint(c.epoch, c.encoded)
 	}
 }

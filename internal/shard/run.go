@@ -39,6 +39,7 @@ type slot struct {
 
 	owed []*cut // checkpoints that still need this cell, oldest first
 	saving
+	governed
 }
 
 type pending struct {
@@ -53,17 +54,32 @@ func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
 // is spent. It reports whether work is left.
 func (s *Set) Run(fuel int64) (more bool) {
 	s.deciding = false
-	start := s.fuel
-	sliceEnd := func() int64 { return s.fuel + min(sliceFuel, fuel-(s.fuel-start)) }
-	for s.fuel-start < fuel && s.busy() {
-		if sl := s.nextTurn(); sl != nil {
-			s.runTurn(sl, sliceEnd())
-		} else {
-			s.saveSome(sliceEnd())
-		}
+	if s.governor != nil && s.busy() {
+		s.runGoverned(fuel)
+	} else {
+		s.takeTurns(fuel)
 	}
 	s.trimMarkers()
 	return s.busy()
+}
+
+func (s *Set) takeTurns(fuel int64) {
+	defer s.endTurns()
+	start, st := s.fuel, s.stack
+	sliceEnd := func() int64 { return s.fuel + min(sliceFuel, fuel-(s.fuel-start)) }
+	for s.fuel-start < fuel && s.busy() {
+		switch sl := s.nextTurn(); {
+		case sl == nil:
+			s.saveSome(sliceEnd())
+		case sl.resume != nil:
+			s.continueTurn(sl)
+		default:
+			if s.runTurn(sl, sliceEnd()); st != nil && st.owner != nil {
+				sl.resume = nil
+				return
+			}
+		}
+	}
 }
 
 func (s *Set) busy() bool { return s.light.len() > 0 || s.heavy.len() > 0 || s.canSave() }
@@ -85,7 +101,11 @@ func (s *Set) nextTurn() *slot {
 func (s *Set) runTurn(sl *slot, limit int64) {
 	start := s.fuel
 	sl.queued = false
+	if sl.weighDue && sl.saver == nil {
+		s.weigh(sl)
+	}
 	more := s.advance(sl, limit)
+	sl.credit -= s.fuel - start
 	if sl.spent < sliceFuel {
 		s.lightSpent += s.fuel - start
 	}
@@ -104,7 +124,13 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 		case s.fuel >= limit:
 			return true
 		case sl.unsettled:
+			if s.governor != nil && !s.mayRun(sl, 0, true) {
+				s.hold(sl)
+				return false
+			}
+			s.running = sl
 			used, settled := sl.cell.Run(limit - s.fuel)
+			s.running = nil
 			s.fuel += used
 			sl.unsettled = !settled
 		case !sl.entered:

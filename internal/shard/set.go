@@ -50,6 +50,12 @@ type Set struct {
 	cuts            []*cut
 	unsaved         queue[*slot]
 	skipCheckpoints bool
+
+	governor         Governor // may be nil
+	stack            *stack   // the one that is running
+	running          *slot    // the cell that may be suspended now
+	held, throttled  []*slot
+	weighing, closed bool
 }
 
 // marker is an epoch that some cell may still have to enter.
@@ -211,7 +217,9 @@ func (s *Set) Fuel() int64 { return s.fuel }
 func (s *Set) Commands() []*meshpb.Output {
 	var commands []*meshpb.Output
 	for _, sl := range s.slots {
-		commands = sl.cell.AppendCommands(commands)
+		if sl.resume == nil {
+			commands = sl.cell.AppendCommands(commands)
+		}
 	}
 	return commands
 }
@@ -248,13 +256,17 @@ func (s *Set) Inspect(id model.CellID) *cell.View {
 }
 
 func (s *Set) add(c *cell.Cell) *slot {
-	sl := &slot{cell: c, index: len(s.slots)}
+	sl := &slot{cell: c, index: len(s.slots), governed: governed{granted: plentyStep, step: plentyStep}}
 	s.slots = append(s.slots, sl)
 	s.byID[c.ID()] = sl
 	return sl
 }
 
 func (s *Set) drop(sl *slot) {
+	if sl.account != nil {
+		sl.account.Close()
+	}
+	sl.governed = governed{}
 	s.timers.set(sl, 0)
 	delete(s.byID, sl.cell.ID())
 	last := len(s.slots) - 1

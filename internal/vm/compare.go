@@ -169,6 +169,7 @@ func (m *Machine) sortedOrder(keys []Value, reverse bool) []int32 {
 			mid, hi := min(lo+width, n), min(lo+2*width, n)
 			left, right := lo, mid
 			for out := lo; out < hi; out++ {
+				m.Pace(fuelVisit)
 				if left == mid || right < hi && m.order(keys[from[right]], keys[from[left]], 0) == overtakes {
 					to[out] = from[right]
 					right++

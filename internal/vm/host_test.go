@@ -2,6 +2,7 @@ package vm
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"reflect"
@@ -100,7 +101,7 @@ func TestWhatTheHostKeepsCountsAgainstTheLimit(t *testing.T) {
 		var err error
 		for i := 0; i < 1000 && err == nil; i++ {
 			var v Value
-			if v, err = m.DecodeValue(AppendEncodedBytes(nil, make([]byte, 1000))); keep {
+			if v, err = m.DecodeValue(append(binary.AppendUvarint([]byte{byte(KindBytes)}, 1000), make([]byte, 1000)...)); keep {
 				mailbox = append(mailbox, v)
 			}
 		}
@@ -158,11 +159,13 @@ func TestCanonicalEncoding(t *testing.T) {
 			t.Errorf("%d bytes: %v", n, err)
 		}
 	}
-	if _, err := EncodedToJSON(must(r.m.AppendValue(nil, rangeValue(span{0, 1, 1 << 40})))); codeOf(err) != CodeMemory {
+	small := scratchMachine()
+	small.limit, small.threshold = 1<<20, 0
+	if _, err := small.AppendJSON(nil, rangeValue(span{0, 1, 1 << 40})); codeOf(err) != CodeMemory {
 		t.Errorf("a huge range gave %v", err)
 	}
 	const text = `{"z":[1,2.0,"é\n"],"a":null}`
-	if got := must(EncodedToJSON(must(JSONToEncoded([]byte("\uFEFF" + text))))); string(got) != text {
+	if got := must(r.m.AppendJSON(nil, must(r.m.FromJSON([]byte("\uFEFF"+text))))); string(got) != text {
 		t.Errorf("got %s", got)
 	}
 }

@@ -49,28 +49,6 @@ func (m *Machine) FromJSON(data []byte) (_ Value, err error) {
 	return m.decodeJSON(data, Value{}), nil
 }
 
-// EncodedToJSON converts a canonical encoding to JSON.
-func EncodedToJSON(encoded []byte) ([]byte, error) {
-	v, err := Inspect(encoded)
-	if err != nil {
-		return nil, err
-	}
-	// Only a range can grow more than eightfold, and it can grow without bound.
-	m := scratchMachine()
-	m.limit, m.threshold = 1<<20+8*int64(len(encoded)), 0
-	return m.AppendJSON(nil, v)
-}
-
-// JSONToEncoded converts JSON to a canonical encoding.
-func JSONToEncoded(data []byte) ([]byte, error) {
-	m := scratchMachine()
-	v, err := m.FromJSON(data)
-	if err != nil {
-		return nil, err
-	}
-	return m.AppendValue(nil, v)
-}
-
 func jsonEscape(b byte) string {
 	switch {
 	case b >= 0x80:

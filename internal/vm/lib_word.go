@@ -31,6 +31,9 @@ var wordOps = []struct {
 	{"mod", "x, y", opMod}, {"shl", "x, bits", opShl}, {"shr", "x, bits", opShr},
 }
 
+// pacedRounds of mix run between two calls of Pace.
+const pacedRounds = 1 << 12
+
 func builtinMix(m *Machine, c *Call) Value {
 	x, rounds := c.Arg(0), int(c.intOr(1, 1))
 	if rounds < 0 {
@@ -39,8 +42,11 @@ func builtinMix(m *Machine, c *Call) Value {
 	if x.isInt() {
 		m.chargeEach(rounds, fuelMix)
 		w := x.n
-		for range rounds {
-			w = mix(w)
+		for ; rounds > 0; rounds -= pacedRounds {
+			for range min(rounds, pacedRounds) {
+				w = mix(w)
+			}
+			m.Pace(int64(min(rounds, pacedRounds)) * fuelMix)
 		}
 		return Int(int64(w))
 	}
@@ -58,6 +64,7 @@ func builtinMix(m *Machine, c *Call) Value {
 			to[i] = mix(w)
 		}
 		from = to
+		m.Pace(fuelMix + int64(len(to)))
 	}
 	return v
 }

@@ -19,8 +19,8 @@ const (
 	MaxValueDepth = 200
 	// MaxEncodedBytes is the size of the largest encoded value or message.
 	MaxEncodedBytes = 16 << 20
-	// MaxOpFuel is the most that one instruction may cost. An instruction cannot
-	// be interrupted, so this also bounds how far Run overdraws its fuel.
+	// MaxOpFuel is the most that one instruction may cost. Run never returns
+	// within one, so this also bounds how far Run overdraws its fuel.
 	MaxOpFuel = 1_000_000_000
 	// DefaultMemoryLimit is a machine's limit on live data, in bytes, unless
 	// its Config sets another.

@@ -18,6 +18,9 @@ type Config struct {
 	Roots func(c *Census)
 	// Scratch may be shared by the machines of one goroutine. If it is nil, the machine has its own.
 	Scratch *Scratch
+	// Yield, if set, is called now and then during a long operation, with 0, and before a large
+	// allocation, with its size. It may use only Footprint, and must leave Scratch as it found it.
+	Yield func(allocating int64)
 	// Owner becomes Machine.Owner.
 	Owner any
 }
@@ -34,6 +37,7 @@ type Machine struct {
 	program   *Program
 	hostFuncs []*builtin
 	roots     func(c *Census)
+	onYield   func(allocating int64)
 	limit     int64
 
 	// Saved state.
@@ -46,6 +50,9 @@ type Machine struct {
 	// Scratch space.
 	running  *Thread
 	opStart  int64  // fuel when the current operation began
+	patience int64  // the fuel that an operation uses before it next yields
+	paced    int64  // see Pace
+	garbage  int64  // the part of used that Weigh found dead
 	nextMark header // above every mark in every object
 	*Scratch
 }
@@ -57,8 +64,8 @@ func NewMachine(program *Program, config Config) (*Machine, error) {
 		return nil, fmt.Errorf("memory limit %d is not between 0 and %d bytes", limit, int64(maxMemoryLimit))
 	}
 	m := &Machine{
-		Owner: config.Owner, program: program, roots: config.Roots, limit: limit,
-		globals: make([]Value, len(program.globals)), threshold: limit, nextMark: 1,
+		Owner: config.Owner, program: program, roots: config.Roots, onYield: config.Yield, limit: limit,
+		globals: make([]Value, len(program.globals)), threshold: limit, patience: yieldFuel, nextMark: 1,
 	}
 	if m.Scratch = config.Scratch; m.Scratch == nil {
 		m.Scratch = new(Scratch)
@@ -88,7 +95,7 @@ func (m *Machine) Fuel() int64 { return m.fuel }
 
 // Charge adds the host's own work to the fuel account. Call it before the work.
 func (m *Machine) Charge(fuel int64) error {
-	if m.running == nil || m.used > m.threshold || fuel > MaxOpFuel-(m.fuel-m.opStart) {
+	if m.running == nil || m.used > m.threshold || fuel > m.patience-(m.fuel-m.opStart) {
 		return m.guarded(func() { m.charge(fuel) })
 	}
 	m.fuel += fuel
@@ -105,7 +112,9 @@ func (m *Machine) guarded(operation func()) (err error) {
 
 // charge pays for work that is about to be done.
 func (m *Machine) charge(fuel int64) {
-	m.afford(fuel)
+	if fuel > m.patience-(m.fuel-m.opStart) {
+		m.overrun(fuel)
+	}
 	m.fuel += fuel
 }
 
@@ -143,7 +152,7 @@ func product(n int, each int64) int64 {
 // enter begins an operation that the host asked for.
 func (m *Machine) enter() {
 	if m.running == nil {
-		m.opStart = m.fuel
+		m.opStart, m.patience = m.fuel, yieldFuel
 	}
 	m.settle()
 }

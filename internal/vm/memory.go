@@ -29,6 +29,9 @@ func (m *Machine) reserve(bytes int64) {
 	if bytes > m.limit || m.used+bytes > m.threshold+m.limit {
 		panic(m.errMemory())
 	}
+	if bytes >= largeBytes {
+		m.yield(bytes)
+	}
 	m.used += bytes
 }
 
@@ -43,8 +46,8 @@ func (m *Machine) settle() {
 	}
 }
 
-func (m *Machine) takeCensus() {
-	c := &Census{walk: m.newWalk()}
+func (m *Machine) count() *Census {
+	c := &Census{walk: m.newWalk(), yieldAt: yieldFuel}
 	for _, v := range m.globals {
 		c.Value(v)
 	}
@@ -54,7 +57,12 @@ func (m *Machine) takeCensus() {
 	if m.roots != nil {
 		m.roots(c)
 	}
-	m.used = c.bytes
+	return c
+}
+
+func (m *Machine) takeCensus() {
+	c := m.count()
+	m.used, m.garbage = c.bytes, 0
 	m.fuel += c.fuel
 	m.opStart += c.fuel // the operation that happened to trigger it is not to blame
 	if m.used > m.limit {
@@ -137,6 +145,7 @@ func (t *Thread) bytes() int64 {
 type Census struct {
 	walk
 	bytes, fuel int64
+	yieldAt     int64
 	pending     []Value
 }
 
@@ -182,6 +191,10 @@ func (c *Census) thread(t *Thread) {
 }
 
 func (c *Census) add(v Value) {
+	if c.fuel > c.yieldAt {
+		c.yieldAt = c.fuel + yieldFuel
+		c.m.yield(0)
+	}
 	if c.fuel += fuelVisit; v.p == nil || v.isNumber() {
 		return
 	}

@@ -41,6 +41,7 @@ type Scratch struct {
 // no machine alive. It must not be called from within Run.
 func (s *Scratch) Forget() {
 	s.call, s.operands = Call{}, [maxOperands]Value{}
+	clear(s.slots[:cap(s.slots)])
 }
 
 func pop[T any](list *[]T) T {

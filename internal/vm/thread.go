@@ -127,6 +127,7 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 		panic("vm: Run needs a paused thread and an idle machine")
 	}
 	start := m.fuel
+	m.patience = yieldFuel
 	m.running, m.call.Machine, m.call.Thread = t, m, t
 	defer func() {
 		m.running = nil

@@ -138,13 +138,6 @@ func (m *Machine) AppendValue(dst []byte, v Value) (_ []byte, err error) {
 	return m.appendValue(dst, v), nil
 }
 
-// AppendEncodedBytes appends the canonical encoding of a bytes value to dst.
-func AppendEncodedBytes(dst, b []byte) []byte {
-	w := writer{append(dst, byte(KindBytes))}
-	w.Bytes(b)
-	return w.buf
-}
-
 type valueEncoder struct {
 	writer
 	m   *Machine
@@ -321,7 +314,3 @@ func (m *Machine) decode(r *reader, depth int) Value {
 func scratchMachine() *Machine {
 	return &Machine{limit: DefaultMemoryLimit, threshold: DefaultMemoryLimit, nextMark: 1, Scratch: new(Scratch)}
 }
-
-// Inspect decodes a canonical encoding for a tool that only reads the value.
-// The result must not be given to a machine.
-func Inspect(encoded []byte) (Value, error) { return scratchMachine().DecodeValue(encoded) }

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/shard"
 	"github.com/reprise-grid/reprise/internal/telemetry"
+	"github.com/reprise-grid/reprise/internal/worker/budget"
 )
 
 const (
@@ -31,9 +32,10 @@ type orders struct {
 }
 
 type (
-	dismiss  struct{}
-	copyTick struct{}
-	runMore  struct{}
+	dismiss   struct{}
+	dismissed struct{}
+	copyTick  struct{}
+	runMore   struct{}
 )
 
 // shardCopy is the actor that runs one copy of a shard. It is the
@@ -46,8 +48,9 @@ type shardCopy struct {
 	telemetry *telemetry.Writer
 	follower  *follower.Follower
 
-	cells  *shard.Set
-	outbox outbox
+	cells    *shard.Set
+	outbox   outbox
+	governor governor
 	// What the cells have sent since the last Flush, and what quarantine holds back.
 	ready, held sent
 	running     bool
@@ -62,13 +65,14 @@ type sent struct {
 }
 
 func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
-	programs *cell.Programs, writer *telemetry.Writer,
+	programs *cell.Programs, writer *telemetry.Writer, pool *budget.Pool,
 ) *shardCopy {
 	c := &shardCopy{env: env, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
+	c.governor.pool = pool
 	c.follower = follower.New(env, lane, index, o.replica, c, func(msg any) {
 		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
 	})
-	env.After(follower.TickEvery, copyTick{})
+	actor.OnBeat(env, follower.TickEvery, copyTick{})
 	return c
 }
 
@@ -79,9 +83,15 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case runMore:
 		c.running = false
+	case retryHeld:
+		c.governor.retrying = false
+		c.cells.Retry()
+	case throttle:
+		c.governor.unstamped = msg
+		c.throttle()
 	case copyTick:
 		c.tick()
-		c.env.After(follower.TickEvery, copyTick{})
+		actor.OnBeat(c.env, follower.TickEvery, copyTick{})
 	case orders:
 		if msg.quarantined != c.orders.quarantined {
 			c.ready.crossings = append(c.ready.crossings, c.held.crossings...)
@@ -91,8 +101,16 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		c.orders = msg
 		c.follower.SetReplica(msg.replica)
 	case dismiss:
+		c.closeCells()
 		c.telemetry.Flush(c.env)
+		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, dismissed{})
 		c.env.Stop()
+	}
+}
+
+func (c *shardCopy) closeCells() {
+	if c.cells != nil {
+		c.cells.Close()
 	}
 }
 
@@ -106,6 +124,7 @@ func (c *shardCopy) Flush() {
 		c.env.Send(c.env.Self(), runMore{})
 	}
 	c.busy += c.env.Uptime() - began
+	c.govern()
 
 	complete := c.cells.Complete()
 	report := c.follower.ReportDue(complete)
@@ -139,6 +158,7 @@ func (c *shardCopy) tick() {
 		return
 	}
 	c.outbox.trim()
+	c.review()
 	c.follower.Upload(c.orders.keeper, c.cells.Complete())
 	now := c.env.Uptime()
 	if now >= c.resendAt && c.cells.Complete() >= c.follower.News.Verified {
@@ -156,11 +176,21 @@ func (c *shardCopy) tick() {
 
 func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint) error {
 	c.outbox, c.ready, c.held = outbox{}, sent{}, sent{}
-	for in := range model.Inputs(checkpoint.Outbox) {
-		c.Crossing(in, false)
+	// A cell's end must follow its other crossings, as it did when they were sent.
+	for _, last := range []bool{false, true} {
+		for in := range model.Inputs(checkpoint.Outbox) {
+			if endsCell(in) == last {
+				c.Crossing(in, last)
+			}
+		}
 	}
-	var err error
-	c.cells, err = shard.Load(checkpoint.State, c.programs, c)
+	c.closeCells()
+	cells, err := shard.Load(checkpoint.State, c.programs, c)
+	if err == nil {
+		c.cells = cells
+		cells.Govern(&c.governor)
+		c.throttle()
+	}
 	return err
 }
 
@@ -170,8 +200,6 @@ func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 }
 
 func (c *shardCopy) Push(in *model.Input) error { return c.cells.Push(in) }
-
-func (c *shardCopy) Backlog() int { return c.cells.Backlog() }
 
 // destination returns where something that a cell sends should go.
 func (c *shardCopy) destination(from model.CellID) *sent {
@@ -205,5 +233,5 @@ func (c *shardCopy) Block(d model.CellDigest, records []byte) {
 }
 
 func (c *shardCopy) Checkpoint(_ model.Epoch, state []byte) {
-	c.follower.AddCheckpoint(&journalpb.ShardCheckpoint{State: state, Outbox: c.outbox.save()})
+	c.follower.AddHashedCheckpoint(&journalpb.ShardCheckpoint{State: state, Outbox: c.outbox.save()}, c.governor.fingerprint)
 }

@@ -28,6 +28,7 @@ type sentCrossings struct {
 	unstamped []unstamped
 	held      int
 	complete  model.Epoch
+	window
 }
 
 type unstamped struct {
@@ -35,6 +36,7 @@ type unstamped struct {
 	epoch  model.Epoch
 	lane   model.LaneID
 	ticket uint64
+	weight int
 	// held is a cell's last crossing. It waits for the cell's others, so that
 	// callers get their answers before they learn that the service has ended.
 	held *model.Input
@@ -44,7 +46,8 @@ func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 	s.complete = msg.complete
 	for i := range msg.batch {
 		c := &msg.batch[i]
-		u := unstamped{source: c.Source, epoch: c.Epoch, lane: c.Cell.Lane()}
+		u := unstamped{source: c.Source, epoch: c.Epoch, lane: c.Cell.Lane(), weight: weightOf(&c.Input)}
+		s.weight += u.weight
 		if c.last {
 			u.held = &c.Input
 			s.held++
@@ -60,7 +63,11 @@ func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 func (s *sentCrossings) settle(p *producer.Producer) model.Epoch {
 	s.unstamped = slices.DeleteFunc(s.unstamped, func(u unstamped) bool {
 		saved, _ := p.Saved(u.lane)
-		return u.held == nil && u.ticket <= saved
+		stamped := u.held == nil && u.ticket <= saved
+		if stamped {
+			s.weight -= u.weight
+		}
+		return stamped
 	})
 	settled := s.complete
 	for i := range s.unstamped {

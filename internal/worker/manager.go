@@ -4,6 +4,8 @@
 package worker
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/producer"
 	"github.com/reprise-grid/reprise/internal/telemetry"
+	"github.com/reprise-grid/reprise/internal/worker/budget"
 )
 
 const (
@@ -31,6 +34,9 @@ type Config struct {
 	Disk     disk.FS
 	// TelemetryBytes bounds the cache on disk; 0 means the default.
 	TelemetryBytes int64
+	// MemoryBytes is the worker's budget; 0 means no limit. Heap is as for budget.New.
+	MemoryBytes int64
+	Heap        budget.Heap
 }
 
 // Manager is the actor at a worker's PortMain.
@@ -39,8 +45,11 @@ type Manager struct {
 	producer  *producer.Producer
 	programs  *cell.Programs
 	telemetry *telemetry.Store
+	pool      *budget.Pool
 
-	lanes    []*servedLane
+	lanes []*servedLane
+	// closing holds the ports of dismissed copies until they have given back their memory.
+	closing  []actor.Port
 	enlistAt time.Duration
 	// enlisted says that the last Enlist was answered.
 	enlisted bool
@@ -76,6 +85,7 @@ func New(env actor.Env, cfg Config) *Manager {
 		producer:  producer.New(env, cfg.Topology),
 		programs:  new(cell.Programs),
 		telemetry: telemetry.Start(env, cfg.Disk, cfg.TelemetryBytes),
+		pool:      budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap),
 	}
 }
 
@@ -91,11 +101,17 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 	case helloTick:
 		m.tick()
 		if m.news {
-			m.env.After(eagerHelloEvery, helloTick{})
+			actor.OnBeat(m.env, eagerHelloEvery, helloTick{})
 		} else {
-			m.env.After(helloEvery, helloTick{})
+			actor.OnBeat(m.env, helloEvery, helloTick{})
 		}
 		m.news = false
+	case *journalpb.Shed:
+		if from.Node == m.env.Self().Node {
+			m.shed(msg)
+		}
+	case dismissed:
+		m.closing = slices.DeleteFunc(m.closing, func(port actor.Port) bool { return port == from.Port })
 	case CountCopies:
 		m.env.Send(from, m.copies())
 	case *meshpb.Roster:
@@ -111,10 +127,17 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 
 // Flush implements actor.Actor.
 func (m *Manager) Flush() {
+	now := m.env.Uptime()
 	for _, lane := range m.lanes {
-		for _, c := range lane.copies {
-			if c != nil && c.sent.held > 0 {
+		for shard, c := range lane.copies {
+			if c == nil {
+				continue
+			}
+			if c.sent.held > 0 {
 				c.sent.settle(m.producer)
+			}
+			if cells, changed := c.sent.recount(m.producer, now); changed {
+				m.env.Send(actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}, cells)
 			}
 		}
 	}
@@ -220,18 +243,20 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 	if a == nil {
 		if placed != nil {
 			m.env.Send(addr, dismiss{})
-			lane.copies[shard] = nil
+			lane.copies[shard], m.closing = nil, append(m.closing, addr.Port)
 		}
 		return
 	}
 	next := orders{leader: leader, replica: model.NodeID(a.Replica), keeper: a.Keeper, quarantined: model.CellID(a.Quarantined)}
 	switch {
+	case slices.Contains(m.closing, addr.Port):
+		return // the next hello is answered with the same assignment
 	case placed == nil:
 		placed = &placedCopy{}
 		lane.copies[shard] = placed
 		id, programs, writer := lane.id, m.programs, m.telemetry.Writer()
 		m.env.Spawn(addr.Port, func(env actor.Env) actor.Actor {
-			return newShardCopy(env, id, shard, next, placed, programs, writer)
+			return newShardCopy(env, id, shard, next, placed, programs, writer, m.pool)
 		})
 	case placed.orders != next:
 		m.env.Send(addr, next)

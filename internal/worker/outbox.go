@@ -4,7 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Past maxUnsettled bytes in one outbox, the cells that have more than hoardBytes there wait.
+const (
+	maxUnsettled = 64 << 20
+	hoardBytes   = 256 << 10
 )
 
 // outbox keeps the crossings that a checkpoint must hold: those that its epoch's
@@ -32,6 +41,32 @@ func (o *outbox) trim() {
 	o.sent = slices.DeleteFunc(o.sent, func(in model.Input) bool { return in.Epoch <= floor })
 }
 
+// hoarders returns the cells that should send no more until later epochs than this one have settled.
+func (o *outbox) hoarders(settled model.Epoch) (cells []model.CellID) {
+	size := func(in *model.Input) int {
+		if in.Epoch <= settled {
+			return 0
+		}
+		return crossingWeight + len(in.Body)
+	}
+	total := 0
+	for i := range o.sent {
+		total += size(&o.sent[i])
+	}
+	if total <= maxUnsettled {
+		return nil
+	}
+	sizes := map[uint64]int{}
+	for i := range o.sent {
+		in := &o.sent[i]
+		before := sizes[in.Source]
+		if sizes[in.Source] += size(in); before <= hoardBytes && sizes[in.Source] > hoardBytes {
+			cells = append(cells, model.CellID(in.Source))
+		}
+	}
+	return cells
+}
+
 // save packs the outbox of the oldest checkpoint that is still being saved.
 func (o *outbox) save() []byte {
 	o.trim()
@@ -46,4 +81,11 @@ func (o *outbox) save() []byte {
 		packed = due[i].Append(packed)
 	}
 	return packed
+}
+
+// endsCell reports whether a saved crossing is the last of its cell.
+func endsCell(in *model.Input) bool {
+	var body journalpb.Requests
+	return in.Cell == model.Grid && proto.Unmarshal(in.Body, &body) == nil &&
+		slices.ContainsFunc(body.Requests, func(r *journalpb.Request) bool { return r.GetEnded() != nil })
 }

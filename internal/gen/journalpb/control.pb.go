@@ -40,6 +40,7 @@ type Control struct {
 	//	*Control_RevokeToken
 	//	*Control_Quota
 	//	*Control_Maintenance
+	//	*Control_Shed
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -190,6 +191,15 @@ func (x *Control) GetMaintenance() *Maintenance {
 	return nil
 }
 
+func (x *Control) GetShed() *Shed {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Shed); ok {
+			return x.Shed
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -242,6 +252,10 @@ type Control_Maintenance struct {
 	Maintenance *Maintenance `protobuf:"bytes,12,opt,name=maintenance,proto3,oneof"`
 }
 
+type Control_Shed struct {
+	Shed *Shed `protobuf:"bytes,13,opt,name=shed,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -266,6 +280,70 @@ func (*Control_Quota) isControl_Kind() {}
 
 func (*Control_Maintenance) isControl_Kind() {}
 
+func (*Control_Shed) isControl_Kind() {}
+
+// A worker has no room for a job, which is therefore terminated. A repeat does nothing.
+type Shed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// What the job held on that worker, and what all jobs there may hold.
+	Bytes         uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Share         uint64 `protobuf:"varint,3,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shed) Reset() {
+	*x = Shed{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shed) ProtoMessage() {}
+
+func (x *Shed) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shed.ProtoReflect.Descriptor instead.
+func (*Shed) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Shed) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Shed) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Shed) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 type Program struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Filename      string                 `protobuf:"bytes,1,opt,name=filename,proto3" json:"filename,omitempty"`
@@ -277,7 +355,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +367,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +380,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Program) GetFilename() string {
@@ -341,7 +419,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +431,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +444,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Submit) GetOwner() string {
@@ -414,7 +492,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +504,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +517,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -467,7 +545,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +557,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +570,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -520,7 +598,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +610,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +623,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -578,7 +656,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +668,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +681,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -633,7 +711,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +723,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +736,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -725,7 +803,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +815,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +828,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Token) GetId() string {
@@ -801,7 +879,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +891,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +904,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Quota) GetProject() string {
@@ -869,7 +947,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +959,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +972,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -929,7 +1007,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\x94\x05\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\xc4\x05\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -948,8 +1026,13 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\frevoke_token\x18\n" +
 	" \x01(\tH\x00R\vrevokeToken\x121\n" +
 	"\x05quota\x18\v \x01(\v2\x19.reprise.journal.v1.QuotaH\x00R\x05quota\x12C\n" +
-	"\vmaintenance\x18\f \x01(\v2\x1f.reprise.journal.v1.MaintenanceH\x00R\vmaintenanceB\x06\n" +
-	"\x04kind\"Y\n" +
+	"\vmaintenance\x18\f \x01(\v2\x1f.reprise.journal.v1.MaintenanceH\x00R\vmaintenance\x12.\n" +
+	"\x04shed\x18\r \x01(\v2\x18.reprise.journal.v1.ShedH\x00R\x04shedB\x06\n" +
+	"\x04kind\"D\n" +
+	"\x04Shed\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\x04R\x05share\"Y\n" +
 	"\aProgram\x12\x1a\n" +
 	"\bfilename\x18\x01 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
@@ -1016,42 +1099,44 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_control_proto_rawDescData
 }
 
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Control)(nil),           // 0: reprise.journal.v1.Control
-	(*Program)(nil),           // 1: reprise.journal.v1.Program
-	(*Submit)(nil),            // 2: reprise.journal.v1.Submit
-	(*Share)(nil),             // 3: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 4: reprise.journal.v1.AgentStart
-	(*DevicesDown)(nil),       // 5: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 6: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 7: reprise.journal.v1.Divergence
-	(*Token)(nil),             // 8: reprise.journal.v1.Token
-	(*Quota)(nil),             // 9: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 10: reprise.journal.v1.Maintenance
-	(*reprisev1.JobSpec)(nil), // 11: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 12: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 13: reprise.v1.Reason
+	(*Shed)(nil),              // 1: reprise.journal.v1.Shed
+	(*Program)(nil),           // 2: reprise.journal.v1.Program
+	(*Submit)(nil),            // 3: reprise.journal.v1.Submit
+	(*Share)(nil),             // 4: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 5: reprise.journal.v1.AgentStart
+	(*DevicesDown)(nil),       // 6: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 7: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 8: reprise.journal.v1.Divergence
+	(*Token)(nil),             // 9: reprise.journal.v1.Token
+	(*Quota)(nil),             // 10: reprise.journal.v1.Quota
+	(*Maintenance)(nil),       // 11: reprise.journal.v1.Maintenance
+	(*reprisev1.JobSpec)(nil), // 12: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 13: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 14: reprise.v1.Reason
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
-	2,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	3,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	4,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	5,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	6,  // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	7,  // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	8,  // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	9,  // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	10, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
-	11, // 9: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	1,  // 10: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	12, // 11: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	13, // 12: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
+	4,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	5,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	6,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	7,  // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	8,  // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	9,  // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	10, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	11, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	1,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
+	12, // 10: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	2,  // 11: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	13, // 12: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	14, // 13: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1072,6 +1157,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_RevokeToken)(nil),
 		(*Control_Quota)(nil),
 		(*Control_Maintenance)(nil),
+		(*Control_Shed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1079,7 +1165,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"errors"
+	"math"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/reprise-grid/reprise/internal/config"
+)
+
+// leastLocalBudget keeps a local cluster of many nodes usable: they are seldom all full.
+const leastLocalBudget = 2 << 30
+
+// MemoryBudget returns how much memory a node of the cluster may use on this machine.
+func MemoryBudget(cluster *config.Cluster) int64 {
+	if cluster.NodeMemoryMiB > 0 {
+		return cluster.NodeMemoryMiB << 20
+	}
+	total := uint64(math.MaxInt64)
+	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if bytes, err := limit(); err == nil { // an error means that there is no such limit
+			total = min(total, bytes)
+		}
+	}
+	return defaultBudget(cluster, int64(total))
+}
+
+func defaultBudget(cluster *config.Cluster, total int64) int64 {
+	budget := total / 4 * 3
+	if host, _, _ := net.SplitHostPort(cluster.Journals[0].Mesh); host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return min(budget, max(leastLocalBudget, budget/int64(len(cluster.Journals)+cluster.Workers)))
+	}
+	return budget
+}
+
+// LimitMemory has the collector keep this process within its budget, unless GOMEMLIMIT is set.
+func LimitMemory(cluster *config.Cluster) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(MemoryBudget(cluster))
+	}
+}
+
+// heapBytes returns the size of the heap's objects, dead ones included.
+func heapBytes() int64 {
+	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
+
+// processHeap implements budget.Heap.
+type processHeap struct{ bytes, readAt atomic.Int64 }
+
+// Bytes is up to a millisecond old, which makes it cheap enough for every cell to call.
+func (h *processHeap) Bytes() int64 {
+	if now := time.Now().UnixMilli(); h.readAt.Swap(now) != now {
+		h.bytes.Store(heapBytes())
+	}
+	return h.bytes.Load()
+}
+
+func (*processHeap) Collect(done func()) {
+	go func() {
+		runtime.GC()
+		done()
+	}()
+}
+
+var errNoRoom = errors.New("this journal node has too little memory free to run the job again; try later, " +
+	"or use `reprise export` and `reprise verify` on a larger machine")
+
+// replayRoom returns a check that stops replays before they take the memory that the journal needs.
+func replayRoom(budget int64) func(allocating int64) error {
+	fits := func(allocating int64) bool { return heapBytes()+allocating <= budget/4*3 }
+	return func(allocating int64) error {
+		if !fits(allocating) {
+			if runtime.GC(); !fits(allocating) {
+				return errNoRoom
+			}
+		}
+		return nil
+	}
+}

@@ -1,0 +1,102 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/shard"
+	"github.com/reprise-grid/reprise/internal/worker/budget"
+)
+
+const (
+	// retryEvery is how often a cell that waits for memory asks again.
+	retryEvery = 10 * time.Millisecond
+	// heldBacklog of inputs may pile up behind cells that wait, before the shard's other cells get none.
+	heldBacklog = 16 << 20
+)
+
+type retryHeld struct{}
+
+// governor is the part of a copy that keeps its cells within the worker's means.
+type governor struct {
+	pool        *budget.Pool
+	fingerprint uint64
+	retrying    bool
+	// These cells wait for their crossings to be stamped, or to be settled.
+	unstamped, unsettled []model.CellID
+}
+
+func (g *governor) Open(id model.CellID) shard.Account { return g.pool.Open(id, g) }
+func (g *governor) Fingerprint(sum uint64)             { g.fingerprint = sum }
+
+func (*governor) Start(task func(pause func())) (resume func()) { return startOnStack(task) }
+
+// govern follows each run of the cells.
+func (c *shardCopy) govern() {
+	g := &c.governor
+	if c.cells.Held() && !g.retrying {
+		g.retrying = true
+		c.env.After(retryEvery, retryHeld{})
+	}
+	for _, id := range g.pool.Doomed(g) {
+		// A copy that is catching up sees the past, and the job may have shrunk or ended since.
+		if epoch, _ := c.cells.Position(id); epoch <= c.follower.News.Verified {
+			continue
+		}
+		if bytes := g.pool.Condemn(id); bytes > 0 {
+			c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
+				&journalpb.Shed{Job: uint64(id.Job()), Bytes: uint64(bytes), Share: uint64(g.pool.Share())})
+		}
+	}
+}
+
+// review runs at each tick.
+func (c *shardCopy) review() {
+	g := &c.governor
+	if g.pool.Scarce(0) {
+		c.cells.Weigh()
+	}
+	// Only later epochs wait, or the next one could never settle.
+	settled := c.follower.News.Settled
+	unsettled := slices.DeleteFunc(c.outbox.hoarders(settled), func(id model.CellID) bool {
+		epoch, _ := c.cells.Position(id)
+		return epoch <= settled+1
+	})
+	if len(unsettled)+len(g.unsettled) > 0 {
+		g.unsettled = unsettled
+		c.throttle()
+	}
+}
+
+func (c *shardCopy) throttle() {
+	if c.follower.Restored() {
+		c.cells.Throttle(slices.Concat(c.governor.unstamped, c.governor.unsettled))
+	}
+}
+
+// Backlog decides how much more of the feed may come.
+func (c *shardCopy) Backlog() int {
+	if !c.cells.Held() {
+		return c.cells.Backlog()
+	}
+	// The cells that wait may be waiting for one that needs the decision to end it.
+	for _, id := range c.governor.pool.Doomed(&c.governor) {
+		if _, idle := c.cells.Position(id); idle {
+			return 0
+		}
+	}
+	return max(0, c.cells.Backlog()-heldBacklog)
+}
+
+// shed asks the grid to terminate a job. Repeats do nothing, so the input belongs to no stream.
+func (m *Manager) shed(job *journalpb.Shed) {
+	m.env.Log().Warn("memory is short, so the largest job is to be terminated; add workers or raise node_memory_mib",
+		"job", job.Job, "job_mib", job.Bytes>>20, "share_mib", job.Share>>20)
+	m.producer.Add(&model.Input{
+		Kind: model.KindControl, Cell: model.Grid, Source: model.SourceOf(m.env.Self().Node, 0),
+		Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Shed{Shed: job}}),
+	})
+}

@@ -1,0 +1,223 @@
+package worker
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cell"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/shard"
+	"github.com/reprise-grid/reprise/internal/worker/budget"
+)
+
+const echo = "while True: reply(recv().origin)"
+
+// longOperations each spend tens of millions of fuel in one instruction, or in one step's effects.
+var longOperations = map[string]string{
+	"mix":     "emit('x', mix(1, 20000000))",
+	"words":   "emit('x', mix(words(1000), 40000).sum())",
+	"sort":    "emit('x', sorted(list(word.stream(200000)))[7])",
+	"json":    "emit('x', len(json.decode('[' + '[1,2],' * 200000 + '0]')))",
+	"print":   "emit('x', len(str([[1.5] * 500] * 500)))",
+	"compare": "emit('x', [[0] * 2000] * 2000 == [[0] * 2000] * 2000)",
+	"effects": "[book('nobody/nothing', 1, wait = False) for _ in range(5000)]",
+}
+
+// bench runs one shard, with or without a governor, and keeps all that comes out of it.
+type bench struct {
+	*shard.Set
+	t        *testing.T
+	governor *governor
+	epoch    model.Epoch
+	replies  int
+	outputs  map[string]string
+	skipped  bool
+}
+
+func (b *bench) Crossing(in *model.Input, _ bool) {
+	b.outputs[fmt.Sprint("crossing ", in.Source, in.Cell, in.Seq)] = string(in.Body)
+}
+func (b *bench) Output(*meshpb.Output) { b.replies++ }
+func (b *bench) Block(d model.CellDigest, records []byte) {
+	b.outputs[fmt.Sprint("block ", d.Cell, d.Epoch)] = string(records)
+}
+
+func (b *bench) Checkpoint(epoch model.Epoch, state []byte) {
+	if b.skipped = state == nil; !b.skipped {
+		b.outputs[fmt.Sprint("checkpoint ", epoch)] = string(state)
+	}
+}
+
+func cellOf(job int) model.CellID { return model.CellOf(model.JobID(job), 0, 1) }
+
+// newBench starts jobs 1, 2, ... whose main functions have those bodies. With no memory, it has no governor.
+func newBench(t *testing.T, memory int64, bodies ...string) *bench {
+	b := &bench{t: t, outputs: map[string]string{}}
+	b.Set = shard.New(new(cell.Programs), b)
+	if memory > 0 {
+		b.governor = &governor{pool: budget.New(memory, nil)}
+		b.Govern(b.governor)
+		t.Cleanup(b.Close)
+	}
+	b.mark(false)
+	for i, body := range bodies {
+		program, _, err := cell.Compile("job.star", []byte("def main(args):\n    "+body+"\n    sleep(1e6)\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.decide(cellOf(i+1), &journalpb.Decision{Kind: &journalpb.Decision_Start{Start: &journalpb.Start{Program: program, Lanes: 1}}})
+	}
+	return b
+}
+
+func (b *bench) push(in model.Input) {
+	if err := b.Push(&in); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) mark(checkpoint bool) {
+	b.epoch++
+	b.push(model.Seal{Epoch: b.epoch, Time: model.Time(b.epoch) * 1e7, Lanes: 1, Semantics: 1, Checkpoint: checkpoint}.Input(model.KindMarker))
+}
+
+func (b *bench) decide(id model.CellID, d *journalpb.Decision) {
+	b.push(model.Input{Kind: model.KindDecision, Cell: id, Body: model.Marshal(&journalpb.Decisions{Decisions: []*journalpb.Decision{d}})})
+}
+
+func (b *bench) ping(id model.CellID) {
+	b.push(model.Input{Kind: model.KindClient, Cell: id, Source: 9, Body: (&model.Item{Flags: model.FlagWantReply}).Append(nil)})
+}
+
+// drain runs the cells until none can go on, and returns how many runs that took.
+func (b *bench) drain() (runs int) {
+	for runs = 1; b.Run(sliceFuel); runs++ {
+	}
+	return runs
+}
+
+func TestALightCellIsAnsweredDuringALongOperation(t *testing.T) {
+	for name, long := range longOperations {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 1<<40, long, echo)
+			runs := 0
+			for more := true; more; runs++ {
+				b.ping(cellOf(2))
+				if more = b.Run(sliceFuel); b.replies < runs {
+					t.Fatalf("%d replies after %d runs", b.replies, runs)
+				}
+			}
+			if plain := newBench(t, 0, long).drain(); runs < plain+20 {
+				t.Errorf("the work took %d runs, and %d without a governor, so it was hardly suspended", runs, plain)
+			}
+		})
+	}
+}
+
+func TestSuspendingAndWeighingChangeNoOutput(t *testing.T) {
+	bodies := slices.Sorted(maps.Values(longOperations))
+	plain, governed := newBench(t, 0, bodies...), newBench(t, 1<<40, bodies...)
+	for _, b := range []*bench{plain, governed} {
+		b.mark(true)
+		b.mark(false)
+	}
+	plain.drain()
+	for runs := 0; governed.Run(sliceFuel); runs++ {
+		if runs%7 == 0 {
+			governed.Weigh()
+		}
+	}
+	if len(plain.Cells()) != len(bodies) || plain.outputs["checkpoint 2"] == "" {
+		t.Fatalf("only cells %v are live, or there is no checkpoint", plain.Cells())
+	}
+	if !maps.Equal(plain.outputs, governed.outputs) {
+		t.Error("the outputs differ")
+	}
+}
+
+func TestClosingUnwindsASuspendedCell(t *testing.T) {
+	b := newBench(t, 1<<40, longOperations["mix"])
+	b.Run(sliceFuel)
+	before := len(idleStacks.list)
+	if b.Close(); len(idleStacks.list) != before+1 {
+		t.Error("the cell's stack was not given back")
+	}
+}
+
+func TestAThrottledCellHoldsUpOnlyItself(t *testing.T) {
+	b := newBench(t, 1<<40, echo, echo)
+	b.Throttle([]model.CellID{cellOf(1)})
+	b.ping(cellOf(1))
+	b.ping(cellOf(2))
+	if b.drain(); b.replies != 1 || !b.Held() {
+		t.Fatalf("%d replies while one of two cells is throttled", b.replies)
+	}
+	b.Throttle(nil)
+	if b.drain(); b.replies != 2 || b.Held() {
+		t.Fatalf("%d replies in the end", b.replies)
+	}
+}
+
+func TestGarbageDoomsNobody(t *testing.T) {
+	b := newBench(t, 40<<20, "for _ in range(2000): [words(10000)]")
+	if b.drain(); b.Held() || len(b.governor.pool.Doomed(b.governor)) > 0 {
+		t.Error("a job that keeps nothing was doomed")
+	}
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// Twelve jobs want 16 MiB each where there is room for 8 in all, and a checkpoint falls before the decisions that end them.
+func TestHoardersOverrunOneAtATime(t *testing.T) {
+	const hoarders, each, share = 12, 16 << 20, 8 << 20
+	const sliceBytes = 512 << 10 // what a cell can allocate between two questions
+	for name, hoard := range map[string]string{
+		"in steps": "kept = [words(8192) for _ in range(256)]",
+		"at once":  "kept = words(2 << 20)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			bodies := append(slices.Repeat([]string{hoard}, hoarders), echo)
+			b, roomy := newBench(t, 5*share, bodies...), newBench(t, 1<<40, bodies...)
+			small, pool, before := cellOf(len(bodies)), b.governor.pool, liveHeap()
+			both := func(do func(*bench)) { do(b); do(roomy) }
+			both(func(b *bench) { b.mark(true) })
+			for round := 0; len(b.Cells()) != 1; round++ {
+				both(func(b *bench) { b.ping(small) })
+				b.Weigh()
+				b.Retry()
+				if b.drain(); liveHeap()-before > 2*share+each+hoarders*sliceBytes {
+					t.Fatalf("the cells hold %d MiB", (liveHeap()-before)>>20)
+				}
+				if b.replies != round+1 || round > 5*hoarders {
+					t.Fatalf("round %d: %d replies, and cells %v are live", round, b.replies, b.Cells())
+				}
+				both(func(b *bench) { b.mark(false) })
+				for _, id := range pool.Doomed(b.governor) {
+					if pool.Condemn(id) > 0 {
+						notice := &journalpb.FaultNotice{Action: reprisev1.Action_ACTION_TERMINATE, Reason: reprisev1.Reason_REASON_LIMIT}
+						both(func(b *bench) { b.decide(id, &journalpb.Decision{Kind: &journalpb.Decision_Fault{Fault: notice}}) })
+					}
+				}
+			}
+			both(func(b *bench) { b.End(); b.drain() })
+			if b.Cells()[0] != small || !b.skipped || roomy.skipped {
+				t.Errorf("cells %v are left; skipped the checkpoint: %v, and with room: %v", b.Cells(), b.skipped, roomy.skipped)
+			}
+			delete(roomy.outputs, "checkpoint 2")
+			if !maps.Equal(b.outputs, roomy.outputs) || b.governor.fingerprint != roomy.governor.fingerprint {
+				t.Error("a copy with room disagrees with the one without")
+			}
+		})
+	}
+}

@@ -16,6 +16,9 @@ import (
 const (
 	// eagerEntries may be uncommitted before inputs start to wait for company.
 	eagerEntries = 2
+	// entryGap bounds that wait, which would otherwise grow with the round trip, while fewer than pacedEntries are.
+	entryGap     = time.Millisecond
+	pacedEntries = 16
 	// entryBytes closes an entry.
 	entryBytes = 1 << 20
 
@@ -32,8 +35,9 @@ type leader struct {
 	epoch   model.Epoch
 	streams ledger.Streams
 
-	entry    []byte
-	proposed uint64
+	entry      []byte
+	proposed   uint64
+	proposedAt time.Duration
 	// answers wait for their entries to commit, in order; the last unproposed wait for entry.
 	answers    []answer
 	unproposed int
@@ -120,7 +124,7 @@ func (l *leader) copyRole() model.Role {
 func (l *leader) flush() {
 	l.journalDigests()
 	l.duties.flush()
-	if l.raft.Pending() < eagerEntries {
+	if pending := l.raft.Pending(); pending < eagerEntries || pending < pacedEntries && l.env.Uptime() >= l.proposedAt+entryGap {
 		l.propose()
 	}
 }
@@ -160,7 +164,7 @@ func (l *leader) propose() {
 		l.env.Fail(err)
 		return
 	}
-	l.proposed, l.entry = index, l.entry[:0]
+	l.proposed, l.proposedAt, l.entry = index, l.env.Uptime(), l.entry[:0]
 	for ; l.unproposed > 0; l.unproposed-- {
 		l.answers[len(l.answers)-l.unproposed].index = index
 	}

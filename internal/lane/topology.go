@@ -16,10 +16,12 @@ import (
 // nodes, so that each node leads and follows an even share.
 func FirstTopology(nodes []*journalpb.JournalNode, lanes, replicas int) *journalpb.Topology {
 	t := &journalpb.Topology{Version: 1, Nodes: nodes, Semantics: model.Semantics}
+	// With nodes to spare, lanes overlap less, until each replica has a node to itself.
+	stride := min(max(1, len(nodes)/(lanes+1)), replicas)
 	for lane := range lanes + 1 {
 		config := &journalpb.LaneConfig{}
 		for i := range min(replicas, len(nodes)) {
-			config.Replicas = append(config.Replicas, nodes[(lane+i)%len(nodes)].Id)
+			config.Replicas = append(config.Replicas, nodes[(lane*stride+i)%len(nodes)].Id)
 		}
 		config.Founders = config.Replicas
 		t.Lanes = append(t.Lanes, config)

@@ -18,7 +18,11 @@ const (
 	// eagerOffers may be in flight before inputs start to wait for company, and
 	// maxOffers before even full offers wait.
 	eagerOffers = 3
-	maxOffers   = 16
+	maxOffers   = 32
+	// That wait would grow with the round trip, so it ends after a gap. A cluster with more lanes has
+	// more producers, and each leader hears from them all, so the gap grows with the lanes.
+	minOfferGap     = time.Millisecond
+	offerGapPerLane = 300 * time.Microsecond
 
 	tickEvery = 25 * time.Millisecond
 	// After suspectAfter without an answer, the replicas are asked who leads.
@@ -51,7 +55,7 @@ type stream struct {
 	added, saved uint64
 	epoch        model.Epoch
 
-	progressAt, resendAt, backoff time.Duration
+	closedAt, progressAt, resendAt, backoff time.Duration
 }
 
 type offer struct {
@@ -137,16 +141,22 @@ func (p *Producer) stream(lane model.LaneID) *stream {
 }
 
 func (p *Producer) close(s *stream) {
-	if len(s.offers) == 0 {
-		s.progressAt = p.env.Uptime()
+	if s.closedAt = p.env.Uptime(); len(s.offers) == 0 {
+		s.progressAt = s.closedAt
 	}
 	p.lastID++
 	s.offers = append(s.offers, offer{msg: &meshpb.Offer{Id: p.lastID, Inputs: s.open}, ticket: s.added})
 	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
 }
 
+// due reports whether the open offer has waited long enough for company.
+func (p *Producer) due(s *stream) bool {
+	gap := max(minOfferGap, time.Duration(len(p.routes))*offerGapPerLane)
+	return len(s.offers) < eagerOffers || len(s.offers) < maxOffers/2 && p.env.Uptime() >= s.closedAt+gap
+}
+
 func (p *Producer) send(lane model.LaneID, s *stream) {
-	if len(s.open) > 0 && len(s.offers) < eagerOffers {
+	if len(s.open) > 0 && p.due(s) {
 		p.close(s)
 	}
 	if len(s.offers) == 0 {

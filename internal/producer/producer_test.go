@@ -165,3 +165,25 @@ func TestOffersInFlightAreBounded(t *testing.T) {
 		t.Errorf("a refusal ends in %v", env.Err)
 	}
 }
+
+func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
+	env := actortest.NewEnv(actor.Addr{Node: agent})
+	p := New(env, topology(1, 1))
+	offersAfter := func(wait time.Duration) int {
+		env.Clock += wait
+		p.Add(&model.Input{Kind: model.KindControl})
+		p.Flush()
+		return len(actortest.Take[*meshpb.Offer](env))
+	}
+	for range eagerOffers {
+		if offersAfter(0) != 1 {
+			t.Fatal("an input waited although few offers were in flight")
+		}
+	}
+	if offersAfter(minOfferGap/2) != 0 {
+		t.Error("an input did not wait for company")
+	}
+	if offersAfter(minOfferGap/2) != 1 {
+		t.Error("an input waited past the gap")
+	}
+}

@@ -48,8 +48,6 @@ type cluster struct {
 	// latency is a moving average of the time to an answer, in nanoseconds.
 	latency atomic.Int64
 	reached atomic.Bool
-	// admitted is the latest epoch at which a submission was admitted.
-	admitted atomic.Uint64
 }
 
 // New returns a client. It connects on first use.

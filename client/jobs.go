@@ -27,7 +27,6 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 	if err != nil {
 		return nil, err
 	}
-	raise(&c.admitted, response.Job.GetStartEpoch())
 	return response.Job, nil
 }
 

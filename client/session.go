@@ -215,7 +215,7 @@ func (s *Session) take() []run {
 }
 
 func (s *Session) save(runs []run) error {
-	req := &reprisev1.SendRequest{Session: s.name, AfterEpoch: max(s.epoch.Load(), s.client.admitted.Load())}
+	req := &reprisev1.SendRequest{Session: s.name, AfterEpoch: s.epoch.Load()}
 	for _, r := range runs {
 		for i, m := range r.messages {
 			req.Messages = append(req.Messages, &reprisev1.ClientMessage{

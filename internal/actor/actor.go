@@ -64,3 +64,7 @@ type Env interface {
 // OnBeat sends msg to the actor itself at the next multiple of period in the
 // node's uptime. Actors that tick this way share their wake-ups and packets.
 func OnBeat(env Env, period time.Duration, msg any) { env.After(period-env.Uptime()%period, msg) }
+
+// Lengthy marks an actor that may compute for long after it has sent something. Its
+// messages leave at once, where others' may wait for the end of their turn.
+type Lengthy interface{ Lengthy() }

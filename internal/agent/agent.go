@@ -85,6 +85,7 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 	}
 	if a.outbox.producer.Receive(from, msg) {
 		a.outbox.collectSaved(a.resultsSaved)
+		a.due, a.outbox.deferred = a.due || a.outbox.deferred, false
 		return
 	}
 	switch m := msg.(type) {

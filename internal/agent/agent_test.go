@@ -297,3 +297,28 @@ func BenchmarkFreeRunningResults(b *testing.B) {
 	}
 	b.ReportMetric(float64(w.driver.saved)/b.Elapsed().Seconds(), "results/s")
 }
+
+func TestAWindowAheadOfItsLaneHoldsUpNoOther(t *testing.T) {
+	w := newWorld(t, 1)
+	// Acknowledgements are always on their way, since device 0 runs freely.
+	w.sim.Network.Latency, w.driver.period, w.driver.next = 2*ms, ms, 100*ms
+	const granted = 20
+	w.grant(1, 0, 100*ms, 400*ms)
+	w.grant(2, 1, 100*ms, 120*ms)
+	w.schedule.Added[1].Epoch = granted
+	var offeredIn []uint64
+	w.sim.Filter = func(_, _ actor.Addr, msg any) bool {
+		if offer, ok := msg.(*meshpb.Offer); ok {
+			for in := range model.Inputs(offer.Inputs) {
+				if in.Epoch == granted {
+					offeredIn = append(offeredIn, w.epoch+1)
+				}
+			}
+		}
+		return true
+	}
+	w.runTo(300 * ms)
+	if len(offeredIn) != 1 || offeredIn[0] < granted || offeredIn[0] > granted+1 {
+		t.Errorf("the window of epoch %d was closed when its lane was at %v", granted, offeredIn)
+	}
+}

@@ -29,7 +29,8 @@ type window struct {
 	until model.Time
 	// cause is the causal epoch of its results.
 	cause model.Epoch
-	begun bool
+	// closing says that cause has been raised for the closing item.
+	begun, closing bool
 
 	nextCommand uint64
 	queued      map[uint64]*Command // by number
@@ -115,19 +116,32 @@ func (a *Agent) release(now model.Time, d *device) {
 // offerResults sends a device's new results to the journal, and closes each
 // window whose results are all in.
 func (a *Agent) offerResults(d *device, through model.Time) {
+	// A cell gets one device's results in order, so its later windows wait behind a deferred one.
+	var waiting []model.CellID
+	defers := func(w *window) bool {
+		if a.outbox.defers(w) {
+			waiting = append(waiting, w.Cell)
+		}
+		return slices.Contains(waiting, w.Cell)
+	}
 	d.begun = slices.DeleteFunc(d.begun, func(w *window) bool {
 		// A cell must hear why a window was cut short before it hears that it
 		// closed, or it would take a failure for the end of its time. So the
 		// closing item waits for the grid, and is placed after its decision.
 		early := w.until < w.End
 		closes := w != d.acquired && w.until <= through && (!early || a.settled(d))
+		if defers(w) {
+			return false
+		}
 		if !closes {
 			a.outbox.results(w)
 			return false
 		}
-		if early {
+		if early && !w.closing {
 			a.outbox.results(w)
-			w.cause = max(w.cause, a.epoch)
+			if w.cause, w.closing = max(w.cause, a.epoch), true; defers(w) {
+				return false
+			}
 		}
 		w.batch = (&model.Item{Flags: model.FlagClosed, Reservation: w.Reservation}).Append(w.batch)
 		a.outbox.results(w)

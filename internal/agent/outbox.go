@@ -14,6 +14,8 @@ type outbox struct {
 	streams  []stream // by lane
 	// The AgentStart lies in no later epoch than this, once it is saved.
 	startEpoch model.Epoch
+	// deferred says that some window waits for an acknowledgement.
+	deferred bool
 }
 
 type stream struct {
@@ -47,6 +49,19 @@ func (o *outbox) add(in model.Input, contents offered) uint64 {
 
 func (o *outbox) control(control *journalpb.Control) (seq uint64) {
 	return o.add(model.Input{Kind: model.KindControl, Cell: model.Grid, Body: model.Marshal(control)}, offered{})
+}
+
+// defers reports whether a window's items should wait until its lane is known to have reached their epoch.
+// The schedule can be ahead of a lane, which would then hold up the whole stream for that one window.
+// Only acknowledgements tell a lane's epoch, so nothing waits unless one is on its way.
+func (o *outbox) defers(w *window) bool {
+	lane := w.Cell.Lane()
+	if int(lane) >= len(o.streams) || len(o.streams[lane].unsaved) == 0 {
+		return false
+	}
+	_, reached := o.producer.Saved(lane)
+	o.deferred = o.deferred || reached < w.cause
+	return reached < w.cause
 }
 
 // results offers a window's batch of items, and empties it.

@@ -102,6 +102,9 @@ func (h *Host) Flush() {
 	h.follower.Flush()
 }
 
+// Lengthy implements actor.Lengthy. A marker must not wait for the seals after it, and least of all in only some lanes.
+func (*Host) Lengthy() {}
+
 // upload waits until the checkpoint's epoch is chained. Every lane is past it
 // then, so a host that starts from it has every decision that is still needed.
 func (h *Host) upload() { h.follower.Upload(h.leading(), h.seal.Chained) }

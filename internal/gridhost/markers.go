@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -64,7 +66,8 @@ func (m *markers) push(env actor.Env) {
 		for w.sent+1 >= m.first && w.sent < min(last, w.limit) {
 			msg := &meshpb.Markers{First: uint64(w.sent + 1)}
 			for size := 0; w.sent < min(last, w.limit) && size < markersBytes; w.sent++ {
-				entry := m.epochs[w.sent+1-m.first].entry(w.lane)
+				// Every start carries its program, and a burst of them would fill this node's link.
+				entry := s2.Encode(nil, m.epochs[w.sent+1-m.first].entry(w.lane))
 				msg.Entries, size = append(msg.Entries, entry), size+len(entry)
 			}
 			env.Send(w.addr, msg)

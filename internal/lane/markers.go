@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -101,7 +103,11 @@ func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
 		return
 	}
 	h.silent = 0
-	for i, entry := range m.Entries {
+	for i, compressed := range m.Entries {
+		entry, err := s2.Decode(nil, compressed)
+		if err != nil {
+			break // the gap makes the host send it again
+		}
 		// A host that has started again replaces what it said before.
 		switch at := int(first) + i - int(s.taken) - 1; {
 		case at >= len(h.entries):

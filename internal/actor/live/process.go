@@ -169,8 +169,12 @@ func (p *process) run(start func(actor.Env) actor.Actor) {
 	_, brief := p.actor.(actor.Brief)
 	p.brief.Store(brief)
 	var later errands
+	deferred := &later
+	if _, lengthy := p.actor.(actor.Lengthy); lengthy {
+		deferred = nil
+	}
 	for p.alive() {
-		more := p.turn(&later)
+		more := p.turn(deferred)
 		later.run()
 		if !more {
 			<-p.wake

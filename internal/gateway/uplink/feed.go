@@ -72,11 +72,19 @@ func (f *Feed) Stalled() error {
 	return nil
 }
 
-func (f *Feed) add(msg *meshpb.GridUpdate) {
+// behind reports whether the feed has missed an update, or has heard nothing of late.
+func (f *Feed) behind() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.epoch == 0 || !f.gapSince.IsZero() || time.Since(f.advanced) > 2*renewEvery
+}
+
+// add reports whether the update was taken.
+func (f *Feed) add(msg *meshpb.GridUpdate) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if msg.Epoch <= f.epoch {
-		return
+		return false
 	}
 	now, gap := time.Now(), msg.Since > f.epoch
 	if gap && f.gapSince.IsZero() {
@@ -86,7 +94,7 @@ func (f *Feed) add(msg *meshpb.GridUpdate) {
 		f.tokensChanged()
 	}
 	if gap && f.epoch != 0 && now.Sub(f.gapSince) < gapPatience {
-		return
+		return false
 	}
 	if gap {
 		f.updates, f.bytes, f.floor = nil, 0, msg.Since
@@ -98,7 +106,7 @@ func (f *Feed) add(msg *meshpb.GridUpdate) {
 		f.updates = f.updates[1:]
 	}
 	if !gap && len(msg.Jobs) == 0 {
-		return
+		return true
 	}
 	size := proto.Size(msg)
 	f.updates, f.bytes = append(f.updates, update{msg, now, size}), f.bytes+size
@@ -108,6 +116,7 @@ func (f *Feed) add(msg *meshpb.GridUpdate) {
 		f.notify(JobKey{ID: job.Id}, job)
 		f.notify(JobKey{Owner: job.Owner, Request: job.RequestId}, job)
 	}
+	return true
 }
 
 // notify replaces any state that a waiter has yet to take.

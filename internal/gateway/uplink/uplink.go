@@ -81,11 +81,12 @@ func (u *Uplink) raise(topology *journalpb.Topology) bool {
 
 // carrier is the actor.
 type carrier struct {
-	uplink  *Uplink
-	env     actor.Env
-	router  *producer.Router
-	offers  *offers
-	replies *replies
+	uplink   *Uplink
+	env      actor.Env
+	router   *producer.Router
+	offers   *offers
+	replies  *replies
+	children []child
 }
 
 type renew struct{}
@@ -108,7 +109,9 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	case *meshpb.OfferReply:
 		c.offers.answer(m)
 	case *meshpb.GridUpdate:
-		c.uplink.Jobs.add(m)
+		c.takeUpdate(m)
+	case *meshpb.WatchGrid:
+		c.adoptChild(from)
 	case *Listener:
 		c.replies.add(m)
 	case *meshpb.Listening:
@@ -120,12 +123,8 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 
 func (c *carrier) Flush() { c.replies.flush() }
 
-// renew watches every control replica, so that the fastest sets the pace.
 func (c *carrier) renew() {
-	watch := &meshpb.WatchGrid{Epoch: c.uplink.Jobs.Epoch()}
-	for _, replica := range c.router.Replicas(model.ControlLane) {
-		c.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, watch)
-	}
+	c.watchJobs()
 	c.router.Refresh()
 	c.replies.renew()
 	c.env.After(renewEvery, renew{})

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	mathrand "math/rand/v2"
 	"os"
 	"runtime"
@@ -54,6 +53,9 @@ type Options struct {
 	OutsideFaults bool
 	// ReplayWorkers is how many processes replay the grid. With 0, this process does, on a worker for each core.
 	ReplayWorkers int
+	// Sites is how many other machines run the providers, each through ServeSite, and Listen is where they join.
+	Sites  int
+	Listen string
 	// Progress takes a line for each stage.
 	Progress io.Writer
 }
@@ -74,6 +76,9 @@ type run struct {
 func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.Cluster != "" && o.NodeFaults {
 		return nil, errors.New("node faults can be injected only into a cluster that the benchmark starts; inject them yourself, and pass --outside-faults")
+	}
+	if o.Sites < 0 || o.Sites > o.Workload.Providers || o.Sites > 0 && o.Cluster == "" {
+		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to the workload's %d providers", o.Workload.Providers)
 	}
 	dir := o.Dir
 	if o.Cluster == "" && dir == "" {
@@ -106,10 +111,15 @@ func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"
 func (r *run) offer(ctx context.Context) (err error) {
 	api := r.cluster.api
 	plan := traffic.NewPlan(r.Workload, "bench-"+strings.ToLower(rand.Text()[:6]))
-	generator := load.New(plan, api)
-	log := slog.New(slog.NewTextHandler(r.Progress, &slog.HandlerOptions{Level: slog.LevelError}))
-	for provider := range plan.Providers {
-		if err := r.cluster.addAgent(plan.ProviderName(provider), generator.Driver(provider), log); err != nil {
+	if r.Sites > 0 {
+		r.say("waiting for %d sites at %s", r.Sites, r.Listen)
+		if err := r.cluster.awaitSites(ctx, r.Listen, r.Sites); err != nil {
+			return err
+		}
+	}
+	generator := load.New(plan, api, r.cluster.sites...)
+	for provider := 0; provider < plan.Providers && r.Sites == 0; provider++ {
+		if err := r.cluster.addAgent(plan.ProviderName(provider), generator.Driver(provider), errorLog(r.Progress)); err != nil {
 			return err
 		}
 	}

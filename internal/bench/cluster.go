@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -41,6 +42,7 @@ type cluster struct {
 	faults    *nodefault.Injector
 	agents    []*live.Node
 	nextAgent int
+	sites     []io.ReadWriteCloser
 }
 
 // openCluster starts a cluster in dir, or if the options give one, connects to that.
@@ -131,6 +133,9 @@ func (c *cluster) casualties() error {
 func (c *cluster) close() (err error) {
 	for _, running := range c.agents {
 		running.Close()
+	}
+	for _, site := range c.sites {
+		site.Close()
 	}
 	if c.api != nil {
 		c.api.Close()

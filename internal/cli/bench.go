@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 
@@ -48,6 +49,7 @@ func newBenchCommand() *cobra.Command {
 				return err
 			}
 			go node.PaceCollector(command.Context())
+			go node.ProfileOnSignal(command.Context(), ".", slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 			options.ReplayWorker, options.Progress = []string{replayWorkerCommand}, command.ErrOrStderr()
 			report, err := bench.Run(command.Context(), options)
 			if report == nil {
@@ -71,6 +73,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")
 	flags.IntVar(&options.ReplayWorkers, "replay-workers", 0, "processes that replay the grid (default: this one, with a worker for each core)")
+	flags.IntVar(&options.Sites, "sites", 0, "run the providers on `N` other machines, each with reprise bench-site (default: in this process)")
+	flags.StringVar(&options.Listen, "listen", ":7410", "wait for those at `HOST:PORT`")
 	flags.StringVar(&options.Dir, "dir", "", "keep the new cluster's files in `DIR` (default: a temporary folder)")
 	flags.IntVar(&options.Shape.Journals, "journals", 0, "journal nodes (default 3)")
 	sizing := []string{"dir", "journals"}
@@ -84,5 +88,22 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range sizing {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
+	return command
+}
+
+func newBenchSiteCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:     "bench-site HOST:PORT",
+		Short:   "Run some of a benchmark's providers on this machine",
+		Long:    "Join the `reprise bench --sites N` that listens at HOST:PORT, and run a share of its providers until it ends.",
+		Example: "  reprise bench-site generator.example.org:7410 --cluster /srv/grid",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			go node.PaceCollector(command.Context())
+			return bench.ServeSite(command.Context(), dir, args[0], command.ErrOrStderr())
+		},
+	}
+	command.Flags().StringVar(&dir, "cluster", ".", "the `DIR` of the cluster's reprise.toml, client.json and credentials")
 	return command
 }

@@ -105,6 +105,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Trying it out:",
 		newDemoCommand(),
 		newBenchCommand(),
+		newBenchSiteCommand(),
 		newAuditCommand(),
 		newSimCommand(),
 	)

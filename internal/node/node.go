@@ -61,7 +61,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer release()
-	go profileOnSignal(ctx, o.DataDir, o.Log)
+	go ProfileOnSignal(ctx, o.DataDir, o.Log)
 
 	var fs disk.FS = dir
 	if o.SlowDiskFile != "" {

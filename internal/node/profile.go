@@ -14,8 +14,8 @@ import (
 
 const profileFor = 5 * time.Second
 
-// profileOnSignal writes cpu.prof and heap.prof into dir whenever the process gets SIGUSR1.
-func profileOnSignal(ctx context.Context, dir string, log *slog.Logger) {
+// ProfileOnSignal writes cpu.prof and heap.prof into dir whenever the process gets SIGUSR1.
+func ProfileOnSignal(ctx context.Context, dir string, log *slog.Logger) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGUSR1)
 	defer signal.Stop(signals)

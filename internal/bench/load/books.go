@@ -83,23 +83,50 @@ func (b *books) reply(tag int64, now time.Duration) {
 	}
 }
 
-// close adds the books to the outcome, whose jobs are given by id.
-func (b *books) close(o *Outcome, jobs map[uint64]*Job) {
-	for id, ledger := range b.ledgers {
+// Account is what one sender offered and saw, once its books are closed.
+type Account struct {
+	Ledgers        map[uint64]*traffic.Ledger
+	Unanswered     []Unanswered
+	Waits          []Waits
+	WarmUp         Volume
+	Unacknowledged uint64
+	LastReply      time.Duration
+	// The rest is a provider's, and is as in an Outcome.
+	Downs         [][]int
+	Results, Idle uint64
+}
+
+// close hands over the books' content. Replies that come later are ignored.
+func (b *books) close() Account {
+	b.Lock()
+	defer b.Unlock()
+	a := Account{Ledgers: b.ledgers, Waits: b.waits, WarmUp: b.warmUp, Unacknowledged: b.offered - b.saved, LastReply: b.lastReply}
+	for _, in := range b.open {
+		in.Outside = b.outside(in.Job)
+		a.Unanswered = append(a.Unanswered, in.Unanswered)
+	}
+	b.ledgers, b.open, b.waits = map[uint64]*traffic.Ledger{}, map[int64]*openInput{}, make([]Waits, len(b.waits))
+	return a
+}
+
+// addTo adds the account to the outcome, whose jobs are given by id.
+func (a *Account) addTo(o *Outcome, jobs map[uint64]*Job, warmUp time.Duration) {
+	for id, ledger := range a.Ledgers {
 		// Another user's job may have booked one of the devices.
 		if job := jobs[id]; job != nil {
 			job.Offered.Add(*ledger)
 		}
 	}
-	for _, in := range b.open {
-		if in.Outside = b.outside(in.Job); jobs[in.Job] != nil {
-			o.Unanswered = append(o.Unanswered, in.Unanswered)
+	for _, in := range a.Unanswered {
+		if jobs[in.Job] != nil {
+			o.Unanswered = append(o.Unanswered, in)
 		}
 	}
-	for class := range b.waits {
-		o.Waits[class].merge(&b.waits[class])
+	for class := range a.Waits {
+		o.Waits[class].merge(&a.Waits[class])
 	}
-	o.WarmUp.Add(b.warmUp)
-	o.Unacknowledged += b.offered - b.saved
-	o.Scored = max(o.Scored, b.lastReply-b.plan.WarmUp())
+	o.WarmUp.Add(a.WarmUp)
+	o.Unacknowledged += a.Unacknowledged
+	o.Scored = max(o.Scored, a.LastReply-warmUp)
+	o.Downs, o.Results, o.Idle = append(o.Downs, a.Downs...), o.Results+a.Results, o.Idle+a.Idle
 }

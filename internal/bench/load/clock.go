@@ -21,7 +21,11 @@ const (
 // clock is the run's clock. It starts once the first jobs are accepted.
 type clock struct{ zero atomic.Pointer[time.Time] }
 
-func (c *clock) start() { c.zero.Store(new(time.Now())) }
+// start takes a zero that may have come from another machine, and so lack a monotonic reading.
+func (c *clock) start(zero time.Time) {
+	now := time.Now()
+	c.zero.Store(new(now.Add(min(0, zero.Sub(now)))))
+}
 
 func (c *clock) running() bool { return c.zero.Load() != nil }
 

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,8 +40,18 @@ type shared struct {
 	operator *client.Client
 	// reached holds the ids of the jobs that an outage has reached.
 	reached sync.Map
+	// sites are the other machines that run the providers, if any do.
+	sites []*remoteSite
 	// fail aborts the run.
 	fail context.CancelCauseFunc
+}
+
+func (s *shared) reach(job uint64) {
+	if _, known := s.reached.LoadOrStore(job, true); !known {
+		for _, site := range s.sites {
+			site.reach(job)
+		}
+	}
 }
 
 func (s *shared) outside(job uint64) bool {
@@ -60,13 +71,19 @@ type Generator struct {
 	outcome Outcome
 }
 
-// New returns a generator that uses an operator's client.
-func New(plan *traffic.Plan, operator *client.Client) *Generator {
+// New returns a generator that uses an operator's client. If there are any sites, each of
+// them a connection to a Serve, they run the providers and Driver must not be called.
+func New(plan *traffic.Plan, operator *client.Client, sites ...io.ReadWriteCloser) *Generator {
 	g := &Generator{shared: &shared{plan: plan, operator: operator.RetryingFor(retryFor)}}
 	g.roster = newRoster(g.shared)
 	g.clients = newClients(g.shared, g.roster.slots)
+	for _, conn := range sites {
+		g.sites = append(g.sites, newRemoteSite(conn))
+	}
 	for number := range plan.Providers {
-		g.providers = append(g.providers, newProvider(g.shared, number))
+		if len(sites) == 0 {
+			g.providers = append(g.providers, newProvider(g.shared, number))
+		}
 	}
 	return g
 }
@@ -94,10 +111,13 @@ func (g *Generator) Run(ctx context.Context, hooks Hooks) (*Outcome, error) {
 			return nil, context.Cause(ctx)
 		}
 	}
-	return g.collect(), nil
+	return g.collect(ctx)
 }
 
 func (g *Generator) prepare(ctx context.Context, hooks Hooks) error {
+	if err := g.openSites(ctx); err != nil {
+		return err
+	}
 	if err := g.awaitDevices(ctx); err != nil {
 		return err
 	}
@@ -148,7 +168,10 @@ func (g *Generator) offer(ctx context.Context, hooks Hooks) error {
 			}
 		})
 	}
-	g.clock.start()
+	g.clock.start(time.Now())
+	for _, site := range g.sites {
+		background(func() error { return site.call(ctx, "Start", *g.clock.zero.Load(), nil) })
+	}
 	background(func() error { return hooks.Running(ctx, *g.clock.zero.Load()) })
 	background(func() error { return g.clients.run(ctx) })
 	for _, s := range g.roster.where(isOrdinary) {
@@ -167,6 +190,13 @@ func (g *Generator) offer(ctx context.Context, hooks Hooks) error {
 		for _, p := range g.providers {
 			saved, done := p.progress()
 			total, all = total+saved, all && done
+		}
+		for _, site := range g.sites {
+			var progress Progress
+			if err := site.call(ctx, "Progress", true, &progress); err != nil {
+				g.fail(err)
+			}
+			total, all = total+progress.Saved, all && progress.Done
 		}
 		return total, all
 	})
@@ -192,7 +222,7 @@ func (g *Generator) conclude(ctx context.Context, _ Hooks) error {
 	return nil
 }
 
-func (g *Generator) collect() *Outcome {
+func (g *Generator) collect(ctx context.Context) (*Outcome, error) {
 	o := &g.outcome
 	o.Scored, o.ReadRecords = g.plan.Duration()-g.plan.WarmUp(), g.readRecords.Load()
 	byID := map[uint64]*Job{}
@@ -204,16 +234,21 @@ func (g *Generator) collect() *Outcome {
 	}
 	g.roster.mu.Unlock()
 
-	g.clients.Lock()
-	g.clients.close(o, byID)
-	g.clients.Unlock()
+	accounts := []Account{g.clients.close()}
 	for _, p := range g.providers {
-		p.Lock()
-		p.close(o, byID)
-		o.Downs, o.Results, o.Idle = append(o.Downs, p.downs...), o.Results+p.results, o.Idle+p.idle
-		p.Unlock()
+		accounts = append(accounts, p.account())
 	}
-	return o
+	for _, site := range g.sites {
+		var theirs []Account
+		if err := site.call(ctx, "Close", true, &theirs); err != nil {
+			return nil, err
+		}
+		accounts = append(accounts, theirs...)
+	}
+	for i := range accounts {
+		accounts[i].addTo(o, byID, g.plan.WarmUp())
+	}
+	return o, nil
 }
 
 func (g *Generator) note(change func(*Outcome)) {

@@ -108,7 +108,7 @@ func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
 	r.update(job, accepted)
 	r.mu.Unlock()
 	if replaces != nil && !r.outside(replaces.ID) || r.meetsOutage(s) {
-		r.reached.Store(job.ID, true)
+		r.reach(job.ID)
 	}
 	s.current.Store(job)
 	return nil
@@ -245,13 +245,13 @@ func (r *roster) markScope(provider int) {
 		owners := map[int]bool{}
 		for _, s := range slots {
 			if job := s.current.Load(); r.uses(s, provider) {
-				r.reached.Store(job.ID, true)
+				r.reach(job.ID)
 				owners[job.Owner] = r.plan.Classes[class].OnFault == workload.AbortOwner
 			}
 		}
 		for _, s := range slots {
 			if job := s.current.Load(); owners[job.Owner] {
-				r.reached.Store(job.ID, true)
+				r.reach(job.ID)
 			}
 		}
 	}

@@ -221,3 +221,11 @@ func (p *provider) progress() (saved uint64, done bool) {
 	defer p.Unlock()
 	return p.saved, p.through >= p.plan.Duration() && p.saved == p.offered
 }
+
+func (p *provider) account() Account {
+	a := p.close()
+	p.Lock()
+	defer p.Unlock()
+	a.Downs, a.Results, a.Idle = p.downs, p.results, p.idle
+	return a
+}

@@ -39,7 +39,7 @@ func startProvider(t testing.TB, file string, change func(*workload.Workload)) *
 	}
 	change(w)
 	s := &shared{plan: traffic.NewPlan(w, "test")}
-	s.clock.start()
+	s.clock.start(time.Now())
 	return newProvider(s, 0)
 }
 

@@ -10,7 +10,7 @@ const (
 	// A job is split when its peak needs more than wholeCores, into parts of at most
 	// partCores if it can be. A part shares its thread with other cells, so it must leave room.
 	wholeCores = 0.6
-	partCores  = 0.45
+	partCores  = 0.25
 	// More parts must bring the busiest down to this share of its load.
 	worthwhile = 0.95
 	// These estimate what a message costs besides its work (see BenchmarkFleet),

@@ -2,6 +2,7 @@
 package waits
 
 import (
+	"encoding/json"
 	"maps"
 	"math"
 	"slices"
@@ -26,6 +27,25 @@ type Timeline struct {
 
 // histogram counts waits by bucket.
 type histogram map[int16]uint32
+
+// encoded is a Timeline on its way to another process.
+type encoded struct {
+	Seconds []histogram
+	Longest time.Duration
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (t *Timeline) MarshalBinary() ([]byte, error) {
+	return json.Marshal(encoded{t.seconds, t.longest})
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (t *Timeline) UnmarshalBinary(data []byte) error {
+	var e encoded
+	err := json.Unmarshal(data, &e)
+	t.seconds, t.longest = e.Seconds, e.Longest
+	return err
+}
 
 // Add records a wait that began at that time of the run.
 func (t *Timeline) Add(at, wait time.Duration) {

@@ -67,7 +67,7 @@ func (m *markers) push(env actor.Env) {
 			msg := &meshpb.Markers{First: uint64(w.sent + 1)}
 			for size := 0; w.sent < min(last, w.limit) && size < markersBytes; w.sent++ {
 				// Every start carries its program, and a burst of them would fill this node's link.
-				entry := s2.Encode(nil, m.epochs[w.sent+1-m.first].entry(w.lane))
+				entry := s2.EncodeSnappy(nil, m.epochs[w.sent+1-m.first].entry(w.lane))
 				msg.Entries, size = append(msg.Entries, entry), size+len(entry)
 			}
 			env.Send(w.addr, msg)

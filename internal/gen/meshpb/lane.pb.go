@@ -1029,7 +1029,7 @@ func (x *WatchMarkers) GetRewind() bool {
 	return false
 }
 
-// Consecutive markers, each with its decisions and compressed as one S2 block.
+// Consecutive markers, each with its decisions and compressed as one Snappy block.
 type Markers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/actortest"
+	"github.com/reprise-grid/reprise/internal/actor/wire"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -67,5 +68,26 @@ func TestACopyStopsAtAnInputThatItCannotRead(t *testing.T) {
 	give(f, &meshpb.Feed{Inputs: later.Append(nil)})
 	if env.Err == nil || !strings.Contains(env.Err.Error(), "upgrade") {
 		t.Fatalf("the copy went on without the rest of its feed, or says %v", env.Err)
+	}
+}
+
+func TestALongBacklogOfDigestsIsReportedInMessagesThatFit(t *testing.T) {
+	const epochs, cells = 2000, 1000
+	f, env := started()
+	for i := range epochs * cells {
+		f.AddDigest(model.CellDigest{Epoch: model.Epoch(1 + i/cells), Cell: model.CellOf(model.JobID(1+i%cells), 0, 1)})
+	}
+	reported := 0
+	for through := uint64(0); through < epochs; {
+		f.Report(Status{Complete: epochs})
+		report := actortest.Take[*meshpb.Report](env)[0]
+		digests, err := model.ReadDigests(report.Digests)
+		if err != nil || report.After != through || report.Through == through || len(report.Digests) > wire.MaxBody(env.Self().Node, replica.Node) {
+			t.Fatalf("after epoch %d, a report of %d to %d has %d bytes: %v", through, report.After, report.Through, len(report.Digests), err)
+		}
+		through, reported = report.Through, reported+len(digests)
+	}
+	if reported != epochs*cells {
+		t.Errorf("%d digests were reported", reported)
 	}
 }

@@ -27,8 +27,9 @@ const (
 	reportGap = 50 * time.Millisecond
 	// resendAfter, a report that has not been acknowledged is sent again.
 	resendAfter = 400 * time.Millisecond
-	// maxReportEpochs bounds one report.
-	maxReportEpochs = 2048
+	// These bound one report. The mesh would drop a larger message each time that it was resent.
+	maxReportEpochs  = 2048
+	maxReportDigests = 100_000
 )
 
 // reporter keeps a copy's digests until a leader has seen them and they are journaled.
@@ -88,9 +89,13 @@ func (f *Follower) Report(status Status) {
 	}
 	from := min(max(r.sent, r.oldest), r.through)
 	r.sent, r.sentAt = min(r.through, from+maxReportEpochs), f.env.Uptime()
+	unsent := r.digests[model.DigestsThrough(r.digests, from):]
+	if len(unsent) > maxReportDigests {
+		r.sent = min(r.sent, max(from+1, unsent[maxReportDigests].Epoch-1))
+	}
 	f.leader(&meshpb.Report{
 		Shard: uint32(f.shard), Session: f.session, After: uint64(from), Through: uint64(r.sent), Oldest: uint64(r.oldest),
-		Digests: model.AppendDigests(nil, r.digests[model.DigestsThrough(r.digests, from):model.DigestsThrough(r.digests, r.sent)]...),
+		Digests: model.AppendDigests(nil, unsent[:model.DigestsThrough(unsent, r.sent)]...),
 		Wake:    int64(status.Wake), Millicores: uint32(status.Millicores),
 	})
 }

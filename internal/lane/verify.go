@@ -16,8 +16,9 @@ import (
 const (
 	// digestsGap batches epochs into digests inputs.
 	digestsGap = 40 * time.Millisecond
-	// maxDigestEpochs bounds one of them.
+	// These bound one of them, which must fit in an entry however long verification has stalled.
 	maxDigestEpochs = 256
+	maxDigests      = 100_000
 	// forgetTicks without a report, a copy is taken to be gone.
 	forgetTicks = int(10 * time.Second / leaderTickEvery)
 )
@@ -90,12 +91,32 @@ func (l *leader) journalDigests() {
 	if !v.news || l.env.Uptime() < v.nextAt {
 		return
 	}
-	through := v.journaled + maxDigestEpochs
-	for _, s := range v.shards {
-		through = min(through, s.Agreed)
+	if digests := v.take(); digests != nil {
+		l.record(model.KindDigests, digests)
+		v.nextAt = l.env.Uptime() + digestsGap
 	}
-	if v.news = through == v.journaled+maxDigestEpochs; through <= v.journaled {
-		return
+}
+
+// count returns how many digests are agreed and not yet journaled, through an epoch.
+func (v *verifier) count(through model.Epoch) (n int) {
+	for _, s := range v.shards {
+		n += len(s.Between(v.journaled, through))
+	}
+	return n
+}
+
+// take returns the next digests to journal, or nil if some shard has agreed on no further epoch.
+func (v *verifier) take() *journalpb.Digests {
+	agreed := v.shards[0].Agreed
+	for _, s := range v.shards {
+		agreed = min(agreed, s.Agreed)
+	}
+	through := min(agreed, v.journaled+maxDigestEpochs)
+	for through > v.journaled+1 && v.count(through) > maxDigests {
+		through = (v.journaled + through) / 2
+	}
+	if v.news = through < agreed; through <= v.journaled {
+		return nil
 	}
 	var cells []model.CellDigest
 	var states []*journalpb.StateDigest
@@ -114,9 +135,10 @@ func (l *leader) journalDigests() {
 		return !follower.IsCell(d.Cell)
 	})
 	slices.SortFunc(cells, model.CompareDigests)
-	l.record(model.KindDigests, &journalpb.Digests{
+	digests := &journalpb.Digests{
 		FromEpoch: uint64(v.journaled + 1), ThroughEpoch: uint64(through), Cells: model.AppendDigests(nil, cells...), Sent: sent,
 		States: states,
-	})
-	v.journaled, v.nextAt = through, l.env.Uptime()+digestsGap
+	}
+	v.journaled = through
+	return digests
 }

@@ -59,6 +59,7 @@ func TestRunawaysEndAsTheSameFault(t *testing.T) {
 	const idle = "def idle():\n    sleep(1000)\n"
 	for name, c := range map[string]struct{ source, want string }{
 		"endless loop":  {"def main(args):\n    while True:\n        mix(1, 100000)", "without blocking"},
+		"endless mix":   {"def main(args):\n    mix(1, 1 << 60)", "without blocking"},
 		"send loop":     {"def main(args):\n    while True:\n        send(0, 1)", "out of memory"},
 		"deaf receiver": {idle + "def main(args):\n    p = spawn(idle)\n    while True:\n        send(p, [1])\n        recv(timeout=0)", "out of memory"},
 		"echo storm":    {"def main(args):\n    while True:\n        send(0, 1)\n        send(0, 1)\n        recv()", "out of memory"},
@@ -160,6 +161,16 @@ func TestCancelNeedsNoFuel(t *testing.T) {
 	if wake := l.set.Wake(); wake < l.now+model.Time(10*time.Second) {
 		t.Fatalf("the cell should be deep in debt, but wakes after %v", time.Duration(wake-l.now))
 	}
+	l.mark(time.Millisecond)
+	l.decide(job1, &journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: reprisev1.JobState_JOB_STATE_CANCELLED}})
+	if ended, _ := l.outcome(1 << 40); ended.GetState() != reprisev1.JobState_JOB_STATE_CANCELLED || l.epoch != 2 || l.count(record.KindTelemetry) != 0 {
+		t.Fatalf("ended as %v in epoch %d", ended, l.epoch)
+	}
+}
+
+func TestCancelEndsAMixThatHasPaused(t *testing.T) {
+	l := started(t, "def main(args):\n    at_exit(lambda: mix(1, 1000000))\n    mix(1, 20000000)\n    emit('never', 1)", &reprisev1.JobSpec{Millicores: 1})
+	l.run()
 	l.mark(time.Millisecond)
 	l.decide(job1, &journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: reprisev1.JobState_JOB_STATE_CANCELLED}})
 	if ended, _ := l.outcome(1 << 40); ended.GetState() != reprisev1.JobState_JOB_STATE_CANCELLED || l.epoch != 2 || l.count(record.KindTelemetry) != 0 {

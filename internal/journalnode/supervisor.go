@@ -153,7 +153,7 @@ func SaveTopology(fs disk.FS, topology *journalpb.Topology) error {
 func LoadTopology(fs disk.FS) (*journalpb.Topology, error) {
 	var topology journalpb.Topology
 	if saved, err := disk.ReadChecked(fs, topologyFile); err != nil || proto.Unmarshal(saved, &topology) != nil {
-		return nil, nil
+		return nil, nil //nolint:nilerr // Damage is no error.
 	}
 	return &topology, ledger.CheckTopology(&topology)
 }

@@ -1,6 +1,9 @@
 package model
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 // Seal ends an epoch. Its time is the only clock that the machines see.
 type Seal struct {
@@ -43,4 +46,12 @@ func (in *Input) Seal() (Seal, error) {
 		return Seal{}, ErrMalformed
 	}
 	return s, nil
+}
+
+// Supported returns an error if the epoch follows rules that this release does not know.
+func (s Seal) Supported() error {
+	if s.Semantics <= Semantics {
+		return nil
+	}
+	return Later(fmt.Sprintf("epoch %d uses semantics version", s.Epoch), uint64(s.Semantics), Semantics)
 }

@@ -7,5 +7,5 @@ func Later(what string, found, known uint64) error {
 	if found <= known {
 		return nil
 	}
-	return fmt.Errorf("%s %d, but this release knows only up to %d; upgrade this node", what, found, known)
+	return fmt.Errorf("%s %d, but this release knows only up to %d; upgrade it", what, found, known)
 }

@@ -3,6 +3,7 @@ package pki
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/base64"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/model"
@@ -47,7 +48,7 @@ func TestSecretsRoundTrip(t *testing.T) {
 		t.Error("token hashes must parse back, and differ")
 	}
 	key := must(ParseSigningKey(must(NewSigningKey())))
-	if !ed25519.Verify(must(ParseClusterKey(ClusterKey(key))), hash[:], ed25519.Sign(key, hash[:])) {
+	if !ed25519.Verify(must(ParseClusterKey(base64.StdEncoding.EncodeToString(key.Public().(ed25519.PublicKey)))), hash[:], ed25519.Sign(key, hash[:])) {
 		t.Error("the cluster key does not verify its own signature")
 	}
 	if _, err := ParseSigningKey(must(NewAuthority()).Key); err == nil {

@@ -56,12 +56,7 @@ func ParseSigningKey(text []byte) (ed25519.PrivateKey, error) {
 	return nil, errors.New("the signing key is not an Ed25519 private key in PEM")
 }
 
-// ClusterKey returns the public half of a signing key, as one line of base64.
-func ClusterKey(key ed25519.PrivateKey) string {
-	return base64.StdEncoding.EncodeToString(key.Public().(ed25519.PublicKey))
-}
-
-// ParseClusterKey reads what ClusterKey wrote.
+// ParseClusterKey reads the public half of a signing key, as one line of base64.
 func ParseClusterKey(text string) (ed25519.PublicKey, error) {
 	key, err := base64.StdEncoding.DecodeString(strings.TrimSpace(text))
 	if err != nil || len(key) != ed25519.PublicKeySize {

@@ -188,7 +188,7 @@ func savedHashes(ctx context.Context, src history.Source, first model.Epoch, cou
 
 // check makes sure that every lane of the epoch repeats its seal.
 func (e *epochInputs) check() error {
-	if err := checkSemantics(e.seal); err != nil {
+	if err := e.seal.Supported(); err != nil {
 		return err
 	}
 	if e.seal.Lanes > len(e.lanes) {
@@ -200,14 +200,6 @@ func (e *epochInputs) check() error {
 		if !bytes.Equal(lane.marker, seal.Body) {
 			return fmt.Errorf("the history is damaged: marker %d of lane %d does not repeat its seal", e.seal.Epoch, i+1)
 		}
-	}
-	return nil
-}
-
-func checkSemantics(seal model.Seal) error {
-	if seal.Semantics > model.Semantics {
-		return fmt.Errorf("epoch %d uses semantics version %d, but this release knows only up to %d; upgrade it",
-			seal.Epoch, seal.Semantics, model.Semantics)
 	}
 	return nil
 }

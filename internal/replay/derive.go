@@ -74,7 +74,7 @@ func deriveGrid(ctx context.Context, src history.Source, state []byte, from, thr
 		}
 		seal, err := in.Seal()
 		if err == nil {
-			err = checkSemantics(seal)
+			err = seal.Supported()
 		}
 		if err != nil {
 			return err

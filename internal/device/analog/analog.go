@@ -203,11 +203,3 @@ func (n *network) drift(t float64, phases, rates []float64) {
 		rates[c.J] += force
 	}
 }
-
-// Spin rounds a phase to +1 (near 0) or −1 (near π).
-func Spin(phase float64) int {
-	if math.Cos(phase) < 0 {
-		return -1
-	}
-	return 1
-}

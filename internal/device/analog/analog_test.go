@@ -58,7 +58,7 @@ func TestPetersenMaximumCut(t *testing.T) {
 	for _, phases := range run(t, p, 200) {
 		cut := 0
 		for _, c := range p.Couplings {
-			if analog.Spin(phases[c.I]) != analog.Spin(phases[c.J]) {
+			if (math.Cos(phases[c.I]) < 0) != (math.Cos(phases[c.J]) < 0) {
 				cut++
 			}
 		}

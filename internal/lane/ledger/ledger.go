@@ -128,9 +128,8 @@ func (l *Ledger) applySeal(in *model.Input) error {
 	if err != nil {
 		return err
 	}
-	if seal.Semantics > model.Semantics {
-		return fmt.Errorf("epoch %d follows semantics version %d, but this release knows only up to %d; upgrade this node",
-			seal.Epoch, seal.Semantics, model.Semantics)
+	if err := seal.Supported(); err != nil {
+		return err
 	}
 	if l.Seal.Epoch == 0 {
 		l.Verified = seal.Epoch - 1

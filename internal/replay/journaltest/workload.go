@@ -44,9 +44,6 @@ func (w *Workload) Start(j *Journal) error {
 	return err
 }
 
-// Job returns the job that is in a slot now.
-func (w *Workload) Job(slot int) model.JobID { return w.jobs[slot] }
-
 func (w *Workload) submit(slot int) (err error) {
 	provider := providers[slot%len(providers)]
 	spec := &reprisev1.JobSpec{Group: provider, Replaces: uint64(w.jobs[slot])}

@@ -20,6 +20,8 @@ const (
 	sliceFuel = 500_000
 	// resendCommandsEvery covers a command that neither copy's relay delivered.
 	resendCommandsEvery = 500 * time.Millisecond
+	// outputsBytes closes one message. All of a shard's resent commands may be more than the mesh carries in one.
+	outputsBytes = 1 << 20
 	// loadPeriod is the time over which a copy's share of a core is measured.
 	loadPeriod = 2 * time.Second
 )
@@ -131,16 +133,25 @@ func (c *shardCopy) Flush() {
 	if report || len(c.ready.crossings) > 0 {
 		c.handOver(complete)
 	}
-	if len(c.ready.outputs) > 0 {
-		c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, &meshpb.Outputs{Outputs: c.ready.outputs})
-		c.ready.outputs = nil
-	}
+	c.sendOutputs()
 	if report {
 		c.telemetry.Flush(c.env)
 		c.follower.Report(follower.Status{Complete: complete, Wake: c.cells.Wake(), Millicores: c.millicores})
 		c.follower.Upload(c.orders.keeper, complete)
 	}
 	c.follower.Flush()
+}
+
+func (c *shardCopy) sendOutputs() {
+	for rest := c.ready.outputs; len(rest) > 0; {
+		n := 0
+		for size := 0; n < len(rest) && size < outputsBytes; n++ {
+			size += len(rest[n].Payload.GetRaw()) + len(rest[n].Payload.GetJson())
+		}
+		c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, &meshpb.Outputs{Outputs: rest[:n:n]})
+		rest = rest[n:]
+	}
+	c.ready.outputs = nil
 }
 
 func (c *shardCopy) handOver(complete model.Epoch) {

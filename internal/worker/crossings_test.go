@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/actortest"
+	"github.com/reprise-grid/reprise/internal/actor/wire"
 	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -50,5 +52,22 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 	}
 	if settled := sent.settle(p); settled != 1 {
 		t.Errorf("settled through epoch %d", settled)
+	}
+}
+
+func TestManyLargeCommandsGoInMessagesThatFit(t *testing.T) {
+	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
+	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, budget.New(1<<30, nil))
+	command := &meshpb.Output{Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, model.MaxPayload)}}}
+	c.ready.outputs = slices.Repeat([]*meshpb.Output{command}, 20)
+	c.sendOutputs()
+	sent := 0
+	for _, msg := range actortest.Take[*meshpb.Outputs](env) {
+		if wire.NewFrame(0, 0, msg).Size <= wire.MaxBody(env.Self().Node, model.NodeOf(model.Journal, 1)) {
+			sent += len(msg.Outputs)
+		}
+	}
+	if sent != 20 {
+		t.Errorf("%d of 20 commands can arrive", sent)
 	}
 }

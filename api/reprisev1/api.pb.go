@@ -2285,9 +2285,11 @@ type GetClusterResponse struct {
 	Nodes           []*NodeStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	TopologyVersion uint64        `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// The version in force.
-	Semantics     uint32 `protobuf:"varint,7,opt,name=semantics,proto3" json:"semantics,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Semantics uint32 `protobuf:"varint,7,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	// The highest memory_mib that a job may ask for.
+	LargestPartMib uint32 `protobuf:"varint,8,opt,name=largest_part_mib,json=largestPartMib,proto3" json:"largest_part_mib,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -2365,6 +2367,13 @@ func (x *GetClusterResponse) GetTopologyVersion() uint64 {
 func (x *GetClusterResponse) GetSemantics() uint32 {
 	if x != nil {
 		return x.Semantics
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetLargestPartMib() uint32 {
+	if x != nil {
+		return x.LargestPartMib
 	}
 	return 0
 }
@@ -3817,7 +3826,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"2\n" +
 	"\x11GetClusterRequest\x12\x1d\n" +
 	"\n" +
-	"with_nodes\x18\x01 \x01(\bR\twithNodes\"\x92\x02\n" +
+	"with_nodes\x18\x01 \x01(\bR\twithNodes\"\xbc\x02\n" +
 	"\x12GetClusterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0everified_epoch\x18\x02 \x01(\x04R\rverifiedEpoch\x12,\n" +
@@ -3825,7 +3834,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\bproblems\x18\x04 \x03(\tR\bproblems\x12,\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x16.reprise.v1.NodeStatusR\x05nodes\x12)\n" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1c\n" +
-	"\tsemantics\x18\a \x01(\rR\tsemantics\"\xf4\x03\n" +
+	"\tsemantics\x18\a \x01(\rR\tsemantics\x12(\n" +
+	"\x10largest_part_mib\x18\b \x01(\rR\x0elargestPartMib\"\xf4\x03\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +

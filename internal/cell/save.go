@@ -23,6 +23,9 @@ const maxCounter = 1 << 62
 // wide cell holds up no other. Equal cells give equal bytes. Until it has finished,
 // the cell must not be run or given anything.
 type Saver struct {
+	// Spill, if set, takes the pieces that fill up within a call of Next, as those of a large process do.
+	Spill func(piece []byte)
+
 	c     *Cell
 	codec codec
 	next  int // row of the process table
@@ -36,7 +39,7 @@ func (s *Saver) Next(size int) (piece []byte, last bool) {
 	c, k := s.c, &s.codec
 	if k.encoder == nil {
 		// The machine cannot be restored without its memory limit, so that comes first.
-		k.encoder = c.m.NewEncoder(binary.AppendUvarint(c.env.saving[:0], uint64(c.memoryMiB)))
+		k.encoder = c.m.NewSpillingEncoder(binary.AppendUvarint(c.env.saving[:0], uint64(c.memoryMiB)), s.spill)
 		c.walkShared(k)
 		k.count(c.processes.len())
 	} else {
@@ -51,12 +54,23 @@ func (s *Saver) Next(size int) (piece []byte, last bool) {
 	if last = s.next == len(c.processes.rows); last {
 		c.walkSchedule(k)
 	}
-	piece = k.encoder.Divert(nil)
+	return s.take(k.encoder), last
+}
+
+func (s *Saver) take(e *vm.Encoder) []byte {
+	piece := e.Divert(nil)
 	if cap(piece) > pooledSaveBytes {
-		return piece, last
+		return piece
 	}
-	c.env.saving = piece
-	return bytes.Clone(piece), last
+	s.c.env.saving = piece
+	return bytes.Clone(piece)
+}
+
+func (s *Saver) spill(e *vm.Encoder) {
+	if s.Spill != nil {
+		s.Spill(s.take(e))
+		e.Divert(s.c.env.saving[:0])
+	}
 }
 
 // Load restores a cell from the pieces of a Saver, joined.

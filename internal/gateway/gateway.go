@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/access"
 	"github.com/reprise-grid/reprise/internal/actor/live"
+	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/logs"
@@ -65,11 +66,11 @@ type Gateway struct {
 	programs *programs
 	known    *knownJobs
 
-	largestPart int64
-	records     *records
-	mux         *http.ServeMux
-	server      *http.Server
-	stop        context.CancelFunc
+	largestPartMiB uint32
+	records        *records
+	mux            *http.ServeMux
+	server         *http.Server
+	stop           context.CancelFunc
 }
 
 // Start runs a gateway, which takes requests once Serve is called.
@@ -78,8 +79,9 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, signer: config.SigningKey,
 		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
-		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), largestPart: config.LargestPart,
-		records: newRecords(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
+		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
+		records:        newRecords(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
 	}
 	g.tokens = access.NewTokens(config.Bootstrap, func(ctx context.Context) ([]*journalpb.Token, error) {
 		tokens, err := g.savedTokens(ctx)

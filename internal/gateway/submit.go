@@ -32,7 +32,7 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 	if err := checkSubmission(req); err != nil {
 		return nil, err
 	}
-	if most := g.largestPart >> 20; most > 0 && int64(req.Spec.MemoryMib) > most {
+	if most := g.largestPartMiB; req.Spec.MemoryMib > most {
 		return nil, invalid("memory_mib is %d, and this cluster's workers can give one part %d; use more parts, or ask for a higher node_memory_mib",
 			req.Spec.MemoryMib, most)
 	}

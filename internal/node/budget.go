@@ -44,7 +44,8 @@ func defaultBudget(cluster *config.Cluster, total int64) int64 {
 // LimitMemory has the collector keep this process within its budget, unless GOMEMLIMIT is set.
 func LimitMemory(cluster *config.Cluster) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(MemoryBudget(cluster))
+		// The collector's limit is soft, and leaves out the program's own code.
+		debug.SetMemoryLimit(MemoryBudget(cluster) / 4 * 3)
 	}
 }
 
@@ -78,7 +79,7 @@ var errNoRoom = errors.New("this journal node has too little memory free to run 
 
 // replayRoom returns a check that stops replays before they take the memory that the journal needs.
 func replayRoom(budget int64) func(allocating int64) error {
-	fits := func(allocating int64) bool { return heapBytes()+allocating <= budget/4*3 }
+	fits := func(allocating int64) bool { return heapBytes()+allocating <= budget/2 }
 	return func(allocating int64) error {
 		if !fits(allocating) {
 			if runtime.GC(); !fits(allocating) {

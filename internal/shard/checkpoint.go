@@ -68,8 +68,9 @@ func (s *Set) saveSome(limit int64) {
 	for s.canSave() && s.fuel < limit {
 		if len(s.cuts) > 0 && s.cuts[0].missing == 0 {
 			s.assemble(s.cuts[0], limit)
-		} else if sl := *s.unsaved.first(); sl.at == nil && sl.resume != nil {
-			s.unsaved.push(s.unsaved.pop()) // it is being weighed
+		} else if sl := *s.unsaved.first(); sl.at == nil && s.savesInTurns(sl) {
+			sl.saveDue = true
+			s.enqueue(s.unsaved.pop())
 		} else if sl.at != nil || s.save(sl, s.epoch+1, limit) {
 			s.unsaved.pop()
 		}
@@ -89,16 +90,14 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 	if sl.cell.Live() {
 		if sl.saver == nil {
 			sl.saver, sl.hash = sl.cell.NewSaver(), xxhash.NewWithSeed(uint64(sl.cell.ID()))
-		}
-		piece, last := sl.saver.Next(s.bytesWithin(limit))
-		s.fuel += int64(len(piece)) * saveFuelPerByte
-		if sl.pieces = append(sl.pieces, piece); s.governor != nil {
-			_, _ = sl.hash.Write(piece)
-			// The doomed grow one at a time, and a checkpoint would hold them all at once.
-			if sl.skipped = sl.skipped || sl.account != nil && sl.account.Doomed(); sl.skipped {
-				sl.pieces = nil
+			sl.saver.Spill = func(piece []byte) {
+				if s.addPiece(sl, piece); s.turn == sl && s.governor != nil {
+					s.giveWay(sl)
+				}
 			}
 		}
+		piece, last := sl.saver.Next(s.bytesWithin(limit))
+		s.addPiece(sl, piece)
 		if !last {
 			return false
 		}
@@ -113,6 +112,18 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 	}
 	sl.saving = saving{}
 	return true
+}
+
+func (s *Set) addPiece(sl *slot, piece []byte) {
+	s.fuel += int64(len(piece)) * saveFuelPerByte
+	if sl.pieces = append(sl.pieces, piece); s.governor == nil {
+		return
+	}
+	_, _ = sl.hash.Write(piece)
+	// The doomed grow one at a time, and a checkpoint would hold them all at once.
+	if sl.skipped = sl.skipped || sl.account != nil && sl.account.Doomed(); sl.skipped {
+		sl.pieces = nil
+	}
 }
 
 // assemble carries on with the oldest checkpoint, which has all its cells.

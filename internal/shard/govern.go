@@ -45,8 +45,9 @@ type governed struct {
 	// The cell asks again when its footprint passes granted, which is at most step above it.
 	granted, step int64
 	// credit is the fuel that the cell may use before its weight is out of date.
-	credit   int64
-	weighDue bool
+	credit int64
+	// weighDue and saveDue are work for the cell's next turn.
+	weighDue, saveDue bool
 	// asking says that the account has the cell's size, and has given it no room yet.
 	asking    bool
 	throttled bool
@@ -97,10 +98,7 @@ func (s *Set) yield(allocating int64) {
 		return
 	}
 	if allocating == 0 {
-		s.fuel += sliceFuel
-		sl.spent += sliceFuel
-		s.enqueue(sl)
-		s.suspend(sl)
+		s.giveWay(sl)
 	}
 	for !s.weighing && !s.mayRun(sl, allocating, false) {
 		s.hold(sl)
@@ -108,14 +106,28 @@ func (s *Set) yield(allocating int64) {
 	}
 }
 
+// giveWay ends a cell's turn in the middle of its work.
+func (s *Set) giveWay(sl *slot) {
+	s.fuel += sliceFuel
+	sl.spent += sliceFuel
+	s.enqueue(sl)
+	s.suspend(sl)
+}
+
+// savesInTurns reports whether a parked cell must be saved in turns of its own, where it can be suspended.
+func (s *Set) savesInTurns(sl *slot) bool {
+	const large = 1 << 20
+	return s.governor != nil && (sl.resume != nil || sl.cell.Footprint() > large)
+}
+
 func (s *Set) suspend(sl *slot) {
-	st, weighing, restore := s.stack, s.weighing, s.env.SetAside()
-	st.owner, s.running, s.weighing = sl, nil, false
+	st, running, weighing, restore := s.stack, s.running, s.weighing, s.env.SetAside()
+	st.owner, s.turn, s.running, s.weighing = sl, nil, nil, false
 	if st.pause(); s.closed {
 		panic(abandoned{})
 	}
 	restore()
-	s.stack, s.running, s.weighing = st, sl, weighing
+	s.stack, s.turn, s.running, s.weighing = st, sl, running, weighing
 }
 
 // mayRun reports whether a cell may go on, and allocate that much at once. Only one at rest can be weighed.

@@ -100,11 +100,15 @@ func (s *Set) nextTurn() *slot {
 
 func (s *Set) runTurn(sl *slot, limit int64) {
 	start := s.fuel
-	sl.queued = false
+	s.turn, sl.queued = sl, false
 	if sl.weighDue && sl.saver == nil {
 		s.weigh(sl)
 	}
-	more := s.advance(sl, limit)
+	if sl.saveDue {
+		sl.saveDue = sl.at == nil && (!s.save(sl, s.epoch+1, limit) || len(sl.owed) > 0)
+	}
+	more := s.advance(sl, limit) || sl.saveDue
+	s.turn = nil
 	sl.credit -= s.fuel - start
 	if sl.spent < sliceFuel {
 		s.lightSpent += s.fuel - start

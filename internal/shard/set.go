@@ -53,7 +53,8 @@ type Set struct {
 
 	governor         Governor // may be nil
 	stack            *stack   // the one that is running
-	running          *slot    // the cell that may be suspended now
+	turn             *slot    // the cell whose turn it is
+	running          *slot    // the same, while it may be suspended by Yield
 	held, throttled  []*slot
 	weighing, closed bool
 }
@@ -133,9 +134,9 @@ func (s *Set) pushMarker(in *model.Input) error {
 		return fmt.Errorf("marker %d: %w", in.Epoch, err)
 	case seal.Epoch <= s.epoch:
 		return fmt.Errorf("marker %d follows marker %d", seal.Epoch, s.epoch)
-	case seal.Semantics > model.Semantics:
-		return fmt.Errorf("epoch %d uses semantics version %d, but this release knows only up to %d; upgrade it",
-			seal.Epoch, seal.Semantics, model.Semantics)
+	}
+	if err := seal.Supported(); err != nil {
+		return err
 	}
 	s.End()
 	s.epoch, s.deciding = seal.Epoch, true

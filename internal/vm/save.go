@@ -2,6 +2,8 @@ package vm
 
 const stateMagic = "RPSS"
 
+const spillBytes = 256 << 10
+
 // A saved value starts with its Kind, with savedFrozen and savedSole added for
 // an object's flags, or with one of the other tags.
 const (
@@ -20,6 +22,7 @@ const (
 // contents follow from a queue, so that no depth of nesting needs recursion.
 type Encoder struct {
 	writer
+	spill   func(*Encoder)
 	walk    walk
 	pending []Value
 	// Shapes are numbered by content, as their identity is not part of the state.
@@ -29,8 +32,13 @@ type Encoder struct {
 
 // NewEncoder starts saving m at the end of dst. It writes the globals and the
 // accounts; the host adds the rest, and reads it back in the same order.
-func (m *Machine) NewEncoder(dst []byte) *Encoder {
+func (m *Machine) NewEncoder(dst []byte) *Encoder { return m.NewSpillingEncoder(dst, nil) }
+
+// NewSpillingEncoder is NewEncoder with a function that is called whenever much has
+// been written, even in the middle of a value, so that it can Divert those bytes.
+func (m *Machine) NewSpillingEncoder(dst []byte, spill func(*Encoder)) *Encoder {
 	e := &Encoder{
+		spill:  spill,
 		writer: writer{append(dst, stateMagic...)}, walk: m.newWalk(),
 		shapeNumbers: map[string]int{}, shapeCache: map[*Shape]int{},
 	}
@@ -92,6 +100,9 @@ func (e *Encoder) Value(v Value) {
 }
 
 func (e *Encoder) head(v Value) {
+	if len(e.buf) >= spillBytes && e.spill != nil {
+		e.spill(e)
+	}
 	kind := v.Kind()
 	tag := byte(kind)
 	if kind <= KindFloat {

@@ -26,6 +26,7 @@ var longOperations = map[string]string{
 	"json":    "emit('x', len(json.decode('[' + '[1,2],' * 200000 + '0]')))",
 	"print":   "emit('x', len(str([[1.5] * 500] * 500)))",
 	"compare": "emit('x', [[0] * 2000] * 2000 == [[0] * 2000] * 2000)",
+	"save":    "kept = [words(4096) for _ in range(500)]",
 	"effects": "[book('nobody/nothing', 1, wait = False) for _ in range(5000)]",
 }
 
@@ -106,6 +107,8 @@ func TestALightCellIsAnsweredDuringALongOperation(t *testing.T) {
 	for name, long := range longOperations {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t, 1<<40, long, echo)
+			b.mark(true)
+			b.mark(false)
 			runs := 0
 			for more := true; more; runs++ {
 				b.ping(cellOf(2))
@@ -113,7 +116,10 @@ func TestALightCellIsAnsweredDuringALongOperation(t *testing.T) {
 					t.Fatalf("%d replies after %d runs", b.replies, runs)
 				}
 			}
-			if plain := newBench(t, 0, long).drain(); runs < plain+20 {
+			ungoverned := newBench(t, 0, long)
+			ungoverned.mark(true)
+			ungoverned.mark(false)
+			if plain := ungoverned.drain(); runs < plain+20 {
 				t.Errorf("the work took %d runs, and %d without a governor, so it was hardly suspended", runs, plain)
 			}
 		})

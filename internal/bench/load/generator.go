@@ -125,6 +125,7 @@ func (g *Generator) prepare(ctx context.Context, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
+	g.roster.largestPartMiB = status.LargestPartMib
 	go func() { g.fail(fmt.Errorf("watching jobs: %w", g.roster.watch(ctx, status.Epoch))) }()
 	for _, slots := range [][]*slot{g.roster.where(isService), g.roster.where(isOrdinary)} {
 		if err := inParallel(ctx, slots, func(s *slot) error { return g.roster.submit(ctx, s, nil) }); err != nil {

@@ -50,6 +50,8 @@ type roster struct {
 	succeeded   []uint64
 	ended       int
 	epoch       uint64
+
+	largestPartMiB uint32
 }
 
 func newRoster(s *shared) *roster {
@@ -90,6 +92,7 @@ func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
 	if err != nil {
 		return err
 	}
+	req.Spec.MemoryMib = min(req.Spec.MemoryMib, r.largestPartMiB) // the plan's figure is a generous guess
 	job := &tracked{Job: Job{Class: s.class, Slot: s.number, Owner: r.owners.draw(s.random)}, terminated: make(chan struct{})}
 	if replaces != nil {
 		job.Owner, job.Replaces, req.Spec.Replaces = replaces.Owner, replaces.ID, replaces.ID

@@ -1,6 +1,7 @@
 package qasm
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,12 +22,17 @@ func Compile(source string, inputs map[string]float64) (*Circuit, error) {
 // input that Qiskit renamed also answers to its original name: _θ_0_ to θ[0],
 // and t_0, numbered because t is a gate, to t.
 func (p *Program) Bind(inputs map[string]float64) (*Circuit, error) {
+	return p.BindContext(context.Background(), inputs)
+}
+
+// BindContext is Bind, but gives up when the context ends. A short program can take a second to expand.
+func (p *Program) BindContext(ctx context.Context, inputs map[string]float64) (*Circuit, error) {
 	values, err := p.matchInputs(inputs)
 	if err != nil {
 		return nil, err
 	}
 	c := newCompiler(p, values)
-	c.library = library()
+	c.library, c.stopped = library(), ctx.Err
 	if err := c.statements(p.statements); err != nil {
 		return nil, err
 	}
@@ -83,6 +89,7 @@ type compiler struct {
 	circuit Circuit
 	ops     []Op
 	steps   int // spent of maxExpansionSteps
+	stopped func() error
 
 	globals, scope *scope
 	// Gates are looked up in the gate being expanded, the circuit, then the library.
@@ -98,7 +105,7 @@ func newCompiler(program *Program, inputs map[string]float64) *compiler {
 	globals := &scope{symbols: map[string]symbol{}}
 	return &compiler{
 		program: program, inputs: inputs, globals: globals, scope: globals,
-		gates: map[string]*gate{}, active: map[int]int{},
+		gates: map[string]*gate{}, active: map[int]int{}, stopped: func() error { return nil },
 	}
 }
 
@@ -106,7 +113,7 @@ func (c *compiler) spend(line, steps int) error {
 	if c.steps += steps; c.steps > maxExpansionSteps {
 		return errorAt(line, "expanding gates and loops takes over the limit of %d steps", maxExpansionSteps)
 	}
-	return nil
+	return c.stopped()
 }
 
 func (c *compiler) emit(ops ...Op) error {

@@ -66,7 +66,11 @@ func (t *task) runCircuit(r request) (any, error) {
 	if json.Unmarshal(r.Program, &source) != nil {
 		return nil, errors.New("a quantum device's program is OpenQASM text")
 	}
-	circuit, err := qasm.Compile(source, r.Inputs)
+	program, err := qasm.Parse(source)
+	if err != nil {
+		return nil, err
+	}
+	circuit, err := program.BindContext(t.ctx, r.Inputs)
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ still fail, and `unreliable` is at the edge.
 
 `one-huge-job`, once split, waited two minutes for its first checkpoint, while every epoch was verified. Polling the placement showed
 nearly all 32 shards changing workers every few seconds, on an idle cluster. Idle shards moved at once whenever the workers' loads
-differed, because such a move was thought free. With 4 MB of state it is not: the new copy's start was load, which moved the next
+differed, because such a move was thought free. With megabytes of state it is not: the new copy's start was load, which moved the next
 shard. An upload takes 15 s and starts over with each new keeper, so none finished. Idle shards now move only to even out the
 counts. The placement then stood still, and the checkpoint took 15 s.
 
@@ -61,7 +61,8 @@ checkpoint of 20,000 jobs went from a median of 21.3 s to 15.5 s.
 
 ## Still open
 
-- `backlog` fails check 5, at 8 to 10%. A cell takes its inputs in order, so while it works off 6 s of them, it is late to learn
+- `backlog` is at the edge of check 5. It idled 4.5%, 6.3% with a node fault, and 8 to 10% as a class of another file, which failed.
+  A cell takes its inputs in order, so while it works off 6 s of them, it is late to learn
   that its windows have ended, and its 0.6 s of queue runs dry. A program can hold a longer queue, but the workload fixes that.
 - Every job's start carries its program through a data lane. 30,000 tiny jobs wrote 730 MB to each journal node before the clock
   had run for long, and their whole-grid replay runs at about real time.
@@ -69,3 +70,30 @@ checkpoint of 20,000 jobs went from a median of 21.3 s to 15.5 s.
   process, which we suspect and did not confirm.
 - Limits that a legal file can still pass: a payload of 4 MiB, a step of 2 s, 16 GiB in one part, and 65,536 reservations in one part.
 
+## After the fixes
+
+One run each, at commit `f0b0783`, two at a time. All six checks passed in each. They also passed in each with `--node-faults`, in
+`node-faults` itself (longest stall 251 ms), and in `soak`; most of those runs were a few commits earlier.
+
+| Workload | Messages/s | Route p99, ms | Idle | Cores | GB | Replay speed-up |
+|---|---|---|---|---|---|---|
+| `backlog` | 23 | 5,102 | 4.5% | 1.9 | 2.1 | 1.5 |
+| `big-payloads` | 109 | 171 | 1.3% | 2.0 | 1.9 | 11.6 |
+| `big-state` | 1,080 | 260 | 2.2% | 2.2 | 9.7 | 1.7 |
+| `deep-fanout` | 99,874 | 26 | 1.1% | 1.9 | 0.7 | 5.7 |
+| `fat-fanout` | 784 | 1,222 | 0.4% | 2.9 | 5.3 | 3.1 |
+| `heavy-work` | 450 | 480 | 1.8% | 3.4 | 0.4 | 1.1 |
+| `hot-service` | 40,296 | 86 | 4.0% | 4.9 | 1.0 | 3.9 |
+| `idle` | 4 | 13 | 0.0% | 1.4 | 0.4 | 161.5 |
+| `long-windows` | 3,421 | 13 | 3.6% | 2.6 | 0.5 | 51.9 |
+| `many-devices` | 2,570 | 45 | 1.5% | 3.4 | 1.2 | 7.5 |
+| `many-providers` | 1,468 | 123 | 0.7% | 7.4 | 1.5 | 12.6 |
+| `one-huge-job` | 24,066 | 268 | 0.3% | 5.4 | 6.0 | 3.7 |
+| `shocks` | 15,768 | 305 | 0.6% | 3.4 | 0.8 | 28.3 |
+| `short-windows` | 7,978 | 16 | 1.0% | 4.9 | 1.1 | 6.9 |
+| `skew` | 47,538 | 314 | 1.3% | 4.1 | 2.5 | 5.1 |
+| `telemetry` | 8,419 | 106 | 1.9% | 5.2 | 4.8 | 18 |
+| `tiny-jobs` | 5,218 | 866 | 1.8% | 6.6 | 8.9 | 1 |
+| `unreliable` | 2,128 | 37 | 4.7% | 4.0 | 1.1 | 10.6 |
+
+`idle` costs 1.4 cores for four messages a second. One input a second is enough to keep the seals coming every 10 ms.

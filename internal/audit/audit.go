@@ -99,6 +99,7 @@ func (r *run) exercise(ctx context.Context) error {
 	if err := r.gather(ctx); err != nil {
 		return err
 	}
+	trials.Impostors(ctx, r.recorder, r.cluster.api, r.stage.Load.Providers[0].Name, r.cluster.startExtraAgent)
 	if r.Cluster == "" {
 		trials.Secrets(r.recorder, r.cluster.Cluster, append(secrets, r.cluster.api.Config().Token))
 	}

@@ -28,7 +28,7 @@ var small = Scenario{
 		"overlapping-outages", "flip:follower", "kill:provider", "restart-all",
 	},
 	Hostile: slices.DeleteFunc(slices.Clone(trials.Programs), func(p trials.Program) bool {
-		return !p.Starved && !slices.Contains([]string{"recursion", "huge_repeat", "cyclic_value", "hoard", "large_result"}, p.Name)
+		return !p.Starved && !slices.Contains([]string{"recursion", "huge_repeat", "cyclic_value", "colliding_keys", "hoard", "large_result"}, p.Name)
 	}),
 }
 

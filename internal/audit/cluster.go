@@ -77,6 +77,12 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {
 		return err
 	}
+	if o.Capped {
+		c.NodeMemoryMiB = int64(o.MemoryMiB)
+		if err := c.Save(); err != nil {
+			return err
+		}
+	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
 	if slices.ContainsFunc(o.Faults, faults.NeedsMounts) {
 		if c.unmount, err = faults.Mount(c.Cluster); err != nil {
@@ -89,15 +95,24 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 }
 
 func (c *cluster) startAgent(n int, provider string, driver agent.Driver) (stop func(), err error) {
+	return c.startAgentAs(c.agents[n], provider, driver)
+}
+
+// startExtraAgent is startAgent for agents besides those of the load.
+func (c *cluster) startExtraAgent(n int, provider string, driver agent.Driver) (stop func(), err error) {
+	return c.startAgentAs(c.agents[len(c.agents)-1]+model.NodeID(1+n), provider, driver)
+}
+
+func (c *cluster) startAgentAs(id model.NodeID, provider string, driver agent.Driver) (stop func(), err error) {
 	authority, err := c.Authority()
 	if err != nil {
 		return nil, fmt.Errorf("%w; the audit issues its agents' certificates, so it needs the cluster's ca.crt and ca.key", err)
 	}
-	credentials, err := authority.Credentials(pki.Identity{Node: c.agents[n], Provider: provider})
+	credentials, err := authority.Credentials(pki.Identity{Node: id, Provider: provider})
 	if err != nil {
 		return nil, err
 	}
-	options := node.Options{Cluster: c.Cluster.Cluster, ID: c.agents[n], Dial: map[model.NodeID]string{}, Log: slog.New(slog.DiscardHandler)}
+	options := node.Options{Cluster: c.Cluster.Cluster, ID: id, Dial: map[model.NodeID]string{}, Log: slog.New(slog.DiscardHandler)}
 	for _, j := range c.Journals {
 		if c.injector != nil {
 			options.Dial[config.ID(j.Name)] = c.injector.Route(options.ID, config.ID(j.Name), j.Mesh)

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// The kernel's cap leaves the margin that the default budget leaves on a machine.
+	// No node may ever hold more than its budget. The kernel's cap is higher, because it
+	// also counts the address space that Go has given back.
 	budgetMiB = 1024
-	capMiB    = budgetMiB * 4 / 3
+	capMiB    = 2 * budgetMiB
 
 	// hoarder keeps args["mib"] in each part, well within a part's limit.
 	hoarder = `
@@ -98,8 +99,11 @@ func (c *cappedCluster) awaitShed(ctx context.Context, jobs []*reprisev1.Job, li
 func (c *cappedCluster) checkNodes(killed model.NodeID) {
 	for _, id := range c.Nodes() {
 		status, _ := os.ReadFile("/proc/" + strconv.Itoa(c.PID(id)) + "/status")
-		if peak := regexp.MustCompile(`(?s)VmHWM:\s*(\d+ kB).*VmData:\s*(\d+ kB)`).FindSubmatch(status); peak != nil {
-			c.t.Logf("%s held up to %s, and has mapped %s", id, peak[1], peak[2])
+		if peak := regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status); peak != nil {
+			mib := must(strconv.Atoi(string(peak[1])))(c.t) >> 10
+			if c.t.Logf("%s held up to %d MiB", id, mib); mib > budgetMiB {
+				c.t.Errorf("%s went past its budget", id)
+			}
 		} else if id != killed {
 			log, _ := os.ReadFile(c.LogPath(id))
 			c.t.Errorf("%s has died:\n%.2000s", id, log)
@@ -140,7 +144,7 @@ func TestJobsThatOutgrowTheWorkersAreTerminatedAndNoNodeDies(t *testing.T) {
 	must(0, c.Kill(lost))(t)
 	c.awaitShed(ctx, large, 1)
 
-	// This one never fits on a journal node, whose replay holds all parts at once.
+	// A journal node replays several of its parts at once, and may have to refuse.
 	wide := c.awaitShed(ctx, []*reprisev1.Job{c.hoard(ctx, 16, 100, 64)}, 0)[0]
 	if _, err := c.api.ReplayJob(ctx, wide.Id, nil); err != nil && !strings.Contains(err.Error(), "too little memory") {
 		t.Errorf("replaying the wide job: %v", err)

@@ -58,6 +58,7 @@ type Coverage struct {
 	Outsiders    int `json:"outsiders_compared"`
 	Blocks       int `json:"blocks_queried"`
 	Divergences  int `json:"divergences_recorded"`
+	Shed         int `json:"jobs_shed"`
 }
 
 // Add sums the coverage of runs.
@@ -71,6 +72,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Outsiders += other.Outsiders
 	c.Blocks += other.Blocks
 	c.Divergences += other.Divergences
+	c.Shed += other.Shed
 }
 
 // Run runs one seed. log, if not nil, receives the faults and the nodes' logs.

@@ -24,7 +24,7 @@ func TestSeeds(t *testing.T) {
 		t.Errorf("seed %d breaks %s: %s\nrerun with: reprise sim --first-seed %d --seeds 1 --verbose", v.Seed, v.Promise, v.Detail, v.Seed)
 	}
 	c := summary.Coverage
-	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences}, 0) {
+	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Shed}, 0) {
 		t.Errorf("some check had nothing to check: %+v", c)
 	}
 }
@@ -53,15 +53,15 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestOneSeedGivesOneRun(t *testing.T) {
 	sums := map[uint64]bool{}
-	for seed := range uint64(6) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 10} { // the last is short of memory
 		first, again := Run(seed, nil), Run(seed, slog.New(slog.DiscardHandler))
 		if first.Checksum != again.Checksum || first.Checksum == 0 {
 			t.Errorf("seed %d gave runs %x and %x", seed, first.Checksum, again.Checksum)
 		}
 		sums[first.Checksum] = true
 	}
-	if len(sums) != 6 {
-		t.Errorf("six seeds gave only %d different runs", len(sums))
+	if len(sums) != 7 {
+		t.Errorf("seven seeds gave only %d different runs", len(sums))
 	}
 }
 

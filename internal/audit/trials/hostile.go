@@ -51,7 +51,9 @@ var Programs = []Program{
 	{Name: "huge_result", End: failed},
 	{Name: "oversized_circuit", End: failed},
 	{Name: "exploding_circuit", End: failed},
+	{Name: "colliding_keys", End: failed},
 	{Name: "endless_loop", End: failed},
+	{Name: "telemetry_step", End: failed},
 	{Name: "huge_sort", End: failed},
 	{Name: "huge_print", End: failed},
 	{Name: "hoard", End: failed},
@@ -62,6 +64,7 @@ var Programs = []Program{
 	{Name: "booking_storm", End: cancelled},
 	{Name: "telemetry_storm", End: cancelled},
 	{Name: "endless_loop", End: cancelled, Starved: true},
+	{Name: "telemetry_step", End: cancelled, Starved: true},
 	{Name: "large_result", End: succeeded},
 	{Name: "many_processes", End: succeeded},
 }

@@ -43,6 +43,14 @@ def telemetry_storm():
         emit_each("storm", word.stream(100000))
         recv(timeout = 0)
 
+def telemetry_step():
+    while True:
+        emit_each("storm", word.stream(100000))
+
+def colliding_keys():
+    # An int's hash is its mix, so these keys all want the same slot of a table of up to 1,024.
+    return len({key: 0 for key in range(500000) if mix(key) & 1023 == 0})
+
 def hoard():
     kept = []
     while True:
@@ -118,5 +126,5 @@ def main(args):
     return {str(f): f for f in [
         endless_loop, endless_steps, recursion, message_storm, spawn_storm, crossing_storm, booking_storm, telemetry_storm,
         hoard, huge_repeat, huge_join, huge_sort, huge_shift, huge_print, deep_nesting, deep_json, cyclic_value, huge_result,
-        oversized_circuit, exploding_circuit, large_result, many_processes,
+        oversized_circuit, exploding_circuit, large_result, many_processes, telemetry_step, colliding_keys,
     ]}["<function %s>" % args["try"]]()

@@ -169,7 +169,7 @@ func (p *Pool) setDoomed(doomed []*Account) {
 // judge dooms the largest jobs until the rest fit. It sorts them all, so it waits for a change worth that.
 func (p *Pool) judge() {
 	over, changed := p.total > p.share, max(p.total-p.judged, p.judged-p.total) > p.share/64
-	if over == (len(p.doomed) > 0) && !(over && changed) {
+	if current := over == (len(p.doomed) > 0); current && (!over || !changed) {
 		return
 	}
 	p.judged = p.total

@@ -15,7 +15,7 @@ not be if the first worker to notice won. The same stations run in a fixed order
 To name the record, workers keep the blocks of unverified epochs. Running the cell again afterwards would need no memory, but would
 hide exactly the nondeterminism that we are looking for.
 
-## Speed
+## Speed: first trials
 
 The target is ten times real time for `corvane` on 32 cores. We measured scale 0.25 (82,000 messages/s), 17 s from a real cluster,
 on a 32-core AMD EPYC with about 20 cores busy otherwise:
@@ -25,7 +25,7 @@ on a 32-core AMD EPYC with about 20 cores busy otherwise:
 | 1, 4, 8, 16, 32 goroutines | 1.8, 4.1, 4.9, 7.2, 7.8 | 13.3–14.3 |
 | 8, 16 processes | 4.8, 4.8 | 23.5, 28.0 |
 
-A second run on 32 goroutines gave 3.6, so the other work matters a good deal. The target is not shown yet.
+A second run on 32 goroutines gave 3.6, so the other work matters a good deal.
 
 - Our first figures were over 20, and wrong: the span that we chose was mostly the idle start of the run. A what-if that could not
   find its fault in that span gave it away.
@@ -36,6 +36,67 @@ A second run on 32 goroutines gave 3.6, so the other work matters a good deal. T
 - Processes stop gaining at 8, and cost nearly twice the CPU. Each crossing passes two pipes and the parent, and a linked call is
   several in a row. They show that workers share nothing; goroutines are for speed.
 
+## Speed: why most cores were idle
+
+At full scale, 20 s of `corvane` replayed at 2.7 times real time on 32 goroutines, with about six cores in use. All figures below
+are from the same 32-core machine with 11 cores or more taken by other work, so wall times are poor and vary by a third.
+
+We suspected the 13,000 calls a second that pass through four service cells in stamp order, and the cost of waking threads.
+Both guesses were wrong. Timing each station showed one that was busy for 5.0 to 5.7 s of a 6.4 to 7.4 s replay: the wide job, a single cell
+of 4,700 processes. Alone, with no dataflow at all, it takes 4.6 s for those 20 s, mostly in cache misses. Each service's station
+took about 1 s, the grid's 2 s, and reading a lane 1 s. So no scheduler can pass about 4.3 times, and the earlier conclusion that
+"the gain has to come from the VM" missed that the cap is one cell, not the sum.
+
+| One pass over 20 s of load | Wall s | CPU s |
+|---|---|---|
+| A goroutine for each of 16, 32, 128 fixed shares | 7.8, 7.9, 10.2 | 45, 47, 47 |
+| A pool of 30 threads over 128 shares, crossings first (chosen) | 6.4 | 47 |
+| The same, with idle threads spinning for 1 ms | 7.4, 6.8 | 67, 63 |
+| Spinning, over 32 or 512 shares | 6.8, 9.2 | 65, 96 |
+| Spinning, with the collector at 400% | 7.0 | 65, and twice the memory |
+
+The pool stays, since it gives the heaviest cell a thread to itself; on another recording it took 7.5 s against 8.2. Spinning
+bought nothing for 40% more CPU, and is gone. At 512 shares the grid's station, which sends each of them every marker, became as slow as the wide cell.
+We did not split the wide job more finely in the benchmark, which would improve the figure and not the product.
+
+## Stretches side by side
+
+The way past one cell is to run it at several times at once. Checkpoints cut the history into stretches, and each is replayed
+from its own. That alone would trust the checkpoints, so each stretch saves its state at its end, and the next one counts only if
+it loaded the same bytes. Otherwise we run on from the last proved checkpoint in one pass: a bad checkpoint is no fault of the
+journal, and the verdict must not depend on the number of workers. A divergence in a joined stretch is reported as found and not
+run again, for the reason given above.
+
+We choose at most eight cuts, as even as the checkpoints allow, and start all stretches at once. A queue of every stretch would
+balance better, but would load and save the whole grid at each checkpoint, however close together they are.
+
+The outbox was the hard part. It holds every crossing not yet settled, so also some that are stamped already: 523 against 53
+in flight at one cut. Comparing bytes would mean deriving what "settled" was. Instead we compare effects: a crossing that only
+one side holds must not be asked for by a later stamp. A repeated stamp, which the outbox would otherwise vouch for, has a test.
+
+The first version required each derived leftover to be in the next outbox. It passed every test, and failed on the first real
+journal, because the 470 spare crossings of the starting checkpoint are left over for ever. The verdict was still right, but
+took 51 s. `Report.Stretches` now shows such a fallback, and the tests assert it.
+
+| 100 s of `corvane` after a 14 s lead-in, four stretches | Cores taken by other work | Wall s | CPU s |
+|---|---|---|---|
+| Before: one pass, 32 goroutines | 13 | 30.3 | 204 |
+| Stretches, 30 threads | 13.5 | 18.0 | 225 |
+| Stretches, 15 threads | 13 | 17.3 | 216 |
+| Stretches, 30 threads | 11 | 15.8 | 221 |
+| Stretches, 21 threads | 16.5 | 23.0 | 212 |
+| Stretches, 30 threads | 17, 20 | 29.5, 34.4 | 239, 237 |
+
+Under equal load that is 5.6 times real time against 3.3, counting only the 100 s (6.3 at best), and peak memory of 3.2 GB against 0.8. **Ten times is not
+shown.** In the 18.0 s run our threads spent 178 s waiting for a core. The two floors are the wide cell, 8.7 s of CPU in the longest
+stretch plus about 1.3 s to load the checkpoints, and 225 CPU seconds over 30 threads, or 7.5 s. So on a free machine we expect about 10 s for
+100 s, and 120 s adds no longer stretch. A 20 s run has no checkpoint to cut at, and stays under the 4.3 of its wide cell.
+
+## One job
+
+From that run, on an idle cluster on the busy machine, we replayed the five longest-lived finished jobs of each ordinary class and 15 more at random.
+The medians were 18 to 57 ms, and the slowest took 113 ms. A service took 2.6 s and the wide job 24.8 s; both run on one core, and their
+cost is their own messages.
 ## The second containment test
 
 "Derive all crossings afresh; one with no stamp arrives at the next marker" needs to know, when a crossing is sent, whether a stamp

@@ -1,7 +1,7 @@
 # The cell
 
 A cell must give the same bytes however it is driven, stop any program, and cost well under a microsecond a message.
-Figures are from an AMD EPYC machine that was also running other builds, so they are noisy; ranges are over runs.
+Figures are from an AMD EPYC machine that was also running other work, so they are noisy; ranges are over runs.
 
 ## What is a step's "send"?
 

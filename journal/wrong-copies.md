@@ -1,7 +1,7 @@
 # A wrong copy that dies before it is caught
 
-The first output wins, so a copy with bad memory can have a wrong crossing stamped before its digests are compared. The design
-answers that with a divergence fault, journaled when the copy is outvoted, which turns those stamps into recorded inputs.
+The first output wins, so a copy with bad memory can have a wrong crossing stamped before its digests are compared. The starting
+design answered that with a divergence fault, journaled when the copy is outvoted, which turns those stamps into recorded inputs.
 
 **Seed 113 of the first 600 simulator seeds broke it.** One copy was corrupted, its crossing was stamped, and a power cut took the
 copy before it reported. Two fresh copies then agreed with each other, their correct crossing was dropped as a duplicate, and the hash

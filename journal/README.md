@@ -1,0 +1,89 @@
+# Design journal
+
+Each entry is one decision: the problem, the options with their numbers, and what failed. Figures are as they were measured at the
+time. [docs/](../README.md#documentation) describes the product as it is now. The *starting design* is the plan that the work began
+from, and *early trials* are the measurements behind it.
+
+## The shape of the system
+
+| Entry | About |
+|---|---|
+| [peers](peers.md) | What Restate, JetStream and bare Raft reach, and why only inputs are stored |
+| [lanes](lanes.md) | Why there is no barrier, and what goes into a lane |
+| [stamps-or-lockstep](stamps-or-lockstep.md) | Arrival stamps, measured against Calvin's lockstep |
+| [two-copies](two-copies.md) | Two live copies of a cell, measured against one and a checkpoint |
+| [wrong-copies](wrong-copies.md) | Catching a corrupt copy that dies before it is compared |
+
+## The journal and the network
+
+| Entry | About |
+|---|---|
+| [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
+| [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back |
+| [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
+| [mesh](mesh.md) | Connections between nodes: batching, backpressure and dead peers |
+| [gateway](gateway.md) | Taking any request at any node, and telling slow from cut off |
+| [operations](operations.md) | Moving replicas and workers under load, and the scrub |
+
+## Programs and the two machines
+
+| Entry | About |
+|---|---|
+| [own-vm](own-vm.md) | A Starlark VM of our own, against starlark-go and WebAssembly |
+| [portable-maths](portable-maths.md) | Floats with the same bits on every processor |
+| [memory-limits](memory-limits.md) | Counting a cell's memory so that a restore changes nothing |
+| [cell](cell.md) | Steps, fuel and mailboxes |
+| [shard](shard.md) | Thousands of cells on one feed, and checkpoints without a pause |
+| [grid](grid.md) | Bounding the grid's work in each epoch |
+| [lending](lending.md) | A calendar that never sees faults, and lending the time that they void |
+
+## Devices
+
+| Entry | About |
+|---|---|
+| [agent](agent.md) | One driver interface, late results, and commands that run at most once |
+| [circuits](circuits.md) | Running the OpenQASM that Qiskit really exports |
+| [analog](analog.md) | Integrating the oscillators |
+| [vqe-example](vqe-example.md) | Making the VQE example converge on noisy devices |
+
+## Reading the past
+
+| Entry | About |
+|---|---|
+| [replay](replay.md) | Replay without carried bytes or a barrier, in stretches side by side |
+| [debugger](debugger.md) | Deriving causes on demand |
+| [history-index](history-index.md) | Finding one job's inputs in a lane |
+| [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
+| [archive](archive.md) | Receipts, compression, and where a restore ends |
+| [evidence](evidence.md) | What to sign, and what a file must not reveal |
+
+## Ways in
+
+| Entry | About |
+|---|---|
+| [cli](cli.md) | JSON for scripts, and what the demo can prove |
+| [python-sessions](python-sessions.md) | A session as an ordinary job |
+| [python-speed](python-speed.md) | Where the Python client's time went |
+| [web](web.md) | Signing in, summaries on the server, and no framework |
+
+## Speed
+
+| Entry | About |
+|---|---|
+| [bench](bench.md) | Checking a benchmark that is too big to log |
+| [baseline](baseline.md) | The commit that later versions are measured against |
+| [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
+| [message-cost](message-cost.md) | What a message costs on a worker |
+| [other-workloads](other-workloads.md) | What workloads far from the public three broke |
+
+## Checking
+
+| Entry | About |
+|---|---|
+| [determinism-checks](determinism-checks.md) | The purity test, the golden journal and fuzzing |
+| [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
+| [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |
+| [independent-check](independent-check.md) | The audit of real processes, from outside |
+| [review](review.md) | What a close reading found that no seed could |
+
+[experiments/](experiments) keeps the code of the designs that lost.

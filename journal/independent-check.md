@@ -50,6 +50,8 @@ device had refused it; it now has a minute.
 
 ## Still open
 
+The first two were taken up afterwards: see [hostile jobs](hostile-jobs.md).
+
 - **Neighbours notice.** One operation may cost a second and cannot be paused: other jobs of the shard waited up to 751 ms.
   A job starts with three seconds of fuel, so a storm still begins with about 25 MB. On two busy cores a booking storm held routes for 1.4 s.
 - **Memory is measured, not capped.** With parts of 64 MiB, and one of 512, the largest node held 1.3 to 1.6 GB. No rule

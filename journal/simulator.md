@@ -21,3 +21,19 @@ stands in for the first, and a plain scan of the committed entries for the secon
 
 The seeds that found bugs in the system are in `internal/sim/testdata/failed_seeds.txt`. A seed's run changes whenever the code
 sends other messages, so an old seed no longer repeats its old failure exactly. Each such bug needs a directed test as well.
+
+## 100,000 seeds
+
+At commit 97a309e, 97 of 100,009 seeds failed (0.75 core-seconds each). Several thousand seeds before that had shown none of them.
+
+| Seeds | Reported as | Cause | Outcome |
+|---|---|---|---|
+| 54 | An acknowledged input is not in the journal | The checker. Its record of the journal trails the acknowledgements by up to 50 ms, and it stopped at the first moment that all looked done. | It now demands 300 ms of quiet. All 54 pass at that commit. |
+| 22 | An input has two outcomes | The checker. Commands count their tags from 1, like its devices did, so the rejection of command 33 passed for that of result 33. | Results' tags start at 2²⁰. All 22 pass at that commit. |
+| 14 | The second containment test | See [replay.md](replay.md) | |
+| 7 | No progress | A founder of a lane was down from its first milliseconds, and then other disks were wiped. The lane sees a majority of empty disks and waits for its operator. | Not fixed, and the simulator still reports it |
+
+For the last, we considered going on from the best log once every replica has answered. That is safe within the fault model. But when
+a majority really has been wiped, it would lose confirmed inputs without anyone having agreed to that. A marker that says "founded,
+and never written" would settle five of the seven, and not the two in which a lane was added while one of its replicas was down. The
+refusal costs time and no data, so it stays, as a stated limit.

@@ -17,6 +17,8 @@ const (
 	pollEvery          = model.Time(15 * time.Millisecond)
 	// A provider fails about once in outageOdds polls.
 	outageOdds = 150
+	// firstDeviceTag keeps results' tags apart from those of commands, which count from 1.
+	firstDeviceTag = 1 << 20
 )
 
 func deviceName(provider, device int) string { return fmt.Sprintf("p%d/q%d", provider, device) }
@@ -113,7 +115,7 @@ func (d *driver) produce(now model.Time, report agent.Reporter) {
 	for range d.rand.IntN(4) {
 		log.lastTag++
 		result := agent.Result{
-			At: now, Key: d.rand.Uint64N(8), Tag: log.lastTag, Flags: pick(d.rand, 0, model.FlagWantReply, model.FlagNoisy),
+			At: now, Key: d.rand.Uint64N(8), Tag: firstDeviceTag + log.lastTag, Flags: pick(d.rand, 0, model.FlagWantReply, model.FlagNoisy),
 			Payload: binary.LittleEndian.AppendUint64(nil, d.rand.Uint64()),
 		}
 		if window := report.Result(0, &result); window != nil {

@@ -100,9 +100,15 @@ func (w *world) run() (result Result) {
 func (w *world) settle() bool {
 	w.client.finish()
 	deadline := w.net.Now() + healedWithin
-	for len(w.result.Violations) == 0 {
+	// The record of the journal trails the acknowledgements, so all must stay quiet for a while.
+	const quietPolls = 3
+	for quiet := 0; len(w.result.Violations) == 0; {
+		acknowledged := len(w.devices.acknowledged)
 		w.net.Run(100 * time.Millisecond)
-		if w.client.done() && w.operator.done() && w.drained() {
+		if quiet++; !w.client.done() || !w.operator.done() || !w.drained() || len(w.devices.acknowledged) != acknowledged {
+			quiet = 0
+		}
+		if quiet == quietPolls {
 			return true
 		}
 		if w.net.Now() > deadline {

@@ -110,3 +110,24 @@ Stamps are now matched by number.
 Excuses are computed from requests, links, groups and quotas, forward in time, and never from whether a job changed. Excusing
 everyone who ever shared a device would pass anything. For the outage of the run above, test 1 compared 731 jobs and test 2 compared
 249, with no breach; 364 and 740 jobs changed with an excuse.
+
+### A link outlives its jobs
+
+Of 100,000 simulated seeds at commit 97a309e, 14 broke test 2: 11821, 20689, 29919, 34824, 46669, 47294, 61614, 63603, 68027, 72835,
+79790, 90493, 95694 and 98750. We looked for a leak in the grid, a missing path or a flaw in the courier, by printing both runs' records.
+All 14 had one cause. The first job named in each was a caller of the service, and had ended 1 to 88 epochs before the fault, with answers still on
+their way to it. The fault reached the service, which strayed, so those answers arrived at the next marker instead of at their stamps.
+A cell that has ended logs each answer that it rejects, and so its digest changed, one epoch after the service's.
+
+That is the path from a service to its callers, but the calculation dropped a job's links when the job ended. Nor is it only an effect of
+the courier: a service that answers sooner or later because of a fault moves the same record, as `TestAnswerReachesAnEndedCaller` shows.
+The mirror case, a call on its way to a service that has ended, was in none of the 14; a directed test met it in 7 of 20 seeds.
+
+| Option | Verdict |
+|---|---|
+| Keep links for ever | Excuses every past caller of a service, whatever changed it |
+| Stop logging rejections in ended cells | Loses the record of what became of a message |
+| Keep a strayed service's stamps for what it had already sent | Would not cover an answer that is sent after the fault |
+| Reach an ended job when a crossing from a reached, linked job arrives at it, in either run | Chosen |
+
+With that, all 14 pass. A change planted in an ended caller that no answer reaches is still a breach. No record or digest changes.

@@ -24,6 +24,9 @@ type contact struct {
 	channel channel
 }
 
+// passage is a call or an answer that arrives from another job.
+type passage struct{ from, to model.JobID }
+
 // exposure follows the paths from a fault's scope, forward in time. A job that
 // has been reached taints the channels that it writes to, and a job that reads
 // a tainted channel is reached. It never asks whether a job really changed, so
@@ -40,6 +43,9 @@ type exposure struct {
 	ended         map[model.JobID]bool
 	// asked are the present epoch's bookings and claims.
 	asked []contact
+	// passages are the present epoch's, in either run, and specs says which lie along a link.
+	passages map[passage]bool
+	specs    map[model.JobID]*reprisev1.JobSpec
 	// settled is how many jobs and channels had been reached when lasting contacts were last followed.
 	settled int
 }
@@ -47,6 +53,7 @@ type exposure struct {
 func newExposure(g *grid.Grid, reached map[model.JobID]string) *exposure {
 	return &exposure{
 		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID]string{}, ended: map[model.JobID]bool{},
+		passages: map[passage]bool{}, specs: map[model.JobID]*reprisev1.JobSpec{},
 	}
 }
 
@@ -60,6 +67,10 @@ func successorChannel(job uint64) channel {
 	return channel{kind: "replaces", name: strconv.FormatUint(job, 10)}
 }
 
+func senderChannel(job model.JobID) channel {
+	return channel{kind: "sender", name: strconv.FormatUint(uint64(job), 10)}
+}
+
 func (e *exposure) noteJob(job *reprisev1.Job) {
 	id, spec := model.JobID(job.Id), job.Spec
 	if job.EndEpoch != 0 {
@@ -69,6 +80,7 @@ func (e *exposure) noteJob(job *reprisev1.Job) {
 		return
 	}
 	e.projects[id], e.settled = cmp.Or(spec.Project, job.Owner), -1
+	e.specs[id] = &reprisev1.JobSpec{Links: spec.Links, Serves: spec.Serves}
 	for _, name := range append(slices.Clone(spec.Links), spec.Serves) {
 		if name != "" {
 			c := contact{id, channel{kind: "service", name: name}}
@@ -104,13 +116,42 @@ func (e *exposure) noteRequests(in *model.Input) {
 	}
 }
 
+// noteArrival takes a crossing for a cell. A link outlives its jobs for as long as calls and
+// answers are under way on it, since a cell that has ended still logs each one that it rejects.
+func (e *exposure) noteArrival(in *model.Input) {
+	if p := (passage{model.CellID(in.Source).Job(), in.Cell.Job()}); p.from != p.to {
+		e.passages[p] = true
+	}
+}
+
+// specOf asks the grid about a job that ended before the replay's checkpoint.
+func (e *exposure) specOf(id model.JobID) *reprisev1.JobSpec {
+	if _, known := e.specs[id]; !known {
+		e.specs[id] = nil
+		for _, job := range e.grid.Query(&journalpb.Query{Kind: &journalpb.Query_Job{Job: uint64(id)}}).Jobs {
+			e.specs[id] = job.Spec
+		}
+	}
+	return e.specs[id]
+}
+
+func (e *exposure) linksTo(caller, service model.JobID) bool {
+	return slices.Contains(e.specOf(caller).GetLinks(), e.specOf(service).GetServes())
+}
+
 // spread follows every path as far as it leads in one epoch, given the grid's records of both runs.
 func (e *exposure) spread(records []*reprisev1.Record) {
 	reads, writes := e.asked, []contact(nil)
 	e.asked = nil
 	defer e.dropEnded()
+	defer clear(e.passages)
 	if len(e.reached) == 0 {
 		return
+	}
+	for p := range e.passages {
+		if e.reached[p.to] == "" && (e.linksTo(p.from, p.to) || e.linksTo(p.to, p.from)) {
+			reads, writes = append(reads, contact{p.to, senderChannel(p.from)}), append(writes, contact{p.from, senderChannel(p.from)})
+		}
 	}
 	domains, quotas := map[string]reprisev1.Domain{}, map[string]bool{}
 	for _, d := range e.grid.Query(&journalpb.Query{Kind: &journalpb.Query_Devices{}}).Devices {

@@ -78,6 +78,12 @@ func (j *judge) noteRequests(in *model.Input) {
 	}
 }
 
+func (j *judge) noteArrival(in *model.Input) {
+	if j.exposure != nil && in.Kind == model.KindCrossing {
+		j.exposure.noteArrival(in)
+	}
+}
+
 func (j *judge) excuse(id uint64, why string) {
 	if old := j.excuses[model.JobID(id)]; old == "" || old == excuseExposed {
 		j.excuses[model.JobID(id)] = why

@@ -189,12 +189,14 @@ func (w *whatIf) open(shards []*imaginedShard, e *epochInputs, atMarker []model.
 				if err := checkCarried(in); err != nil {
 					return err
 				}
+				w.judge.noteArrival(in)
 				s.todo = append(s.todo, *in)
 			}
 		}
 	}
 	for i := range atMarker {
 		if in := &atMarker[i]; in.Cell != model.Grid {
+			w.judge.noteArrival(in)
 			if err := w.shardOf(in.Cell).set.Push(in); err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -128,6 +129,95 @@ func TestSharedQuotaIsAnExposurePath(t *testing.T) {
 			t.Errorf("test %d: %+v", test, c)
 		}
 	}
+}
+
+// A fault moves a service's answer to a caller that has ended, and whose cell logs that it rejects it.
+func TestAnswerReachesAnEndedCaller(t *testing.T) {
+	const service = "book('p/0', 5.0)\n  m = recv(kind='call')\n  %s\n  reply(m.origin, 1)\n  recv(kind='finish')"
+	for name, delay := range map[string]string{
+		"sooner": "recv(timeout=0.6, kind='fault')",
+		"later":  "if recv(timeout=0.6, kind='fault') != None: sleep(0.6)",
+	} {
+		// With the shorter interval, the caller ends before the replay's checkpoint.
+		for _, every := range []model.Epoch{30, 100} {
+			t.Run(fmt.Sprint(name, every), func(t *testing.T) {
+				j := journaltest.New(35, 1)
+				j.CheckpointEvery, j.Lateness = every, 0
+				j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 1)
+				links := &reprisev1.JobSpec{Links: []string{"s"}}
+				submitMain(t, j, fmt.Sprintf(service, delay), &reprisev1.JobSpec{Serves: "s"})
+				caller := submitMain(t, j, "request('s', 1)\n  sleep(0.05)", links)
+				silent := submitMain(t, j, "pass", links)
+				submitMain(t, j, "sleep(5)", &reprisev1.JobSpec{})
+				j.Run(35)
+				if j.Jobs[caller].EndEpoch == 0 {
+					t.Fatal("the caller has not ended")
+				}
+				j.Fail("p/0")
+				j.Run(5)
+				j.Send(silent, 0, model.Item{})
+				j.Run(80)
+				c := whatIf(t, j, firstFault(j), replay.DeriveCrossings)
+				if !c.Contained() || excuseOf(c, caller) != "exposed" {
+					t.Fatalf("changes %v", c.Changed)
+				}
+
+				// The link alone excuses nothing once a job has ended.
+				digests := j.Lanes[1].Digests[41]
+				digests[slices.IndexFunc(digests, func(d model.CellDigest) bool { return d.Cell.Job() == silent })].Digest[0]++
+				got := whatIf(t, j, firstFault(j), replay.DeriveCrossings).Breaches()
+				if !slices.Equal(got, []replay.Change{{Job: silent, Epoch: 41}}) {
+					t.Fatalf("breaches %v", got)
+				}
+			})
+		}
+	}
+}
+
+// When a caller strays, its calls that are under way arrive at the next marker, though the service has ended.
+func TestCallReachesAnEndedService(t *testing.T) {
+	reached := 0
+	for seed := range uint64(20) {
+		j := journaltest.New(seed, 1)
+		j.Lateness = 0
+		j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 1)
+		service := submitMain(t, j, "sleep(0.2)", &reprisev1.JobSpec{Serves: "s"})
+		submitMain(t, j, "book('p/0', 5.0)\n  for _ in range(200):\n    request('s', 1)\n    sleep(0.01)", &reprisev1.JobSpec{Links: []string{"s"}})
+		submitMain(t, j, "sleep(5)", &reprisev1.JobSpec{})
+		j.Run(15)
+		for j.Lateness = 0.95; j.Jobs[service].EndEpoch == 0; {
+			j.Run(1)
+		}
+		j.Fail("p/0")
+		j.Run(60)
+		c := whatIf(t, j, firstFault(j), replay.DeriveCrossings)
+		if !c.Contained() {
+			t.Errorf("seed %d: breaches %v", seed, c.Breaches())
+		}
+		if excuseOf(c, service) == "exposed" {
+			reached++
+		}
+	}
+	if reached == 0 {
+		t.Error("no call was under way at the fault")
+	}
+}
+
+func submitMain(t *testing.T, j *journaltest.Journal, body string, spec *reprisev1.JobSpec) model.JobID {
+	t.Helper()
+	id, err := j.Submit("ada", "def main(args):\n  "+body+"\n", spec)
+	must(t, err)
+	return id
+}
+
+// excuseOf returns the excuse of a job that changed.
+func excuseOf(c *replay.Containment, job model.JobID) string {
+	for _, change := range c.Changed {
+		if change.Job == job {
+			return change.Excuse
+		}
+	}
+	return ""
 }
 
 func TestWhatIfNeedsItsFault(t *testing.T) {

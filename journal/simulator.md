@@ -30,7 +30,7 @@ At commit 97a309e, 97 of 100,009 seeds failed (0.75 core-seconds each). Several 
 |---|---|---|---|
 | 54 | An acknowledged input is not in the journal | The checker. Its record of the journal trails the acknowledgements by up to 50 ms, and it stopped at the first moment that all looked done. | It now demands 300 ms of quiet. All 54 pass at that commit. |
 | 22 | An input has two outcomes | The checker. Commands count their tags from 1, like its devices did, so the rejection of command 33 passed for that of result 33. | Results' tags start at 2²⁰. All 22 pass at that commit. |
-| 14 | The second containment test | See [replay.md](replay.md) | |
+| 14 | The second containment test | The exposure forgot the links of an ended job, which still logs the answers that it rejects | Fixed: [replay.md](replay.md) |
 | 7 | No progress | A founder of a lane was down from its first milliseconds, and then other disks were wiped. The lane sees a majority of empty disks and waits for its operator. | Not fixed, and the simulator still reports it |
 
 For the last, we considered going on from the best log once every replica has answered. That is safe within the fault model. But when

@@ -139,6 +139,7 @@ func TestJobsThatOutgrowTheWorkersAreTerminatedAndNoNodeDies(t *testing.T) {
 		}
 	}
 	shed := c.awaitShed(ctx, large, 3)
+	c.checkNodes(0) // while the worker that is about to be lost still has a peak to read
 
 	// The others now run everything, and replay the jobs that have just been terminated.
 	must(0, c.Kill(lost))(t)

@@ -31,8 +31,10 @@ For the third we considered moving the next window forward, which gives up what 
 finished job keep its window, which only renames lost results as rejected ones. We added `book(..., at_least=)`, so that a job can
 say that a shorter, earlier window is of use to it.
 
-The format calls a reservation `window_ms` long, so **using it is a liberty**. The benchmark takes it only for a class that would
-otherwise leave over 1% in gaps. That includes most classes of `small`, and none of `corvane` or `stream`.
+The format calls a reservation `window_ms` long, so **using it is a liberty**. At first the benchmark took it by itself, for any class
+that would otherwise leave over 1% in gaps, and that included most of `small`. But a check that passes because the workload was changed
+is not the format's check. It now needs `--short-windows`. Without that flag the middle column stands: three of these workloads fail
+check 5. The other runs on this page were made with it.
 
 What remains is the lead of 50 ms and two or three epochs, for each holder that ends and each device that returns. The lead also
 covers the agents' clock skew, so we left it. A workload in which that happens to a device more often than every 2 s or so will

@@ -26,7 +26,7 @@ const (
 	// A part tells all its processes of a fault, and saves them, before it takes its next input.
 	partProcesses = 32_768
 	// A class whose whole windows would leave more than gapShare of its devices' time
-	// in gaps also takes gaps, down to shortestGapMS.
+	// in gaps takes them too, down to shortestGapMS, if Plan.ShortWindows allows it.
 	gapShare      = 0.01
 	shortestGapMS = 10
 )

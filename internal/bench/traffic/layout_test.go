@@ -6,13 +6,13 @@ import (
 	"testing"
 )
 
-func TestPublicWorkloadsBookWholeWindows(t *testing.T) {
-	for _, name := range []string{"corvane", "stream"} {
-		for class, layout := range NewPlan(loadWorkload(t, name, 1), "test").Layouts {
-			if layout.gapMS != 0 {
-				t.Errorf("class %d of %s takes gaps", class, name)
-			}
-		}
+func TestWindowsAreWholeUnlessShortOnesAreAskedFor(t *testing.T) {
+	plan := NewPlan(loadWorkload(t, "other/long-windows", 1), "test")
+	if gap := plan.gapMS(plan.Layouts[0]); gap != 0 {
+		t.Errorf("by default, jobs take gaps of %d ms", gap)
+	}
+	if plan.ShortWindows = true; plan.gapMS(plan.Layouts[0]) == 0 {
+		t.Error("jobs take no gaps although they may")
 	}
 }
 

@@ -1,0 +1,96 @@
+# Scaling out
+
+The aim: ten times `corvane.json` (3M messages/s) with a route p99 of 50 ms, and Corvane's own load on 400 nodes.
+[docs/performance-cluster.md](../docs/performance-cluster.md) has the current figures and the hardware. This is how they were reached.
+
+The machines were 8-core virtual machines whose traffic goes through a user-space tunnel: an idle round trip is 2 ms, a loaded one 3 to 5.
+An early trial had put a small frame at 25 to 95 µs of CPU there, and a link at 250 MB/s. Some machines lost up to 40% of their time to their host.
+
+Trials marked *short* ran 15 or 20 s without the checks, in a build that timed offers, commits, syncs and seals. A short run squeezes the burst and the
+outage into few seconds, so its overall p99 is the outage's. "Quiet seconds" is the p99 of the worst class in seconds without either.
+Each trial ran once, so small differences mean nothing.
+
+## Attempts
+
+| # | Load | Change | `loop` p50 | `wide` p50 | Quiet seconds | Route p99 |
+|---|---|---|---|---|---|---|
+| 1 | ×3, 20 s, checked | None: 3 lanes on 6 journal nodes, 5 workers | 83 | 135 | 150–300 | 491 |
+| 2 | ×3, short | Journal in memory, only to test the disk | 79 | 128 | 165–380 | 662 |
+| 3 | ×3, short | Journal on the machine's own disk, not a loop device | 78 | 120 | 145–305 | 458 |
+| 4 | ×1, short | None: 1 lane on 3 journal nodes | 54 | 20 | 65–90 | 139 |
+| 5 | ×1, short | Offers and entries paced by time; a node for each replica | 27 | 12 | 34–48 | 122 |
+| 6 | ×3, short | The same, on 12 journal nodes | 29 | 39 | 47–58 | 183 |
+| 7 | ×10, short | 8 lanes, 27 journal nodes, 24 workers; 64 submissions an epoch; smaller parts | 77 | 163 | 155–430 | 2,296 |
+| 8 | ×10, short | Providers on six machines; job changes through a tree; 1 ms between offers | 62 | 139 | 150–430 | 1,453 |
+| 9 | ×10, short | 2.7 ms between offers; leaders on machines that lose little time | 39 | 63 | 77–100 | 343 |
+| 10 | ×10, short | Compressed markers; agents and clients do not wait for one recent epoch | 40 | 70 | 75–105 | 293 |
+
+All in milliseconds.
+
+### The disk was not the cause (1 to 3)
+
+An append with a sync took 1.4 ms for 4 KiB and 6 ms for 1 MiB, against 0.2 and 0.8 ms over blocks already written. That looked like the answer, and
+suggested filling segments in advance. With the journal in memory nothing improved, so that was never built.
+
+### A window of messages in flight is a queue (4 to 6)
+
+A producer kept three offers in flight and a leader two entries. On one machine they return within a millisecond. Across machines, each input waited
+for a share of the round trip twice in every lane that it passed, and a linked `loop` passes three. Now an offer or entry also leaves once a gap has passed since the last.
+Trial 5 changed the placement too: a leader sends its lane's bytes three times, so a node that held three lanes was near the limit of its link.
+
+The price is frames. At ×3 the system went from 24.5 to 32.9 cores. With 30 producers at 1 ms, a leader's commit took 11 to 16 ms (8), and with 2 ms or more, 4 to 5 (7, 9).
+So the gap is 0.3 ms for each lane, and at least 1 ms. A trial with 1.8 ms between offers and 1.5 ms between entries had commits of 6 to 10 ms.
+
+### The generator's link (7)
+
+×10 is 149 MB/s of inputs, and 224 MB/s in the burst. From one machine, an agent's offer took 20 to 30 ms while a worker's took 10. Providers now run on
+machines of their own (`--sites`), as real ones would. Several independent benchmarks at a fraction of the scale would have been simpler, but
+that is another workload: no single wide job, and no outage that comes all at once.
+
+### Every gateway heard of every job from every grid host (7)
+
+In the outage, the control leader spent 3.2 of 5 s encoding messages, its commits took 143 ms, and markers were 700 ms late in some lanes. Each of three grid hosts sent every
+changed job to all 27 gateways. Now they tell five, and the rest form a tree. Telling only gateways that have clients was the alternative, but a client that
+fails over would then find a gateway that knows none of its jobs.
+
+### Starts carry their program (7, 10)
+
+An outage at ×10 terminates thousands of jobs, and each replacement's start holds about 15 KB of program. The leader used to admit 512 requests an epoch. It now admits 64,
+which caps submissions and finishes together at 6,400 a second. With 24, ending 33,000 jobs outlasted the trial. Markers are also compressed between the grid host and the lane.
+Journaling a program once for each lane would remove the cost, but a job's replay could no longer read only its own inputs.
+
+### One recent epoch held up a whole stream (10)
+
+An input waits at its lane for the epoch that caused it, and so does everything behind it from the same sender. An agent hears from the fastest grid host and a lane
+needs two, so one fresh window held up all of an agent's results for 100 to 260 ms. The agent now keeps back only that window, until an acknowledgement shows that the lane is there.
+The Go client had stamped every message with the epoch of its latest submission, though the gateway already adds the start of the job concerned.
+Together these took the p99 of `stream` from 189 to 51 ms, of `sweep` from 201 to 73 and of `pipeline` from 175 to 80.
+
+Lanes still drifted 20 to 60 ms apart in the outage, which holds up crossings. One cause was visible in the code: an actor's first eight peers were written to at the end of its turn and the rest at once,
+and the grid's turn can last 200 ms. The grid host is now `actor.Lengthy`. That change was not measured alone.
+
+## What is left
+
+A route pays for each lane that it passes: a hop to the leader, a commit, and a hop to the worker. That is 9 to 10 ms at ×1 on this network and 15 at ×10. A linked `loop` passes three lanes.
+A split `wide` job passes four: its result goes to the part that holds the window, then to the entry, then out and on. So at ×10 its median is already over 50 ms.
+Shorter gaps make it worse, as above. It needs either a faster network or one commit fewer on the route: results addressed to the entry's part, or crossings inside a job that are not stamped.
+
+The second limit is the grid, one thread on each control replica. At ×10 a seal takes 2 to 3 ms of the epoch's 10, and the outage's takes 200 to 300 ms.
+
+## Work for each node
+
+`TestWorkOfANodeUpToAThousand` grows lanes, journal nodes, workers and jobs together, and counts what each node sends and receives. The guess was that the
+control leader's roster would be what grows. It does, but at one message a second for each worker it is the smaller part: most is the markers and reports of each lane.
+
+400 workers on one busy 32-core machine (×0.1, 13 lanes, 10 s) passed every check at a p99 of 330 ms, with 12.3 cores and 17 GB.
+
+## Full runs
+
+Before the changes of trials 8 to 10, ×1 for 120 s gave a p99 of 37 ms on 6 journal nodes, 73 ms on 3, and 80 ms with two lanes on 9. All passed their checks.
+These ran on different machines, whose lost time was not yet being watched, so they show mostly how much the machines matter.
+
+Three runs at ×10 for the full 120 s offered all their load. Each then took 14 to 17 minutes to replay on one machine, and a 25-minute limit in the launch script
+ended two of them while they were checking logs. The benchmark reports nothing until it has checked everything, so their waits are lost. The third had not finished checking when the machines were released.
+
+At ×15 on the same 8 lanes, followers kept taking over from leaders whose delay had reached 60 to 230 ms. The load moved with the lead, so that helped nothing.
+A takeover rule that can tell a loaded leader from a sick one is worth having.

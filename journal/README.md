@@ -75,6 +75,7 @@ from, and *early trials* are the measurements behind it.
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [message-cost](message-cost.md) | What a message costs on a worker |
+| [scale](scale.md) | Hundreds of nodes, and ten times the load |
 | [other-workloads](other-workloads.md) | What workloads far from the public three broke |
 
 ## Checking

@@ -37,3 +37,7 @@ For the last, we considered going on from the best log once every replica has an
 a majority really has been wiped, it would lose confirmed inputs without anyone having agreed to that. A marker that says "founded,
 and never written" would settle five of the seven, and not the two in which a lane was added while one of its replicas was down. The
 refusal costs time and no data, so it stays, as a stated limit.
+
+The same seeds at commit fce2875, with those fixes, left 10 of 100,000. Nine are that refusal. In seed 17092, results were saved
+while the checker was still waiting for a repair, and so lay past the last verified epoch, where it did not look. We found each of
+them in the lane. The checker now lets the run settle again, and the seed passes at that commit.

@@ -11,7 +11,10 @@ import (
 )
 
 func (w *world) check() {
-	w.journal.checkReplicas()
+	// Repairing replicas takes time, in which an agent may have more results saved.
+	if w.journal.checkReplicas(); !w.drained() && !w.settle() {
+		return
+	}
 	past := newPast(w)
 	w.checkSaved(past)
 	w.checkDelivery(past)

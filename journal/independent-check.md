@@ -85,3 +85,43 @@ Three runs, 197,708 inputs, and no violation.
 | Three-way partition for 4 s | 5.3 s |
 
 The plan of faults on separate machines is not in the repository. It only needs `reprise audit --cluster` to be running.
+
+## The last check
+
+Clean builds of two commits, with fresh seeds, on one machine of 32 cores at a load of 14 to 55. No run was repeated, and all passed.
+Stalls are the longest route wait. In `nodes` and `disks` they are for faults of one node, and in `telemetry` for stalled or full storage.
+
+| Scenario | `157ea36`: seed | Inputs | Stall | `bc9ad06`: seed | Inputs | Stall |
+|---|---|---|---|---|---|---|
+| `nodes`, 55 faults | 730101 | 120,376 | 368 ms | 840210 to 840212, a third each | 126,285 | 440 ms |
+| `disks` | 730102 | 19,098 | 157 ms | 840202 | 19,438 | 148 ms |
+| `outage`: 3,209 reservations, 59,600 records | 730103 | 9,418 | 36 ms | 840203 | 9,257 | 52 ms |
+| `telemetry`: 39 and 38 million records | 730104 | 11,714 | 31 ms | 840204 | 11,608 | 7 ms |
+| `hostile` | 730105 | 18,374 | 225 ms | 840205, with `--what-ifs 3` | 16,807 | 338 ms |
+| 8 faults on 5 replicas, 6 lanes and 24 workers | 730107 | 22,486 | 215 ms | | | |
+
+Faults of several nodes stalled routes for longer: 2.3 s with every worker wiped, 2.7 s with every node killed, 4.1 s in the `forget` faults,
+and 5.4 s while every journal disk was full. Seven replies were lost in `nodes`, as the promise allows.
+
+At `bc9ad06`, `reprise bench workloads/small.json --node-faults` passed its six checks at 9,357 messages a second, with a p99 of 11.5 ms and
+a longest stall of 16 ms. Both of its faults hit the same journal node, and so short a stall suggests that it led no data lane.
+
+**One run failed**, on a build changed on purpose: `hostile` without its memory budget (seed 730106). A journal node held 2,556 MiB, against the
+limit of 2,048. Every other check passed.
+
+Four tests had been changed after they failed:
+
+| Change | As strict? | Evidence |
+|---|---|---|
+| The simulator waits for 300 ms of quiet | Yes | The checks and the deadline are the same, and each planted bug is still caught. |
+| Its results' tags start at 2²⁰ | Yes | With the old tags, each second outcome in the 22 seeds was a command's rejection, from another job or reservation. |
+| `hostile` gives nodes a budget of 2 GiB | No | It now shows that a node keeps to a budget (1,563 MiB, just over Go's soft limit). It no longer bounds what a node holds under the larger default budget of a large machine. |
+| The capped test allows 2,048 MiB of address space, and demands a resident peak within 1,024 | After a fix | The peak of the worker that is killed was never read. It now is: 785 MiB. The old cap of 1,365 MiB also passed, 3 of 3. |
+
+Every promise has a check. These parts are checked less directly:
+
+- "On a majority" is inferred from what survives faults. The audit does not count the replicas that hold an input.
+- The audit varies the size of a replay (1 to 400 workers), but its live clusters are small. One slow node of 400 is covered by the
+  [benchmark's runs](../docs/performance-cluster.md#400-nodes).
+- Gaps between epochs are reported, but only routes' waits are judged.
+- The audit's replays and containment tests use the product's own replay code, including its account of which jobs are exposed.

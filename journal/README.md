@@ -73,6 +73,7 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [bench](bench.md) | Checking a benchmark that is too big to log |
 | [baseline](baseline.md) | The commit that later versions are measured against |
+| [lanes-and-epochs](lanes-and-epochs.md) | One data lane against many, and the epoch length |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |

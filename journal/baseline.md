@@ -12,3 +12,33 @@ Three runs of `reprise bench workloads/corvane.json --duration 20` on a quiet 32
 | Replay, times real time | 1.5 | 1.7 | 1.7 |
 
 It carried 299,000 messages/s in 3.7–3.8 GB.
+
+## Against later commits
+
+Run alternately on the same machine, three times each, with the same seed for each pair. Values are in the order run. The baseline had `--replay-workers 16`.
+"Stolen" is processor time that the host gave to other tenants during the run. Every finished run passed all six checks.
+
+| Run | Figure | Baseline | Later |
+|---|---|---|---|
+| `corvane --duration 15`, against `fce2875` | Route p99, worst class, ms | 486, 110, 228 | 31, 21, 21 |
+| | Linked loop p50, ms | 20.1, 13.7, 13.3 | 12.4, 10.8, 11.0 |
+| | p99 outside the outage's scope, ms | 95, 43, 40 | 29, 24, 23 |
+| | System cores | 15.6, 16.1, 15.8 | 14.9, 15.6, 15.7 |
+| | Peak memory, GB | 3.8, 3.5, 3.7 | 4.0, 3.9, 3.9 |
+| | Replay, times real time | 1.0, 1.8, 1.9 | 2.9, 3.3, 3.3 |
+| | Stolen, s | 141, 3, 1 | 5, 2, 4 |
+| `corvane --node-faults --duration 30`, against `cf73162` | Route p99, worst class, ms | none, 832, 178 | 127, 242, 107 |
+| | Longest stall, ms | none, 846, 277 | 362, 471, 285 |
+| | Replay, times real time | none, 1.9, 1.8 | 3.1, 3.2, 3.9 |
+| | Stolen, s | 475, 155, 60 | 159, 184, 23 |
+| `stream --scale 4 --duration 12`, against `cf73162` | Inputs/s | 0.97M, 1.24M, 1.24M | 1.24M, 1.24M, 1.24M |
+| | Route p50, ms | 576, 32, 33 | 34, 14, 16 |
+| | Route p99, ms | 3,253, 126, 143 | 630, 62, 123 |
+| | System cores | 25.0, 20.9, 21.5 | 17.5, 18.6, 18.8 |
+| | Peak memory, GB | 9.6, 6.2, 6.4 | 8.2, 7.8, 8.2 |
+| | Stolen, s | 169, 98, 28 | 117, 48, 92 |
+
+The baseline's first run with node faults was still checking when our limit of 80 s ended it.
+
+The clear gains are `corvane`'s tail and replay. Its cores barely moved, and memory rose. The host disturbed every run with node faults and every `stream` run, and their
+p99 ranges overlap, so we claim no gain there. We did not run the baseline on `corvane` at full length or at larger scales.

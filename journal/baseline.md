@@ -42,3 +42,6 @@ The baseline's first run with node faults was still checking when our limit of 8
 
 The clear gains are `corvane`'s tail and replay. Its cores barely moved, and memory rose. The host disturbed every run with node faults and every `stream` run, and their
 p99 ranges overlap, so we claim no gain there. We did not run the baseline on `corvane` at full length or at larger scales.
+
+Plain `stream.json --duration 20`, one run each with the same seed on a quiet machine: the baseline carried 310,000 inputs/s at a p99 of 14 ms
+on 15.0 cores, and replayed at 3.0 times real time. Commit `6b1a116` carried 311,000 at 8.5 ms on 13.5 cores, and replayed at 4.7.

@@ -61,10 +61,11 @@ Corvane's 27 MB/s, and need not: what is compacted has been read back from the a
 
 ## Three replica tests, looked at again
 
-Each had been changed after it failed.
+Each had been changed after it failed. The first and the last have since been restored, and the system fixed under them:
+[stale-disks.md](stale-disks.md#wiped-or-merely-behind-by-everything). These were the findings before that.
 
 | Change | Finding |
 |---|---|
-| Chaos counts a never-written disk as stale | **Weaker, and it hides a real limit.** Under the old rule 1 seed of 1,500 fails (655; seed 2367 no longer does). One replica has never got an entry, a second is wiped, and the lane refuses to start though only one disk was lost. Nothing is lost. On disk this is the same as two wipes, so going on by itself would give up detecting those. The limit stays, and a test now pins the refusal, its message, and that the override loses nothing. |
+| Chaos counts a never-written disk as stale | **Weaker, and it hides a real limit.** Under the old rule 1 seed of 1,500 fails (655; seed 2367 no longer does). One replica has never got an entry, a second is wiped, and the lane refuses to start though only one disk was lost. Nothing is lost. On disk this is the same as two wipes, so going on by itself would give up detecting those. We kept the limit at first. |
 | The repair test damages fixed offsets | **Stricter in its assertion, narrower in its damage.** The random flips pass on 300 seeds of 300; in 17, node 1 needed no patch, which the old assertion took for a failure. The random version is back beside it. |
 | Replacement settles before the power cut | **Weaker.** Cut at the instant that the leader applies the last removal, 300 seeds of 300 wait for the node that has just left: no disk has the new commit index yet. That is the cold-start rule at work, and is safe. It would have been a real fault had we deleted the lane or removed the node at that instant, so both now wait for later epochs. A new test cuts the power there. |

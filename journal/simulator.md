@@ -31,12 +31,11 @@ At commit 97a309e, 97 of 100,009 seeds failed (0.75 core-seconds each). Several 
 | 54 | An acknowledged input is not in the journal | The checker. Its record of the journal trails the acknowledgements by up to 50 ms, and it stopped at the first moment that all looked done. | It now demands 300 ms of quiet. All 54 pass at that commit. |
 | 22 | An input has two outcomes | The checker. Commands count their tags from 1, like its devices did, so the rejection of command 33 passed for that of result 33. | Results' tags start at 2²⁰. All 22 pass at that commit. |
 | 14 | The second containment test | The exposure forgot the links of an ended job, which still logs the answers that it rejects | Fixed: [replay.md](replay.md) |
-| 7 | No progress | A founder of a lane was down from its first milliseconds, and then other disks were wiped. The lane sees a majority of empty disks and waits for its operator. | Not fixed, and the simulator still reports it |
+| 7 | No progress | A founder of a lane was down from its first milliseconds, and then other disks were wiped. The lane sees a majority of empty disks and waits for its operator. | Fixed later: [stale-disks.md](stale-disks.md#wiped-or-merely-behind-by-everything) |
 
 For the last, we considered going on from the best log once every replica has answered. That is safe within the fault model. But when
-a majority really has been wiped, it would lose confirmed inputs without anyone having agreed to that. A marker that says "founded,
-and never written" would settle five of the seven, and not the two in which a lane was added while one of its replicas was down. The
-refusal costs time and no data, so it stays, as a stated limit.
+a majority really has been wiped, it would lose confirmed inputs without anyone having agreed to that. We also believed that a mark
+on each founder's disk would miss lanes that are added later, and so left the refusal as a stated limit. That belief was wrong.
 
 The same seeds at commit fce2875, with those fixes, left 10 of 100,000. Nine are that refusal. In seed 17092, results were saved
 while the checker was still waiting for a repair, and so lay past the last verified epoch, where it did not look. We found each of

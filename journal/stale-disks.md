@@ -51,11 +51,54 @@ Going on with a bare majority can lose entries, and then reuse their index and t
 content. The override therefore jumps the term to a multiple of 2³². Every message names an entry that its sender knows to
 be committed, so a leader can tell a returning replica that it has diverged, and that node stops.
 
+## Wiped, or merely behind by everything
+
+The census also refuses when it can *see* that a majority is stale: damaged, or empty while a peer holds committed entries.
+That is outside the fault model, but going on would lose confirmed inputs with nobody having agreed to it. At first every
+empty log counted. So a founder that failed in a lane's first milliseconds, plus one real wipe, stopped the lane until its
+operator gave the override: 9 simulated seeds of 100,000.
+
+| Option | Verdict |
+|---|---|
+| Go on from the best log whenever all have answered | Safe within the model, but two real wipes of three would lose inputs silently |
+| Mark the disk at every start, before answering probes | A wiped disk marks itself too, so nothing would ever count as wiped |
+| Mark the node's disk once, and let that cover lanes added later | Not needed, as below; and a lane that was dropped here would look intact |
+| **Mark only while the lane has no entry, and begin only when all have** | Chosen. It costs one sync and one message when a lane begins |
+
+A replica writes the mark after a census of *all* voters, taken since its own start, shows no entry anywhere. It takes part
+only when every voter has said that its mark is durable. We had thought that a lane added while a replica is down needed
+more. It does not: such a lane has never begun without that replica's answer. In the seeds in question the replica had
+answered, and failed before the first entry came.
+
+**No false alarm.** The first entry needs a leader, and so a replica that saw every voter's mark. A voter that joins later is
+promoted only with entries on its disk. So a voter that is empty and unmarked has lost something, and is rightly counted.
+
+**No lost alarm.** A wiped disk gets the mark again only from a census with no entry in it, and then there is nothing to protect.
+Dropping a lane, or losing its snapshot, clears the mark.
+
+**Rolled-back disks.** A copy from before the first entry bears the mark, though the replica may have acknowledged much
+since. That is harmless, because the mark is never a reason to trust a disk. Every replica that has not been proven since its
+start still counts as possibly stale, up to the largest minority, and votes by the floor. The mark only keeps the count of
+*certainly* stale disks from passing that bound. Within the model the true number is within the bound, so the census is as
+sound as before. Outside it, such a copy now goes unnoticed like every other rolled-back disk, where it used to be caught by the luck of being empty.
+
+The price is that a lane does not begin while a founder's disk takes no write at all. The replicas say which one it is.
+Our first version read the mark back from the log, which in simulation shows a write before its sync has ended. The test that
+crashes a founder at every half millisecond caught that; the replica now waits for the writer's confirmation.
+
+## Letting a replica go
+
+A change of members is committed before any disk says so. A power cut just then left the others waiting for the node that the
+leader had already stopped listing. We could not let them start without it: it may have been the leader, and have committed more under
+the old members. Instead the leader commits the same members once more, and lists the leaver until then. A disk that holds
+a change knows the one before it to be committed, so a majority of those that stay now know. The replacement test again cuts
+the power at the instant that the leaver is no longer listed.
+
 ## Evidence
 
 `TestChaos` mixes crashes, wipes, rollbacks, bit flips, full and slow disks, partitions, loss, reordering, compaction and
-changes of members, on 1, 3 and 5 replicas; 4,000 seeds pass. One early failure was the test's: it wiped a disk while
-two others had never received an entry. Those cannot be told from three wiped disks, and the lane rightly refused.
+changes of members, on 1, 3 and 5 replicas; 4,000 seeds pass. For a while it spared disks that had never held an entry. That hid the
+false alarm above, and is undone.
 
 | Planted bug | Of 60 random seeds, failed | Directed tests that failed |
 |---|---|---|

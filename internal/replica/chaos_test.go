@@ -35,7 +35,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{148, 1204, 1346, 1376, 2367} {
+	for _, seed := range []uint64{148, 655, 1204, 1346, 1376, 2367} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runChaos(t, seed) })
 	}
 }
@@ -58,7 +58,6 @@ func runChaos(t *testing.T, seed uint64) (checksum uint64) {
 		c.config = func(config *Config) { config.Preferred = c.founders[int(config.Lane)%replicas] }
 	})
 	c.random = c.sim.Rand()
-	c.stale = slices.Clone(c.founders) // a disk that has never held an entry looks like a wiped one
 	if replicas > 1 && seed%2 == 0 {
 		c.rotting = c.pick()
 	}
@@ -107,7 +106,7 @@ func (c *chaos) cure(n *simnet.Node) {
 func (c *chaos) mayGoStale(id model.NodeID) bool {
 	c.stale = slices.DeleteFunc(c.stale, func(id model.NodeID) bool {
 		for lane := range c.lanes {
-			if h := c.host(id, lane); h == nil || !h.Current() || h.index == 0 || c.logs[id].State(model.LaneID(lane)).Damaged {
+			if h := c.host(id, lane); h == nil || !h.Current() || c.logs[id].State(model.LaneID(lane)).Damaged {
 				return false
 			}
 		}
@@ -153,7 +152,7 @@ func (c *chaos) inject() {
 			c.backups[id] = n.Disk().Clone()
 		}
 	case 6, 7:
-		for i := 0; c.rotting != 0 && i < 3 && c.mayGoStale(c.rotting); i++ {
+		for i := 0; c.rotting != 0 && i < 3; i++ {
 			c.sim.Node(c.rotting).Disk().FlipBit(wal.Dir)
 		}
 	case 8:

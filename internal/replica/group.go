@@ -124,7 +124,7 @@ func New(env actor.Env, config Config, machine Machine) *Group {
 	}
 	state, base := config.Log.State(config.Lane), config.Log.First(config.Lane)-1
 	g.writes.state = state
-	g.guard.started = g.now
+	g.guard.started, g.guard.founded = g.now, state.Founded
 	g.last, g.committed = g.durable(config.Log.Last(config.Lane)), g.durable(state.Commit)
 	g.applied = max(base, min(config.Applied, state.Commit))
 	g.members = g.membersAt(g.applied)

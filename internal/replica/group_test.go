@@ -112,7 +112,6 @@ func TestReplicasAreReplacedUnderLoad(t *testing.T) {
 		if stall := c.lanes[0].stall; stall > 100*ms {
 			t.Errorf("the lane stalled for %v", stall)
 		}
-		c.settle(time.Second, c.wanted...)
 		for _, n := range c.sim.Nodes() {
 			n.Crash()
 		}

@@ -24,6 +24,10 @@ import (
 //  2. Fenced: it follows leaders from that term on. It votes only in later terms, and only for
 //     a log at the floor or above, just as it would if its own log were there.
 //  3. Proven: its own disk has reached the floor. It may campaign.
+//
+// That is safe while only a minority of disks are stale. Beyond that, a lane at least refuses to go on when it
+// can see that a majority are: they are damaged or wiped. To tell a wiped disk from one that is merely behind by
+// every entry, a lane begins only once each voter has marked its disk, which it does only while there is no entry.
 
 const (
 	probeInterval = 100 * time.Millisecond
@@ -41,6 +45,7 @@ type guard struct {
 	floor            floor
 	overridden       bool
 	warned           bool
+	founded          bool // the mark is durable
 }
 
 // floor bounds what a replica can have promised before it started.
@@ -104,7 +109,7 @@ func (g *Group) takeCensus(since time.Duration) census {
 		c.led = c.led || m.GetReport().GetLeader() && m.GetTerm() == c.floor.term
 		if !m.GetProven() {
 			c.unproven++
-			if m.GetReport().GetDamaged() || m.GetReport().GetLastIndex() == 0 && c.floor.commit > 0 {
+			if m.GetReport().GetDamaged() || m.GetReport().GetLastIndex() == 0 && !m.GetFounded() && c.floor.commit > 0 {
 				c.lost++
 			}
 		}
@@ -130,7 +135,9 @@ func (g *Group) checkGuard() {
 	g.wakeBy(gd.probeAt)
 
 	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.mayHaveGrown(c) && !g.sawOnlyLeavers(c) {
-		g.fence(c.floor)
+		if c.floor.log.index > 0 || g.found(c) {
+			g.fence(c.floor)
+		}
 	}
 	// An unheard voter may still be collecting a majority that counts a promise of the previous run. A vote
 	// expires, so reports made after that tell of any election it won. An acknowledgement does not,
@@ -146,6 +153,29 @@ func (g *Group) checkGuard() {
 	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term {
 		g.prove()
 	}
+}
+
+// found marks this disk, after a census that showed no entry anywhere. It reports whether every voter's mark is durable.
+func (g *Group) found(c census) bool {
+	if !g.writes.state.Founded {
+		g.writes.state.Founded = true
+		g.write(new(wal.Write), nil)
+	}
+	if !g.guard.founded && len(g.writes.queue) == 0 {
+		g.guard.founded = true
+		g.probeForFloor() // which also tells the peers
+	}
+	return g.guard.founded && len(g.unmarked(c)) == 0
+}
+
+// unmarked returns the voters that have yet to mark their disks.
+func (g *Group) unmarked(c census) []model.NodeID {
+	return slices.DeleteFunc(convert(c.members.GetVoters(), nodeID), func(node model.NodeID) bool {
+		if node == g.self {
+			return g.guard.founded
+		}
+		return g.peer(node).founded
+	})
 }
 
 // mayHaveGrown reports whether this replica takes itself for the sole voter, while other wanted ones have
@@ -236,9 +266,15 @@ func (g *Group) Waiting() string {
 	if c.lost >= majority(c.members) || len(c.unheard) == 0 && (!c.coversEveryMajority() || g.sawOnlyLeavers(c)) {
 		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), override)
 	}
-	if len(c.unheard) == 0 {
-		return "starting"
+	if len(c.unheard) > 0 {
+		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; start what is down, %s", names(c.unheard), override)
 	}
-	names := strings.Join(convert(c.unheard, model.NodeID.String), ", ")
-	return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; start what is down, %s", names, override)
+	if unmarked := g.unmarked(c); c.floor.log.index == 0 && len(unmarked) > 0 {
+		return fmt.Sprintf("the lane begins once every replica has written to its disk; check that %s can", names(unmarked))
+	}
+	return "starting"
+}
+
+func names(nodes []model.NodeID) string {
+	return strings.Join(convert(nodes, model.NodeID.String), ", ")
 }

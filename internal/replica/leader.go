@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -34,6 +36,9 @@ type leadership struct {
 	proposals         int    // since countedFrom
 	beatCommit        uint64 // the commit index at the last heartbeat
 	changeIndex       uint64 // of its latest change of members
+
+	// leavers are removed, but still needed after a power cut.
+	leavers []model.NodeID
 
 	successor  model.NodeID
 	handoverBy time.Duration
@@ -69,7 +74,7 @@ type Peer struct {
 	Healthy bool
 }
 
-// Peers returns every replica, this one too, in order. It returns none unless this one is the leader.
+// Peers returns a view of each of the Members, this one too, in order. It returns none unless this one is the leader.
 func (g *Group) Peers() (peers []Peer) {
 	if g.role != raft.StateLeader {
 		return nil
@@ -84,6 +89,10 @@ func (g *Group) Peers() (peers []Peer) {
 		}
 		peers = append(peers, view)
 	})
+	for _, node := range g.lead.leavers {
+		peers = append(peers, Peer{Node: node})
+	}
+	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.Node, b.Node) })
 	return peers
 }
 

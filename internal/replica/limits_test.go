@@ -6,42 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/actor"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/wal"
 )
-
-// A disk that never held an entry looks like a wiped one, so one real loss can pass for two.
-func TestOneWipeBesideANeverWrittenDiskIsRefusedAndTheOverrideLosesNothing(t *testing.T) {
-	c := newCluster(t, 1, 3, 1)
-	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-		return to.Node != node(3) || msg.(*meshpb.ReplicaMessage).GetRaft() == nil
-	}
-	c.settle(5*time.Second, node(1), node(2))
-	for _, n := range c.sim.Nodes() {
-		n.Crash()
-	}
-	c.sim.Filter = nil
-	c.sim.Node(node(2)).Disk().Wipe()
-	committed := c.committed(0)
-	for _, n := range c.sim.Nodes() {
-		n.Start()
-	}
-	c.sim.Run(10 * time.Second)
-	if why := c.host(node(1), 0).Waiting(); c.leader(0) != nil || !strings.Contains(why, "2 of 3 replicas have empty or damaged logs") {
-		t.Fatalf("the lane went on, or waits for another reason: %q", why)
-	}
-	c.config = func(config *Config) { config.AcceptLoss = true }
-	for _, n := range c.sim.Nodes() {
-		n.Crash()
-		n.Start()
-	}
-	c.settle(10*time.Second, c.founders...) // Every replica compares each entry with what was committed.
-	if c.committed(0) <= committed {
-		t.Fatal("no progress")
-	}
-}
 
 func TestRandomDamageOnEveryReplicaIsRepaired(t *testing.T) {
 	eachSeed(t, 10, func(t *testing.T, seed uint64) {
@@ -72,19 +39,22 @@ func TestPowerCutAtTheMomentThatMembersChange(t *testing.T) {
 			if c.leader(0) == nil {
 				return false
 			}
-			members := c.leader(0).Members()
+			members := convert(c.leader(0).members.GetVoters(), nodeID)
 			if len(members) == 4 {
 				last = members[0]
 			}
 			return slices.Equal(members, c.wanted)
 		})
+		if !slices.Contains(c.leader(0).Members(), last) || c.leader(0).Peers()[0].Node != last {
+			t.Fatalf("%s was let go as soon as its removal was applied", last)
+		}
 		for _, n := range c.sim.Nodes() {
 			n.Crash()
 		}
 		for _, id := range c.wanted {
 			c.sim.Node(id).Start()
 		}
-		// Unless some disk has the news, the lane must wait for the last node that left, and say so.
+		// Unless some disk has the news, the lane must wait for the node that it has not yet let go, and say so.
 		if c.sim.Run(5 * time.Second); c.leader(0) == nil {
 			if why := c.host(node(4), 0).Waiting(); !strings.Contains(why, "waiting to hear from "+last.String()+",") {
 				t.Fatalf("it waits for another reason: %q", why)

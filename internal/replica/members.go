@@ -26,11 +26,12 @@ func (g *Group) SetPreferred(node model.NodeID) { g.config.Preferred = node }
 // one cannot, and one that could not. Either may be 0. It holds until the next call or term.
 func (g *Group) Advise(better, unfit model.NodeID) { g.lead.better, g.lead.unfit = better, unfit }
 
-// Members returns the voters and learners as of the applied index, in order.
+// Members returns the voters and learners as of the applied index, in order. A leader
+// also lists a replica that it has removed, until the others can restart without that one.
 func (g *Group) Members() []model.NodeID {
-	all := slices.Concat(g.members.GetVoters(), g.members.GetLearners())
+	all := slices.Concat(convert(g.members.GetVoters(), nodeID), convert(g.members.GetLearners(), nodeID), g.lead.leavers)
 	slices.Sort(all)
-	return convert(all, nodeID)
+	return all
 }
 
 func nodeID(node uint32) model.NodeID { return model.NodeID(node) }
@@ -102,7 +103,9 @@ func (g *Group) adopt(members *journalpb.Members) {
 		g.reconfigure(raftpb.ConfChangeRemoveNode, id)
 	}
 	g.members = members
-	g.observe()
+	if g.observe(); g.role == raft.StateLeader {
+		g.lead.leavers = convert(gone, func(id uint64) model.NodeID { return model.NodeID(id) })
+	}
 }
 
 // forgetProgress makes a leader find out afresh what a restarted peer holds. Raft never lowers its record of that,
@@ -157,6 +160,11 @@ func (g *Group) allWantedVote() bool {
 
 // nextMembers returns the members after one more change, or nil if none is due or would leave a working majority.
 func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members {
+	// After a power cut, replicas wait for a leaver unless some disk knows that its removal is committed. Any
+	// disk that holds a later change does, so the same members are committed once more before it is let go.
+	if len(g.lead.leavers) > 0 {
+		return g.members
+	}
 	var options []*journalpb.Members
 	for _, node := range g.wanted {
 		if !isMember(g.members, node) {

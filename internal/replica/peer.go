@@ -28,6 +28,7 @@ type peer struct {
 	stamp                time.Duration
 	roundTrip, diskDelay time.Duration
 	full, proven         bool
+	founded              bool
 
 	report *meshpb.ReplicaMessage // its answer to the latest probe that it answered
 
@@ -70,6 +71,7 @@ func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) {
 
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
+	m.Founded = g.guard.founded
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(max(g.lead.beatAt-g.now, 0))
@@ -107,7 +109,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		p.run, p.unfitAt = m.GetFromRun(), g.now
 		g.guard.probeAt = 0
 	}
-	p.heardAt, p.stamp = g.now, time.Duration(m.GetStamp())
+	p.heardAt, p.stamp, p.founded = g.now, time.Duration(m.GetStamp()), m.GetFounded()
 	p.diskDelay, p.full, p.proven = time.Duration(m.GetDiskDelay()), m.GetDiskFull(), m.GetProven()
 
 	if g.diverged(m) {

@@ -133,11 +133,11 @@ func (l *lane) rebase(index, term uint64, members *journalpb.Members) {
 }
 
 func stateOf(v *journalpb.LaneVote) State {
-	return State{Term: v.GetTerm(), Vote: v.GetVote(), Commit: v.GetCommit(), Damaged: v.GetDamaged()}
+	return State{Term: v.GetTerm(), Vote: v.GetVote(), Commit: v.GetCommit(), Damaged: v.GetDamaged(), Founded: v.GetFounded()}
 }
 
 func (s State) encoded() *journalpb.LaneVote {
-	return &journalpb.LaneVote{Term: s.Term, Vote: s.Vote, Commit: s.Commit, Damaged: s.Damaged}
+	return &journalpb.LaneVote{Term: s.Term, Vote: s.Vote, Commit: s.Commit, Damaged: s.Damaged, Founded: s.Founded}
 }
 
 func (l *lane) directory(id model.LaneID) *journalpb.LaneDirectory {

@@ -59,6 +59,8 @@ type State struct {
 	Commit uint64
 	// Damaged is set by Open when it finds that confirmed writes are lost, and stays until a Write clears it.
 	Damaged bool
+	// Founded marks a disk that was here before the lane's first entry, so that its being empty is no sign of a loss.
+	Founded bool
 }
 
 // Snapshot stands for a lane's entries through Index.

@@ -221,7 +221,9 @@ type LaneVote struct {
 	Vote   uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Writes are known to be lost, and peers have not yet made up for them.
-	Damaged       bool `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// This disk has been here since before the lane's first entry.
+	Founded       bool `protobuf:"varint,5,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *LaneVote) GetCommit() uint64 {
 func (x *LaneVote) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *LaneVote) GetFounded() bool {
+	if x != nil {
+		return x.Founded
 	}
 	return false
 }
@@ -520,12 +529,13 @@ const file_reprise_journal_v1_wal_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x123\n" +
 	"\x05terms\x18\x05 \x01(\v2\x1d.reprise.journal.v1.IndexRunsR\x05terms\x129\n" +
 	"\bsegments\x18\x06 \x01(\v2\x1d.reprise.journal.v1.IndexRunsR\bsegments\x127\n" +
-	"\amembers\x18\a \x03(\v2\x1d.reprise.journal.v1.MembersAtR\amembers\"d\n" +
+	"\amembers\x18\a \x03(\v2\x1d.reprise.journal.v1.MembersAtR\amembers\"~\n" +
 	"\bLaneVote\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x18\n" +
-	"\adamaged\x18\x04 \x01(\bR\adamaged\";\n" +
+	"\adamaged\x18\x04 \x01(\bR\adamaged\x12\x18\n" +
+	"\afounded\x18\x05 \x01(\bR\afounded\";\n" +
 	"\tIndexRuns\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x04R\x06values\"X\n" +

@@ -44,6 +44,8 @@ type ReplicaMessage struct {
 	Term     uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
 	// Peers have shown the sender to hold all that it ever promised.
 	Proven bool `protobuf:"varint,18,opt,name=proven,proto3" json:"proven,omitempty"`
+	// The sender's disk is marked as having been there before the lane's first entry.
+	Founded bool `protobuf:"varint,19,opt,name=founded,proto3" json:"founded,omitempty"`
 	// With no body, the message only introduces the sender's run.
 	//
 	// Types that are valid to be assigned to Body:
@@ -169,6 +171,13 @@ func (x *ReplicaMessage) GetTerm() uint64 {
 func (x *ReplicaMessage) GetProven() bool {
 	if x != nil {
 		return x.Proven
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetFounded() bool {
+	if x != nil {
+		return x.Founded
 	}
 	return false
 }
@@ -799,7 +808,7 @@ var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xb6\x05\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xd0\x05\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -814,7 +823,8 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\btakeover\x18\n" +
 	" \x01(\bR\btakeover\x12\x12\n" +
 	"\x04term\x18\x11 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06proven\x18\x12 \x01(\bR\x06proven\x122\n" +
+	"\x06proven\x18\x12 \x01(\bR\x06proven\x12\x18\n" +
+	"\afounded\x18\x13 \x01(\bR\afounded\x122\n" +
 	"\x04raft\x18\v \x01(\v2\x1c.reprise.mesh.v1.RaftMessageH\x00R\x04raft\x125\n" +
 	"\x05probe\x18\f \x01(\v2\x1d.reprise.mesh.v1.ReplicaProbeH\x00R\x05probe\x128\n" +
 	"\x06report\x18\r \x01(\v2\x1e.reprise.mesh.v1.ReplicaReportH\x00R\x06report\x12G\n" +

@@ -75,8 +75,11 @@ func (c *Cell) start(s *journalpb.Start) {
 	}
 	c.logJob(&reprisev1.JobEvent{State: reprisev1.JobState_JOB_STATE_RUNNING})
 
-	var err error
-	if c.program, err = c.env.Programs.Decode(s.Program.GetBytecode()); err == nil {
+	if c.program == nil {
+		c.program = c.env.Programs.Get(s.Program.GetBytecode())
+	}
+	err := c.program.err
+	if err == nil {
 		c.m, err = vm.NewMachine(c.program.compiled, c.machineConfig())
 	}
 	if err != nil {

@@ -32,10 +32,19 @@ func Compile(filename string, source []byte) (program *journalpb.Program, hash [
 type Program struct {
 	bytecode string
 	compiled *vm.Program
+	// err says why the bytecode cannot run. A cell that is started with it fails.
+	err error
 }
 
 // Bytecode returns the bytes that the program was decoded from.
 func (p *Program) Bytecode() string { return p.bytecode }
+
+// Provide gives the cell the program that its start, which is its next input, only names.
+func (c *Cell) Provide(program *Program) {
+	if !c.live {
+		c.program = program
+	}
+}
 
 // maxCachedBytecode bounds a Programs. Cells hold their own programs, so
 // forgetting them costs only decoding again.
@@ -50,16 +59,25 @@ type Programs struct {
 	bytes   int
 }
 
-// Decode returns the program with that bytecode.
+// Decode returns the program with that bytecode, if it can run.
 func (ps *Programs) Decode(bytecode []byte) (*Program, error) {
+	p := ps.Get(bytecode)
+	if p.err != nil {
+		return nil, p.err
+	}
+	return p, nil
+}
+
+// Get returns the program with that bytecode, whether or not it can run.
+func (ps *Programs) Get(bytecode []byte) *Program {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.decoded[string(bytecode)]; p != nil {
-		return p, nil
+		return p
 	}
 	compiled, err := vm.DecodeProgram(bytecode)
 	if err != nil {
-		return nil, fmt.Errorf("decoding the program: %w", err)
+		return &Program{err: fmt.Errorf("decoding the program: %w", err)}
 	}
 	if ps.decoded == nil || ps.bytes > maxCachedBytecode {
 		ps.decoded, ps.bytes = make(map[string]*Program), 0
@@ -67,5 +85,5 @@ func (ps *Programs) Decode(bytecode []byte) (*Program, error) {
 	p := &Program{bytecode: string(bytecode), compiled: compiled}
 	ps.decoded[p.bytecode] = p
 	ps.bytes += len(bytecode)
-	return p, nil
+	return p
 }

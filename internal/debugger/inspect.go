@@ -11,9 +11,10 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cell"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/internal/starts"
 	"github.com/reprise-grid/reprise/internal/vm"
 )
 
@@ -147,11 +148,9 @@ type listing struct {
 // programOf reads a job's source from the decision that started it.
 func (s *Session) programOf(ctx context.Context, job *reprisev1.Job) (program listing, err error) {
 	start := model.Epoch(job.StartEpoch)
-	err = s.src.Tape(ctx, cellOf(job, 0), start, start, func(inputs []byte) error {
+	err = history.OwnTape(ctx, s.src, cellOf(job, 0), start, start, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {
-			var all journalpb.Decisions
-			if in.Kind == model.KindDecision && proto.Unmarshal(in.Body, &all) == nil && len(all.Decisions) > 0 {
-				p := all.Decisions[0].GetStart().GetProgram()
+			if p := starts.Of(in).GetProgram(); p != nil {
 				program = listing{p.GetFilename(), strings.Split(strings.TrimPrefix(p.GetSource(), "\ufeff"), "\n")}
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 // source is a file as replay.Job reads it: each part's tape and digests, in
@@ -59,8 +60,10 @@ func (s *source) Tape(_ context.Context, cell model.CellID, _, through model.Epo
 		for in, packed := range model.Inputs(p.tape) {
 			if in.Kind != model.KindDecision {
 				whole = offset
+			} else if start := starts.Of(in); start.GetProgramFrom() != nil {
+				return errors.New("a start in it lacks its program")
 			} else if p.program == nil {
-				p.program = startedProgram(in)
+				p.program = start.GetProgram()
 			}
 			if beyond = in.Kind == model.KindMarker && in.Epoch > through; beyond {
 				break

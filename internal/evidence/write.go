@@ -11,12 +11,12 @@ import (
 	"io"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 // Write writes the evidence of a job, through its end or, while it runs, through
@@ -77,10 +77,10 @@ func (w *writer) create(name string) (io.Writer, error) {
 func (w *writer) writePart(ctx context.Context, part int, cell model.CellID) error {
 	from := model.Epoch(w.job.StartEpoch)
 	err := w.writeRuns(inputsName(part), func(runs *runWriter) error {
-		return w.src.Tape(ctx, cell, from, w.through, func(inputs []byte) error {
+		return history.OwnTape(ctx, w.src, cell, from, w.through, func(inputs []byte) error {
 			for in := range model.Inputs(inputs) {
 				if w.program == nil {
-					w.program = startedProgram(in)
+					w.program = starts.Of(in).GetProgram()
 				}
 				if err := runs.set(redact(*in).Append(runs.run)); err != nil {
 					return err
@@ -111,19 +111,6 @@ func redact(in model.Input) *model.Input {
 		in.Seq, in.Prev = 0, 0
 	}
 	return &in
-}
-
-// startedProgram returns the program that an input starts, or nil.
-func startedProgram(in *model.Input) *journalpb.Program {
-	var decisions journalpb.Decisions
-	if in.Kind == model.KindDecision && proto.Unmarshal(in.Body, &decisions) == nil {
-		for _, d := range decisions.Decisions {
-			if start := d.GetStart(); start != nil {
-				return start.Program
-			}
-		}
-	}
-	return nil
 }
 
 func (w *writer) writeDescription() error {

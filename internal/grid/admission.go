@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -32,14 +31,6 @@ type requestKey [16]byte
 func keyOf(owner, requestID string) requestKey {
 	sum := sha256.Sum256(append(binary.AppendUvarint(nil, uint64(len(owner))), owner+requestID...))
 	return requestKey(sum[:len(requestKey{})])
-}
-
-// ProgramHash returns the name under which a program is stored.
-func ProgramHash(p *journalpb.Program) []byte {
-	h := sha256.New()
-	h.Write(p.GetBytecode())
-	h.Write([]byte(p.GetSource()))
-	return h.Sum(nil)
 }
 
 func timestamp(t model.Time) *timestamppb.Timestamp { return timestamppb.New(time.Unix(0, int64(t))) }
@@ -89,6 +80,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	start := &journalpb.Start{
 		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics,
 	}
+	_, seenBefore := g.programs.Get(string(s.ProgramHash))
 	if r := g.admit(s, start); r != nil {
 		// What was refused for its size is not worth keeping.
 		if r.reason == reprisev1.Reason_REASON_LIMIT {
@@ -105,7 +97,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	g.enrol(j, s.Spec.Serves != "")
 	g.setState(j, reprisev1.JobState_JOB_STATE_RUNNING, 0)
 	start.Heir = g.inherit(j)
-	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Start{Start: start}}, j.parts...)
+	g.start(j, start, g.sharedProgram(start, seenBefore))
 }
 
 func (g *Grid) rememberRequest(j *job) {
@@ -191,38 +183,4 @@ func (g *Grid) resolveLinks(s *journalpb.Submit) ([]*journalpb.Link, *refusal) {
 		})
 	}
 	return links, nil
-}
-
-// resolveProgram returns the submission's program, and keeps it for later submissions if there is room.
-func (g *Grid) resolveProgram(s *journalpb.Submit) (*journalpb.Program, *refusal) {
-	if s.Program != nil && !bytes.Equal(ProgramHash(s.Program), s.ProgramHash) {
-		return nil, refuse(reprisev1.Reason_REASON_MALFORMED, "the program does not match its hash; submit it again")
-	}
-	stored, known := g.programs.Get(string(s.ProgramHash))
-	if known {
-		stored.LastUsed = int64(g.now())
-	}
-	switch {
-	case s.Program == nil && known:
-		return stored.Program, nil
-	case s.Program == nil:
-		return nil, refuse(reprisev1.Reason_REASON_UNKNOWN_PROGRAM, "the grid no longer holds this program; submit it again with its source")
-	case !known && g.programBytes+proto.Size(s.Program) <= maxProgramBytes:
-		g.keepProgram(&journalpb.GridProgram{Hash: s.ProgramHash, Program: s.Program, LastUsed: int64(g.now())})
-	}
-	return s.Program, nil
-}
-
-func (g *Grid) keepProgram(p *journalpb.GridProgram) {
-	g.programs.Set(string(p.Hash), p)
-	g.programBytes += proto.Size(p.Program)
-}
-
-func (g *Grid) forgetPrograms() {
-	for _, p := range g.programs.Values() {
-		if model.Time(p.LastUsed)+retention <= g.now() {
-			g.programs.Delete(string(p.Hash))
-			g.programBytes -= proto.Size(p.Program)
-		}
-	}
 }

@@ -120,6 +120,9 @@ func (g *Grid) Seal(seal model.Seal) *Outcome {
 	clear(g.inputs)
 	g.inputs = g.inputs[:0]
 	g.announceDrained()
+	if seal.Checkpoint {
+		g.recallPrograms()
+	}
 	return g.flush()
 }
 

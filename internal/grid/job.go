@@ -53,7 +53,10 @@ type part struct {
 	// withheld is overlay: the reservations that wait for their device, even past their end.
 	withheld btree.Map[uint64, *reservation]
 
+	// decisions are this epoch's, as they are hashed. If start is set, it is sent in place of their first bareBytes.
 	decisions   []byte
+	start       []byte
+	bareBytes   int
 	answerBytes int
 	deferred    [][]byte
 }

@@ -61,8 +61,8 @@ func (g *Grid) tell(d *journalpb.Decision, parts ...*part) {
 	for _, p := range parts {
 		switch {
 		case p.ended:
-		// A start has a budget of its own, and the first order to stop must not wait.
-		case d.GetStart() != nil || stops && !p.job.stopped:
+		// The first order to stop must not wait.
+		case stops && !p.job.stopped:
 			g.deliver(p, encoded)
 		default:
 			g.answer(p, encoded)
@@ -113,13 +113,16 @@ func (g *Grid) flush() *Outcome {
 	outcome := &Outcome{TokensChanged: g.out.tokensChanged}
 	slices.SortFunc(g.out.told, byCell)
 	for _, p := range g.out.told {
-		outcome.Decisions = append(outcome.Decisions,
-			model.Input{Kind: model.KindDecision, Cell: p.cell, Epoch: g.Epoch(), Body: p.decisions})
-		// This record ties every byte of the decisions into the epoch's hash.
+		body := p.decisions
+		if p.start != nil {
+			body = append(p.start, body[p.bareBytes:]...)
+		}
+		outcome.Decisions = append(outcome.Decisions, model.Input{Kind: model.KindDecision, Cell: p.cell, Epoch: g.Epoch(), Body: body})
+		// This record ties the decisions into the epoch's hash.
 		g.record(&reprisev1.Record{Kind: &reprisev1.Record_Sent{Sent: &reprisev1.Sent{
 			To: &reprisev1.Sent_Cell{Cell: uint64(p.cell)}, Fingerprint: model.Checksum(p.decisions),
 		}}})
-		p.decisions, p.answerBytes = nil, 0
+		p.decisions, p.start, p.answerBytes = nil, nil, 0
 	}
 	for _, a := range g.out.agents {
 		outcome.Schedules = append(outcome.Schedules, a.takeChanges())

@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/record"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 var update = flag.Bool("update", false, "rewrite the expected output of the transcripts")
@@ -165,7 +166,11 @@ func describeOutcome(t *testing.T, outcome *grid.Outcome) (lines []string) {
 		lines = append(lines, "log "+fields(r.ProtoReflect())[0])
 	}
 	for i, in := range outcome.Decisions {
-		if s := sent[i].GetSent(); s.GetCell() != uint64(in.Cell) || s.Fingerprint != model.Checksum(in.Body) {
+		covered := in.Body
+		if starts.Of(&in) != nil {
+			covered = starts.Complete(&in, nil)
+		}
+		if s := sent[i].GetSent(); s.GetCell() != uint64(in.Cell) || s.Fingerprint != model.Checksum(covered) {
 			t.Fatalf("the decisions for %v are not covered by %v", in.Cell, sent[i])
 		}
 		for _, decision := range decisionsOf(t, in) {
@@ -180,7 +185,7 @@ func describeOutcome(t *testing.T, outcome *grid.Outcome) (lines []string) {
 
 // hidden are the fields that would only add noise.
 var hidden = []string{
-	"Start.program", "Start.program_hash", "Start.spec", "Start.lanes", "Start.semantics", "Start.owner",
+	"Start.program", "Start.keep_program", "Start.program_from", "Start.program_hash", "Start.spec", "Start.lanes", "Start.semantics", "Start.owner",
 	"Granted.agent", "Granted.domain", "Schedule.agent", "Schedule.incarnation", "Window.epoch", "Window.start", "Window.end",
 	"Fault.at", "Fault.epoch", "Rejection.sender", "Job.program_hash", "Job.lanes", "Job.submitted_at", "Job.ended_at", "Token.hash",
 }

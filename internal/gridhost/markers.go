@@ -66,7 +66,7 @@ func (m *markers) push(env actor.Env) {
 		for w.sent+1 >= m.first && w.sent < min(last, w.limit) {
 			msg := &meshpb.Markers{First: uint64(w.sent + 1)}
 			for size := 0; w.sent < min(last, w.limit) && size < markersBytes; w.sent++ {
-				// Every start carries its program, and a burst of them would fill this node's link.
+				// Programs and arguments shrink well, and a burst of them would fill this node's link.
 				entry := s2.EncodeSnappy(nil, m.epochs[w.sent+1-m.first].entry(w.lane))
 				msg.Entries, size = append(msg.Entries, entry), size+len(entry)
 			}

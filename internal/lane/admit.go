@@ -23,7 +23,7 @@ const (
 	// holdFor is how long an offer waits for its epoch. Its sender offers it again.
 	holdFor = 2 * time.Second
 	// requestsPerEpoch from gateways keep a burst of submissions from swelling one marker.
-	requestsPerEpoch = 64
+	requestsPerEpoch = 256
 )
 
 // heldOffers wait for their causal epoch.

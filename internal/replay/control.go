@@ -67,14 +67,12 @@ func (c *controller) dispatch(e *epochInputs, outcome *grid.Outcome) {
 	decisions := make([][]byte, len(run.workers))
 	for i := range outcome.Decisions {
 		in := &outcome.Decisions[i]
-		w := run.workerOf(in.Cell)
-		decisions[w] = in.Append(decisions[w])
+		for _, w := range run.workersFor(in) {
+			decisions[w] = in.Append(decisions[w])
+		}
 		run.carry(in)
 	}
-	// Cells are saved only where the next stretch has to be proved.
-	seal := e.seal
-	seal.Checkpoint = run.stretch.closing != nil && seal.Epoch == run.stretch.through
-	marker := seal.Input(model.KindMarker)
+	marker := e.seal.Input(model.KindMarker)
 	packedMarker := marker.Append(nil)
 	for w, order := range run.workers {
 		inputs := append(make([][]byte, 0, 2+len(e.lanes)), packedMarker, decisions[w])

@@ -52,7 +52,7 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 		return err
 	}
 	if len(cells) == 1 {
-		err = src.Tape(ctx, cells[0], start+1, through, p.feed(ctx))
+		err = history.OwnTape(ctx, src, cells[0], start+1, through, p.feed(ctx))
 	} else {
 		err = src.Lane(ctx, lane, start+1, through, true, p.feed(ctx))
 	}
@@ -129,6 +129,7 @@ func (p *player) feed(ctx context.Context) func([]byte) error {
 		case p.wanted(in.Cell):
 			err = checkCarried(in)
 		default:
+			p.set.Overhear(in)
 			return nil
 		}
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 // MaxWorkers is the most workers that a replay can use.
@@ -84,6 +85,18 @@ func replayStretch(ctx context.Context, reader *reader, options Options, threads
 
 func (r *gridRun) workerOf(id model.CellID) int { return r.slicing.sliceOf(id) % len(r.workers) }
 
+// workersFor returns who is to get a decision. A program that a shard keeps goes to all who run a slice of it.
+func (r *gridRun) workersFor(decision *model.Input) []int {
+	if r.slicing == 1 || !starts.Of(decision).GetKeepProgram() {
+		return []int{r.workerOf(decision.Cell)}
+	}
+	var workers []int
+	for i := range min(int(r.slicing), len(r.workers)) {
+		workers = append(workers, (r.slicing.firstOfShard(decision.Cell)+i)%len(r.workers))
+	}
+	return workers
+}
+
 // start loads the checkpoint into a controller and the workers.
 func (r *gridRun) start(ctx context.Context) error {
 	workers, shards := sharesFor(r.options), max(r.reader.dataLanes(), 1)*model.ShardsPerLane
@@ -123,6 +136,9 @@ func (r *gridRun) start(ctx context.Context) error {
 			return fmt.Errorf("start worker process %d of %d: %w", w+1, workers, err)
 		}
 		setup := &journalpb.ReplaySetup{From: uint64(r.reader.from), Split: uint32(r.slicing)}
+		if r.stretch.closing != nil {
+			setup.SaveAt = uint64(r.stretch.through) // to prove the next stretch's checkpoint
+		}
 		for slice := w; slice < len(states); slice += workers {
 			setup.Slices = append(setup.Slices, &journalpb.ReplaySlice{Index: uint32(slice), State: states[slice]})
 		}

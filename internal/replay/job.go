@@ -30,8 +30,8 @@ type JobSource interface {
 }
 
 // Job runs one job again from its start, on the tapes of its cells, and compares
-// every block with its saved digest. It reads nothing about any other job. The
-// report's hash is the head of the job's chain.
+// every block with its saved digest. Of other jobs it reads only the start that
+// brought its program. The report's hash is the head of the job's chain.
 func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOptions) (*Report, error) {
 	if job.GetId() == 0 || job.StartEpoch == 0 || job.Lanes == 0 || job.Lanes > model.MaxLanes || job.GetSpec().GetParts() > model.MaxParts {
 		return nil, errors.New("the job's id, start epoch, lanes or parts are missing or out of range; pass the job as the cluster describes it")
@@ -138,7 +138,7 @@ func (p *partReplay) replay(ctx context.Context, src JobSource, from, through mo
 		return err
 	}
 	feed := p.player.feed(ctx)
-	err = src.Tape(ctx, p.cell, from, through, func(inputs []byte) error {
+	err = history.OwnTape(ctx, src, p.cell, from, through, func(inputs []byte) error {
 		p.noteTimes(inputs)
 		return feed(inputs)
 	})

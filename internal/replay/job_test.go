@@ -13,9 +13,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
-// oneJob holds one job's tapes and digests. Any other call panics on the nil Source.
+// oneJob holds one job's tapes and digests, and the starts that its own name. Any other call panics on the nil Source.
 type oneJob struct {
 	history.Source
 	journal *journaltest.Journal
@@ -25,10 +26,28 @@ type oneJob struct {
 var errNotHeld = errors.New("another job was asked for")
 
 func (s oneJob) Tape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func([]byte) error) error {
-	if cell.Job() != s.job {
+	if cell.Job() == s.job {
+		return s.journal.Tape(ctx, cell, from, through, yield)
+	}
+	if from != through || !s.names(ctx, cell, from) {
 		return errNotHeld
 	}
 	return s.journal.Tape(ctx, cell, from, through, yield)
+}
+
+func (s oneJob) names(ctx context.Context, cell model.CellID, epoch model.Epoch) (named bool) {
+	job := s.journal.Jobs[s.job]
+	for part := range max(int(job.Spec.Parts), 1) {
+		own, started := model.CellOf(s.job, part, int(job.Lanes)), model.Epoch(job.StartEpoch)
+		_ = s.journal.Tape(ctx, own, started, started, func(inputs []byte) error {
+			for in := range model.Inputs(inputs) {
+				from := starts.Of(in).GetProgramFrom()
+				named = named || from.GetCell() == uint64(cell) && from.GetEpoch() == uint64(epoch)
+			}
+			return nil
+		})
+	}
+	return named
 }
 
 func (s oneJob) CellDigests(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func([]model.CellDigest) error) error {
@@ -151,5 +170,16 @@ func TestDeriveGivesTheSavedBlocks(t *testing.T) {
 		if blocks == 0 || check(service.Lane(), service.Shard(), []model.CellID{service}, span[0], span[1]) == 0 {
 			t.Errorf("epochs %v hold nothing to compare", span)
 		}
+	}
+}
+
+func TestMissingProgramIsAnError(t *testing.T) {
+	j := eventful(t, 1)
+	_, short := findInput(t, j, 1, 0, func(in *model.Input) bool { return starts.Of(in).GetProgramFrom() != nil })
+	first := model.CellID(starts.Of(short).ProgramFrom.Cell)
+	_, bringer := findInput(t, j, 1, 0, func(in *model.Input) bool { return in.Cell == first && starts.Of(in) != nil })
+	bringer.Body = starts.Complete(bringer, nil)
+	if _, err := replay.Job(t.Context(), j, j.Jobs[short.Cell.Job()], replay.JobOptions{}); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -18,7 +18,12 @@ func (s slicing) perLane() int { return int(s) * model.ShardsPerLane }
 
 func (s slicing) sliceOf(id model.CellID) int {
 	scattered := uint64(id) * 0xd1342543de82ef95 >> 40
-	return (int(id.Lane())-1)*s.perLane() + id.Shard()*int(s) + int(scattered%uint64(s))
+	return s.firstOfShard(id) + int(scattered%uint64(s))
+}
+
+// firstOfShard returns the first slice of a cell's shard.
+func (s slicing) firstOfShard(id model.CellID) int {
+	return (int(id.Lane())-1)*s.perLane() + id.Shard()*int(s)
 }
 
 func (s slicing) laneOf(slice int) int { return 1 + slice/s.perLane() }

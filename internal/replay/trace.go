@@ -63,7 +63,7 @@ func Trace(ctx context.Context, src history.Source, id model.CellID, options Tra
 		})
 	}
 	if options.Input != nil {
-		src = tapped{src, options.Input}
+		src = tapped{src, id, options.Input}
 	}
 	for from := traced.First; from <= options.Through; from += jobChunkEpochs {
 		if err := p.replay(ctx, src, from, min(from+jobChunkEpochs-1, options.Through)); err != nil {
@@ -76,13 +76,17 @@ func Trace(ctx context.Context, src history.Source, id model.CellID, options Tra
 	return traced, nil
 }
 
-// tapped shows each input of a tape to a listener.
+// tapped shows each input of one cell's tape to a listener.
 type tapped struct {
 	history.Source
+	cell     model.CellID
 	listener func(*model.Input)
 }
 
 func (t tapped) Tape(ctx context.Context, id model.CellID, from, through model.Epoch, yield func([]byte) error) error {
+	if id != t.cell {
+		return t.Source.Tape(ctx, id, from, through, yield)
+	}
 	return t.Source.Tape(ctx, id, from, through, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {
 			t.listener(in)

@@ -122,6 +122,7 @@ func (w *worker) setUp(setup *journalpb.ReplaySetup) error {
 		if err != nil {
 			return err
 		}
+		set.CheckpointOnly(model.Epoch(setup.SaveAt))
 		s := &workerSlice{lane: w.slicing.laneOf(int(saved.Index)), set: set}
 		w.slices = append(w.slices, s)
 		w.byIndex[int(saved.Index)] = s
@@ -136,7 +137,19 @@ func (w *worker) push(in *model.Input, _ []byte) error {
 	if in.Kind == model.KindCrossing {
 		w.matcher.addStamp(in, w.epoch)
 	}
-	return w.sliceOf(in.Cell).set.Push(in)
+	own := w.sliceOf(in.Cell)
+	if in.Kind == model.KindDecision {
+		first := w.slicing.firstOfShard(in.Cell)
+		for index := first; index < first+int(w.slicing); index++ {
+			if s := w.byIndex[index]; s != nil && s != own {
+				s.set.Overhear(in)
+			}
+		}
+		if own == nil {
+			return nil
+		}
+	}
+	return own.set.Push(in)
 }
 
 func (w *worker) pushMarker(marker *model.Input) error {

@@ -43,9 +43,10 @@ type slot struct {
 }
 
 type pending struct {
-	input model.Input
-	at    *marker
-	late  *body // for a crossing that came without its body
+	input   model.Input
+	at      *marker
+	late    *body         // for a crossing that came without its body
+	program *cell.Program // for a start that came without it
 }
 
 func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
@@ -176,6 +177,9 @@ func (s *Set) apply(sl *slot) {
 	s.backlog -= next.size()
 	if next.late != nil {
 		next.input.Body = next.late.bytes
+	}
+	if next.program != nil {
+		sl.cell.Provide(next.program)
 	}
 	sl.cell.Apply(&next.input)
 	sl.inputs.pop()

@@ -43,6 +43,8 @@ type Set struct {
 	current  *marker     // nil once its epoch is closed
 	deciding bool        // nothing but decisions has followed the marker
 
+	kept map[string]*cell.Program // by hash: those that starts have brought since the last checkpoint
+
 	bodies  map[stamp]*body // of crossings that are pushed or supplied, but not both
 	backlog int
 	fuel    int64
@@ -50,6 +52,7 @@ type Set struct {
 	cuts            []*cut
 	unsaved         queue[*slot]
 	skipCheckpoints bool
+	exceptAt        model.Epoch
 
 	governor         Governor // may be nil
 	stack            *stack   // the one that is running
@@ -78,7 +81,7 @@ type body struct {
 func New(programs *cell.Programs, sink Sink) *Set {
 	return &Set{
 		env: &cell.Env{Programs: programs, Sink: sink}, sink: sink,
-		byID: make(map[model.CellID]*slot), bodies: make(map[stamp]*body),
+		byID: make(map[model.CellID]*slot), bodies: make(map[stamp]*body), kept: make(map[string]*cell.Program),
 	}
 }
 
@@ -87,6 +90,9 @@ func (s *Set) Observe(observer cell.Observer) { s.env.Observer = observer }
 
 // SkipCheckpoints spares a caller that wants no checkpoints the cost of them.
 func (s *Set) SkipCheckpoints() { s.skipCheckpoints = true }
+
+// CheckpointOnly is SkipCheckpoints for all but the one at that epoch.
+func (s *Set) CheckpointOnly(epoch model.Epoch) { s.skipCheckpoints, s.exceptAt = true, epoch }
 
 // Push takes the lane's next input: a marker, decision, crossing, results or
 // client message. It ignores other kinds. It keeps in.Body, but not in. After
@@ -110,13 +116,18 @@ func (s *Set) Push(in *model.Input) error {
 		return errors.New("an input came before its epoch's marker")
 	}
 	if s.only != 0 && in.Cell != s.only {
+		s.Overhear(in)
 		return nil
+	}
+	program, err := s.programFor(in)
+	if err != nil {
+		return err
 	}
 	sl := s.byID[in.Cell]
 	if sl == nil {
 		sl = s.add(cell.New(in.Cell, s.env))
 	}
-	next := pending{input: *in, at: s.current}
+	next := pending{input: *in, at: s.current, program: program}
 	if in.Kind == model.KindCrossing && len(in.Body) == 0 {
 		next.late = s.meet(stamp{in.Source, in.Seq})
 		next.late.waiter = sl
@@ -155,8 +166,11 @@ func (s *Set) End() {
 	if s.current == nil {
 		return
 	}
-	if s.current.checkpoint && !s.skipCheckpoints {
-		s.startCut(s.current.epoch)
+	if s.current.checkpoint {
+		clear(s.kept)
+		if !s.skipCheckpoints || s.current.epoch == s.exceptAt {
+			s.startCut(s.current.epoch)
+		}
 	}
 	s.current, s.deciding = nil, false
 	for _, sl := range s.open {

@@ -806,12 +806,17 @@ type Start struct {
 	Owner       string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Spec        *reprisev1.JobSpec     `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	ProgramHash []byte                 `protobuf:"bytes,3,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
-	Program     *Program               `protobuf:"bytes,4,opt,name=program,proto3" json:"program,omitempty"`
-	Lanes       uint32                 `protobuf:"varint,5,opt,name=lanes,proto3" json:"lanes,omitempty"`
-	Links       []*Link                `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
+	// Left out if program_from is set.
+	Program *Program `protobuf:"bytes,4,opt,name=program,proto3" json:"program,omitempty"`
+	Lanes   uint32   `protobuf:"varint,5,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Links   []*Link  `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
 	// The job replaces a terminated one, so its first bookings try a claim.
-	Heir          bool   `protobuf:"varint,7,opt,name=heir,proto3" json:"heir,omitempty"`
-	Semantics     uint32 `protobuf:"varint,8,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	Heir      bool   `protobuf:"varint,7,opt,name=heir,proto3" json:"heir,omitempty"`
+	Semantics uint32 `protobuf:"varint,8,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	// The shard is to keep the program for later starts, through the next checkpoint.
+	KeepProgram bool `protobuf:"varint,9,opt,name=keep_program,json=keepProgram,proto3" json:"keep_program,omitempty"`
+	// The start that brought the shard this program.
+	ProgramFrom   *StartRef `protobuf:"bytes,10,opt,name=program_from,json=programFrom,proto3" json:"program_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +907,72 @@ func (x *Start) GetSemantics() uint32 {
 	return 0
 }
 
+func (x *Start) GetKeepProgram() bool {
+	if x != nil {
+		return x.KeepProgram
+	}
+	return false
+}
+
+func (x *Start) GetProgramFrom() *StartRef {
+	if x != nil {
+		return x.ProgramFrom
+	}
+	return nil
+}
+
+type StartRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartRef) Reset() {
+	*x = StartRef{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartRef) ProtoMessage() {}
+
+func (x *StartRef) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
+func (*StartRef) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StartRef) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *StartRef) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -914,7 +985,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +997,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1010,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Link) GetName() string {
@@ -986,7 +1057,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1069,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1082,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -1073,7 +1144,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1156,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1169,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -1127,7 +1198,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1210,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1223,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -1192,7 +1263,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1275,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1288,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -1278,7 +1349,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1361,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1374,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -1367,7 +1438,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1450,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1463,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -1489,7 +1560,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06finish\x18\a \x01(\bH\x00R\x06finish\x12\x1a\n" +
 	"\adrained\x18\b \x01(\bH\x00R\adrained\x12\x1d\n" +
 	"\tlink_down\x18\t \x01(\x04H\x00R\blinkDownB\x06\n" +
-	"\x04kind\"\x98\x02\n" +
+	"\x04kind\"\xfc\x02\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
@@ -1498,7 +1569,13 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05lanes\x18\x05 \x01(\rR\x05lanes\x12.\n" +
 	"\x05links\x18\x06 \x03(\v2\x18.reprise.journal.v1.LinkR\x05links\x12\x12\n" +
 	"\x04heir\x18\a \x01(\bR\x04heir\x12\x1c\n" +
-	"\tsemantics\x18\b \x01(\rR\tsemantics\"X\n" +
+	"\tsemantics\x18\b \x01(\rR\tsemantics\x12!\n" +
+	"\fkeep_program\x18\t \x01(\bR\vkeepProgram\x12?\n" +
+	"\fprogram_from\x18\n" +
+	" \x01(\v2\x1c.reprise.journal.v1.StartRefR\vprogramFrom\"4\n" +
+	"\bStartRef\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"X\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -1554,7 +1631,7 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
@@ -1566,20 +1643,21 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Decisions)(nil),         // 7: reprise.journal.v1.Decisions
 	(*Decision)(nil),          // 8: reprise.journal.v1.Decision
 	(*Start)(nil),             // 9: reprise.journal.v1.Start
-	(*Link)(nil),              // 10: reprise.journal.v1.Link
-	(*Granted)(nil),           // 11: reprise.journal.v1.Granted
-	(*Refused)(nil),           // 12: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 13: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 14: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 15: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 16: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 17: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 18: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 19: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 20: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 21: reprise.v1.JobSpec
-	(*Program)(nil),           // 22: reprise.journal.v1.Program
-	(reprisev1.Action)(0),     // 23: reprise.v1.Action
+	(*StartRef)(nil),          // 10: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 11: reprise.journal.v1.Link
+	(*Granted)(nil),           // 12: reprise.journal.v1.Granted
+	(*Refused)(nil),           // 13: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 14: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 15: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 16: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 17: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 18: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 19: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 20: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 21: reprise.v1.Payload
+	(*reprisev1.JobSpec)(nil), // 22: reprise.v1.JobSpec
+	(*Program)(nil),           // 23: reprise.journal.v1.Program
+	(reprisev1.Action)(0),     // 24: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -1590,31 +1668,32 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	4,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
 	5,  // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
 	6,  // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	17, // 8: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	18, // 9: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	19, // 10: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	20, // 11: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	18, // 8: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	19, // 9: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	20, // 10: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	21, // 11: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
 	8,  // 12: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
 	9,  // 13: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	11, // 14: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	12, // 15: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	13, // 16: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	14, // 17: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	19, // 18: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	21, // 19: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	22, // 20: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	10, // 21: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	17, // 22: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	18, // 23: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	18, // 24: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	23, // 25: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	15, // 26: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	15, // 27: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 14: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	13, // 15: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	14, // 16: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	15, // 17: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	20, // 18: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	22, // 19: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	23, // 20: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	11, // 21: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	10, // 22: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	18, // 23: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	19, // 24: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	19, // 25: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	24, // 26: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	16, // 27: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	16, // 28: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -1649,7 +1728,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

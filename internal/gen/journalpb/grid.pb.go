@@ -634,10 +634,12 @@ func (x *GridFault) GetKeepUntil() int64 {
 }
 
 type GridProgram struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Program       *Program               `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
-	LastUsed      int64                  `protobuf:"varint,3,opt,name=last_used,json=lastUsed,proto3" json:"last_used,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hash     []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Program  *Program               `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	LastUsed int64                  `protobuf:"varint,3,opt,name=last_used,json=lastUsed,proto3" json:"last_used,omitempty"`
+	// The starts that brought it to shards since the last checkpoint, by lane and then by shard.
+	Brought       []*StartRef `protobuf:"bytes,4,rep,name=brought,proto3" json:"brought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *GridProgram) GetLastUsed() int64 {
 		return x.LastUsed
 	}
 	return 0
+}
+
+func (x *GridProgram) GetBrought() []*StartRef {
+	if x != nil {
+		return x.Brought
+	}
+	return nil
 }
 
 type GridProject struct {
@@ -821,11 +830,12 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\tGridFault\x12'\n" +
 	"\x05fault\x18\x01 \x01(\v2\x11.reprise.v1.FaultR\x05fault\x12\x1d\n" +
 	"\n" +
-	"keep_until\x18\x02 \x01(\x03R\tkeepUntil\"u\n" +
+	"keep_until\x18\x02 \x01(\x03R\tkeepUntil\"\xad\x01\n" +
 	"\vGridProgram\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x125\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
-	"\tlast_used\x18\x03 \x01(\x03R\blastUsed\"h\n" +
+	"\tlast_used\x18\x03 \x01(\x03R\blastUsed\x126\n" +
+	"\abrought\x18\x04 \x03(\v2\x1c.reprise.journal.v1.StartRefR\abrought\"h\n" +
 	"\vGridProject\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x14\n" +
@@ -862,7 +872,8 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*Idle)(nil),            // 14: reprise.journal.v1.Idle
 	(*reprisev1.Fault)(nil), // 15: reprise.v1.Fault
 	(*Program)(nil),         // 16: reprise.journal.v1.Program
-	(*Quota)(nil),           // 17: reprise.journal.v1.Quota
+	(*StartRef)(nil),        // 17: reprise.journal.v1.StartRef
+	(*Quota)(nil),           // 18: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
@@ -881,12 +892,13 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	14, // 13: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
 	15, // 14: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
 	16, // 15: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	17, // 16: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 16: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	18, // 17: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }

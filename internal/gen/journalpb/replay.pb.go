@@ -108,8 +108,10 @@ type ReplaySetup struct {
 	// The epoch of the checkpoint.
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// How many slices each shard is cut into.
-	Split         uint32         `protobuf:"varint,2,opt,name=split,proto3" json:"split,omitempty"`
-	Slices        []*ReplaySlice `protobuf:"bytes,3,rep,name=slices,proto3" json:"slices,omitempty"`
+	Split  uint32         `protobuf:"varint,2,opt,name=split,proto3" json:"split,omitempty"`
+	Slices []*ReplaySlice `protobuf:"bytes,3,rep,name=slices,proto3" json:"slices,omitempty"`
+	// The checkpoint whose cells are to be saved, if any.
+	SaveAt        uint64 `protobuf:"varint,4,opt,name=save_at,json=saveAt,proto3" json:"save_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *ReplaySetup) GetSlices() []*ReplaySlice {
 		return x.Slices
 	}
 	return nil
+}
+
+func (x *ReplaySetup) GetSaveAt() uint64 {
+	if x != nil {
+		return x.SaveAt
+	}
+	return 0
 }
 
 // Some cells of one shard.
@@ -482,11 +491,12 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x03(\fR\x05epoch\x12\x1c\n" +
 	"\tcrossings\x18\x03 \x01(\fR\tcrossings\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\x04R\bverified\x12\x18\n" +
-	"\aexplain\x18\x05 \x01(\x04R\aexplain\"p\n" +
+	"\aexplain\x18\x05 \x01(\x04R\aexplain\"\x89\x01\n" +
 	"\vReplaySetup\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05split\x18\x02 \x01(\rR\x05split\x127\n" +
-	"\x06slices\x18\x03 \x03(\v2\x1f.reprise.journal.v1.ReplaySliceR\x06slices\"9\n" +
+	"\x06slices\x18\x03 \x03(\v2\x1f.reprise.journal.v1.ReplaySliceR\x06slices\x12\x17\n" +
+	"\asave_at\x18\x04 \x01(\x04R\x06saveAt\"9\n" +
 	"\vReplaySlice\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\x84\x02\n" +

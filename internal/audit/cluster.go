@@ -77,12 +77,6 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {
 		return err
 	}
-	if o.Capped {
-		c.NodeMemoryMiB = int64(o.MemoryMiB)
-		if err := c.Save(); err != nil {
-			return err
-		}
-	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
 	if slices.ContainsFunc(o.Faults, faults.NeedsMounts) {
 		if c.unmount, err = faults.Mount(c.Cluster); err != nil {

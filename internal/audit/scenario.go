@@ -25,8 +25,6 @@ type Scenario struct {
 	Revoked, Records int
 	// MemoryMiB is the most that any node may hold.
 	MemoryMiB uint64
-	// Capped makes that the nodes' node_memory_mib.
-	Capped bool
 }
 
 var ordinary = load.Size{Slots: 12, Messages: 400, Results: 50, Holders: 8, Windows: 4, Idlers: 2, Bulk: 8000}
@@ -53,6 +51,6 @@ func Scenarios() []Scenario {
 			Name: "telemetry", Size: telemetry, Hold: 4 * time.Second, MemoryMiB: 1024,
 			Faults: []string{"stall-telemetry", "wipe:worker", "full-telemetry", "wipe-workers"},
 		},
-		{Name: "hostile", Size: ordinary, Hostile: trials.Programs, Flood: 50_000, MemoryMiB: 2048, Capped: true},
+		{Name: "hostile", Size: ordinary, Hostile: trials.Programs, Flood: 50_000, MemoryMiB: 2048},
 	}
 }

@@ -33,10 +33,10 @@ def main(args):
 
 type discard struct{}
 
-func (discard) Crossing(*model.Input, bool)    {}
-func (discard) Output(*meshpb.Output)          {}
-func (discard) Block(model.CellDigest, []byte) {}
-func (discard) Checkpoint(model.Epoch, []byte) {}
+func (discard) Crossing(*model.Input, bool)         {}
+func (discard) Output(*meshpb.Output)               {}
+func (discard) Block(model.CellDigest, []byte)      {}
+func (discard) Checkpoint(model.Epoch, shard.State) {}
 
 func benchmarkLane(b *testing.B, jobs int, args string) *lane {
 	l := newLane(b)

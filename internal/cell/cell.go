@@ -24,8 +24,10 @@ type Env struct {
 	Sink     Sink
 	// Observer may be nil.
 	Observer Observer
-	// Yield, if set, is the vm.Config.Yield of every cell. It may let others run: see SetAside.
+	// Yield, if set, is the vm.Config.Yield of every cell. It may let others run, once they Use another Env.
 	Yield func(allocating int64)
+	// Long, if set, is their vm.Config.Long. A cell touches only itself and its Env.
+	Long func(fuel int64)
 
 	// Scratch space, which spares each of many idle cells its own.
 	machines vm.Scratch
@@ -38,10 +40,12 @@ type Env struct {
 }
 
 const (
-	pooledMessages  = 1024
-	pooledBlocks    = 256
-	pooledBytes     = 256 << 10 // the largest buffer worth keeping
-	pooledSaveBytes = 4 << 20
+	pooledMessages = 1024
+	pooledBlocks   = 256
+	pooledBytes    = 256 << 10 // the largest buffer worth keeping
+	// ReusedBlockBytes is the longest block whose memory is used again after Close.
+	ReusedBlockBytes = pooledBytes
+	pooledSaveBytes  = 4 << 20
 )
 
 // Cell is one part of one job. Before its Start decision and after its end it
@@ -147,6 +151,7 @@ func (c *Cell) Apply(in *model.Input) {
 // Run works until about that much fuel is used, or until the cell has settled:
 // it has taken all of its input, and no process can run before a later marker.
 func (c *Cell) Run(fuel int64) (used int64, settled bool) {
+	c.growRecords()
 	for used < fuel {
 		before := c.spent()
 		switch {
@@ -166,7 +171,7 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 	return used, false
 }
 
-// Records returns the block of the open epoch. It is valid until Close.
+// Records returns the block of the open epoch. It is valid until Close, or for good if it is longer than ReusedBlockBytes.
 func (c *Cell) Records() []byte { return c.records }
 
 // Close ends the epoch.
@@ -262,7 +267,7 @@ func (c *Cell) takeInput() {
 }
 
 func (c *Cell) machineConfig() vm.Config {
-	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Yield: c.yield, Owner: c}
+	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Yield: c.yield, Long: c.long, Owner: c}
 }
 
 // countMemory reports all that the cell keeps on its program's behalf.

@@ -1,5 +1,13 @@
 package cell
 
+import (
+	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/vm"
+)
+
+// recordsHeadroom holds what one slice usually writes: its fuel's worth, and one more payload.
+const recordsHeadroom = model.MaxPayload + pooledBytes
+
 // cellBytes is about what a live cell takes before its program has allocated anything.
 const cellBytes = 2 << 10
 
@@ -26,13 +34,27 @@ func (c *Cell) yield(allocating int64) {
 	}
 }
 
+func (c *Cell) long(fuel int64) {
+	if c.env.Long != nil {
+		c.env.Long(fuel)
+	}
+}
+
 // Tidy drops what the last calls left in the scratch space, which no cell's Footprint would show.
 func (e *Env) Tidy() { e.machines.Forget() }
 
-// SetAside lets other cells run while one is inside Yield. That cell's work in progress
-// stays in the scratch space that is taken away, and restore brings it back.
-func (e *Env) SetAside() (restore func()) {
-	taken := *e
-	*e = Env{Programs: e.Programs, Sink: e.Sink, Observer: e.Observer, Yield: e.Yield}
-	return func() { *e = taken }
+// Use has the cell work in another Env from now on. It must not be called from within the cell.
+func (c *Cell) Use(env *Env) {
+	if c.env != env {
+		if c.env = env; c.m != nil {
+			c.m.Scratch = &env.machines
+		}
+	}
+}
+
+// growRecords makes room in a large block for a slice's records, so that append does not copy it again and again.
+func (c *Cell) growRecords() {
+	if n := len(c.records); n > pooledBytes && c.m != nil && cap(c.records)-n < min(n, recordsHeadroom) {
+		c.records = vm.Grow(c.m, c.records, max(recordsHeadroom, min(3*n, maxEpochBytes+2*recordsHeadroom-n), n/4))
+	}
 }

@@ -50,11 +50,11 @@ func (c *collector) Block(d model.CellDigest, records []byte) {
 	c.blocks = append(c.blocks, block{d, bytes.Clone(records)})
 }
 
-func (c *collector) Checkpoint(epoch model.Epoch, state []byte) {
+func (c *collector) Checkpoint(epoch model.Epoch, state shard.State) {
 	if c.checkpoints == nil {
 		c.checkpoints = make(map[model.Epoch][]byte)
 	}
-	c.checkpoints[epoch] = state
+	c.checkpoints[epoch] = state.Bytes()
 }
 
 func (c *collector) sortedBlocks() []block {

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"bytes"
 	"cmp"
 	"container/heap"
 	"encoding/binary"
@@ -35,6 +34,7 @@ type Saver struct {
 func (c *Cell) NewSaver() *Saver { return &Saver{c: c} }
 
 // Next returns the next piece of the state, of about that many bytes, and whether it is the last.
+// A piece is valid until the cell's Env is next used.
 func (s *Saver) Next(size int) (piece []byte, last bool) {
 	c, k := s.c, &s.codec
 	if k.encoder == nil {
@@ -59,11 +59,10 @@ func (s *Saver) Next(size int) (piece []byte, last bool) {
 
 func (s *Saver) take(e *vm.Encoder) []byte {
 	piece := e.Divert(nil)
-	if cap(piece) > pooledSaveBytes {
-		return piece
+	if cap(piece) <= pooledSaveBytes {
+		s.c.env.saving = piece
 	}
-	s.c.env.saving = piece
-	return bytes.Clone(piece)
+	return piece
 }
 
 func (s *Saver) spill(e *vm.Encoder) {

@@ -57,6 +57,8 @@ type Follower struct {
 	cutPending bool
 	// News is what the replica last said about the lane's present.
 	News News
+	// MayLoad, if set, is asked before a checkpoint of that size is fetched, and again at each Tick until it agrees.
+	MayLoad func(bytes int64) bool
 
 	reporter reporter
 	uploads  uploads

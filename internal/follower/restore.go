@@ -1,10 +1,7 @@
 package follower
 
 import (
-	"bytes"
 	"fmt"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -21,10 +18,13 @@ const (
 
 // restore fetches a checkpoint from the lane, chunk by chunk.
 type restore struct {
-	ref        *journalpb.CheckpointRef
-	chunks     [][]byte
-	asked, got int
-	idleTicks  int
+	ref *journalpb.CheckpointRef
+	// bytes holds the first joined chunks. It is nil while the machine has no room for them.
+	bytes []byte
+	// early holds the chunks that came before their turn.
+	early         map[int][]byte
+	asked, joined int
+	idleTicks     int
 }
 
 func (f *Follower) askRestore() {
@@ -34,7 +34,14 @@ func (f *Follower) askRestore() {
 			&meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session})
 		return
 	}
-	r.asked = 0
+	if r.bytes == nil {
+		size := len(r.ref.Indexes) * chunkBytes
+		if f.MayLoad != nil && !f.MayLoad(int64(size)) {
+			return
+		}
+		r.bytes, r.early, r.idleTicks = make([]byte, 0, size), map[int][]byte{}, 0
+	}
+	r.asked = r.joined
 	for range chunksInFlight {
 		f.askChunk()
 	}
@@ -45,17 +52,18 @@ func (f *Follower) retryRestore() {
 	if r.idleTicks++; r.idleTicks > staleTicks {
 		*r = restore{}
 	}
-	if r.ref == nil || r.idleTicks > 1 {
+	if r.bytes == nil || r.idleTicks > 1 {
 		f.askRestore()
 	}
 }
 
 func (f *Follower) askChunk() {
 	r := f.restore
-	for r.asked < len(r.chunks) && r.chunks[r.asked] != nil {
+	r.asked = max(r.asked, r.joined)
+	for r.early[r.asked] != nil {
 		r.asked++
 	}
-	if r.asked < len(r.chunks) {
+	if r.asked < len(r.ref.Indexes) {
 		f.env.Send(actor.Addr{Node: f.replica, Port: actor.ReaderPort(f.lane)},
 			&meshpb.GetChunk{Index: r.ref.Indexes[r.asked], Source: r.ref.Source, Seq: uint64(r.asked) + 1})
 		r.asked++
@@ -71,32 +79,40 @@ func (f *Follower) found(m *meshpb.FoundCheckpoint) error {
 	if m.Checkpoint == nil {
 		return f.resume(0, 1, nil)
 	}
-	*f.restore = restore{ref: m.Checkpoint, chunks: make([][]byte, len(m.Checkpoint.Indexes))}
+	*f.restore = restore{ref: m.Checkpoint}
 	f.askRestore()
 	return nil
 }
 
 func (f *Follower) gotChunk(m *meshpb.GotChunk) error {
 	r := f.restore
-	if r == nil || m.Source != r.ref.GetSource() || m.Seq-1 >= uint64(len(r.chunks)) || r.chunks[m.Seq-1] != nil {
+	if r == nil || r.bytes == nil || m.Source != r.ref.Source || m.Seq-1 >= uint64(len(r.ref.Indexes)) {
 		return nil
 	}
-	r.chunks[m.Seq-1], r.idleTicks = append([]byte{}, m.Data...), 0
-	if r.got++; r.got < len(r.chunks) {
+	number := int(m.Seq - 1)
+	if number < r.joined || r.early[number] != nil {
+		return nil
+	}
+	r.early[number], r.idleTicks = append([]byte{}, m.Data...), 0
+	for ; r.early[r.joined] != nil; r.joined++ {
+		r.bytes = append(r.bytes, r.early[r.joined]...)
+		delete(r.early, r.joined)
+	}
+	if r.joined < len(r.ref.Indexes) {
 		f.askChunk()
 		return nil
 	}
-	return f.resume(model.Epoch(r.ref.Epoch), r.ref.ResumeIndex, bytes.Join(r.chunks, nil))
+	return f.resume(model.Epoch(r.ref.Epoch), r.ref.ResumeIndex, r.bytes)
 }
 
 func (f *Follower) resume(epoch model.Epoch, index uint64, saved []byte) error {
-	var checkpoint journalpb.ShardCheckpoint
-	if err := proto.Unmarshal(saved, &checkpoint); err != nil {
+	checkpoint, err := decode(saved)
+	if err != nil {
 		return fmt.Errorf("checkpoint of epoch %d: %w", epoch, err)
 	}
 	f.restore, f.epoch, f.next = nil, epoch, index
 	f.reporter.start(epoch)
-	if err := f.machine.Restore(epoch, &checkpoint); err != nil {
+	if err := f.machine.Restore(epoch, checkpoint); err != nil {
 		return fmt.Errorf("checkpoint of epoch %d: %w", epoch, err)
 	}
 	f.rewind()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -37,13 +36,17 @@ type uploads struct {
 	active *upload
 	// agreed are the digests that the lane has journaled. This copy's own may be wrong.
 	agreed []*journalpb.StateDigest
+	// lastCut is the epoch of the latest checkpoint that the feed has passed.
+	lastCut model.Epoch
 }
 
 type checkpoint struct {
 	epoch       model.Epoch
 	resumeIndex uint64
-	digest      uint64
-	pieces      [][]byte
+	// previous is the epoch of the checkpoint before, if this copy saw it.
+	previous model.Epoch
+	digest   uint64
+	encoding
 }
 
 type upload struct {
@@ -55,7 +58,22 @@ type upload struct {
 }
 
 func (u *uploads) cut(epoch model.Epoch, resumeIndex uint64) {
-	u.cuts = append(u.cuts, checkpoint{epoch: epoch, resumeIndex: resumeIndex})
+	u.cuts = append(u.cuts, checkpoint{epoch: epoch, resumeIndex: resumeIndex, previous: u.lastCut})
+	u.lastCut = epoch
+}
+
+// Keep returns the most bytes that are worth keeping of the checkpoint at an epoch that the feed has passed.
+// A copy that does not upload would need it only if the keeper failed within seconds, and the shard
+// can skip one checkpoint. After one that has not reached the lane, every copy keeps the next.
+func (f *Follower) Keep(epoch model.Epoch, keeper bool) int {
+	overdue := func(c checkpoint) bool { return c.epoch == epoch && c.previous > f.News.Checkpoint }
+	switch {
+	case epoch <= f.News.Checkpoint:
+		return 0
+	case keeper || slices.ContainsFunc(f.uploads.cuts, overdue):
+		return math.MaxInt
+	}
+	return chunkBytes
 }
 
 // savedThrough keeps reports from passing an epoch whose checkpoint is still being saved.
@@ -68,22 +86,22 @@ func (u *uploads) savedThrough() model.Epoch {
 
 // AddCheckpoint takes the machine's state at the next epoch that asked for one.
 func (f *Follower) AddCheckpoint(state *journalpb.ShardCheckpoint) {
-	f.AddHashedCheckpoint(state, xxhash.Sum64(state.State))
+	f.AddHashedCheckpoint([][]byte{state.State}, xxhash.Sum64(state.State), state.Outbox)
 }
 
-// AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state.
+// AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state, which is in pieces.
 // Without the state itself, the checkpoint is compared but never uploaded.
-func (f *Follower) AddHashedCheckpoint(state *journalpb.ShardCheckpoint, stateHash uint64) {
+func (f *Follower) AddHashedCheckpoint(state [][]byte, stateHash uint64, outbox []byte) {
 	u := &f.uploads
 	c := u.cuts[0]
 	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
 	digest, hash := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, xxhash.NewWithSeed(stateHash)
-	_, _ = hash.Write(state.Outbox)
+	_, _ = hash.Write(outbox)
 	c.digest = hash.Sum64()
 	binary.BigEndian.PutUint64(digest.Digest[:], c.digest)
 	f.AddDigest(digest)
-	if u.cuts = u.cuts[1:]; state.State != nil {
-		c.pieces = encode(state)
+	if u.cuts = u.cuts[1:]; state != nil {
+		c.encoding = encode(state, outbox)
 		u.saved = append(u.saved, c)
 	}
 	if len(u.saved) > ledger.HeldCheckpoints {
@@ -100,18 +118,8 @@ func (u *uploads) isAgreed(c checkpoint) bool {
 	return slices.ContainsFunc(u.agreed, func(s *journalpb.StateDigest) bool { return s.Epoch == uint64(c.epoch) && s.Digest == c.digest })
 }
 
-// encode returns a checkpoint's encoding in chunks, without copying its state.
-func encode(c *journalpb.ShardCheckpoint) (pieces [][]byte) {
-	const stateField = 1
-	head := model.Marshal(&journalpb.ShardCheckpoint{Outbox: c.Outbox})
-	head = protowire.AppendVarint(protowire.AppendTag(head, stateField, protowire.BytesType), uint64(len(c.State)))
-	first := min(len(c.State), chunkBytes-len(head)%chunkBytes)
-	pieces = slices.Collect(slices.Chunk(append(head, c.State[:first]...), chunkBytes))
-	return slices.AppendSeq(pieces, slices.Chunk(c.State[first:], chunkBytes))
-}
-
 // Upload moves checkpoints into the lane, at a pace that spreads them out. Only
-// the keeper of a shard sends, but every copy is ready to take over. A checkpoint
+// the keeper of a shard sends, but any copy that has kept it can take over. A checkpoint
 // is sent once the lane has journaled its very digest, and if its epoch is at most safe.
 func (f *Follower) Upload(keeper bool, safe model.Epoch) {
 	u := &f.uploads
@@ -123,7 +131,7 @@ func (f *Follower) Upload(keeper bool, safe model.Epoch) {
 	if at := slices.IndexFunc(u.saved, u.isAgreed); u.active == nil && keeper && at >= 0 && u.saved[at].epoch <= safe {
 		u.active = &upload{
 			checkpoint: u.saved[at], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
-			total: uint64(len(u.saved[at].pieces)), began: now, progressed: now,
+			total: u.saved[at].chunks(), began: now, progressed: now,
 		}
 	}
 	if u.active != nil {
@@ -142,7 +150,7 @@ func (f *Follower) sendChunks(a *upload, now time.Duration) {
 			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
 			Body: model.Marshal(&journalpb.Chunk{
 				Shard: uint32(f.shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex,
-				Data: a.pieces[a.sent],
+				Data: a.chunk(a.sent),
 			}),
 		}
 		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil)})

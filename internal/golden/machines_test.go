@@ -24,10 +24,10 @@ type outputs struct {
 	states  map[model.Epoch][]byte
 }
 
-func (*outputs) Crossing(*model.Input, bool)                  {}
-func (*outputs) Output(*meshpb.Output)                        {}
-func (o *outputs) Block(d model.CellDigest, _ []byte)         { o.digests = append(o.digests, d) }
-func (o *outputs) Checkpoint(epoch model.Epoch, state []byte) { o.states[epoch] = state }
+func (*outputs) Crossing(*model.Input, bool)                       {}
+func (*outputs) Output(*meshpb.Output)                             {}
+func (o *outputs) Block(d model.CellDigest, _ []byte)              { o.digests = append(o.digests, d) }
+func (o *outputs) Checkpoint(epoch model.Epoch, state shard.State) { o.states[epoch] = state.Bytes() }
 
 func (f *fixture) wantOutputs(t *testing.T, lane model.LaneID, number int, got *outputs) {
 	t.Helper()
@@ -113,7 +113,7 @@ func TestTheGridIgnoresQueriesAndRestores(t *testing.T) {
 				out.Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(records)}, records)
 			}
 			if seal.Checkpoint {
-				out.Checkpoint(seal.Epoch, g.Save())
+				out.Checkpoint(seal.Epoch, shard.State{Pieces: [][]byte{g.Save()}})
 			}
 			if disturbed {
 				for _, job := range f.Jobs {

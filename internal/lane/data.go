@@ -85,7 +85,7 @@ func (d *dataDuties) tick() {
 
 func (d *dataDuties) describe(shard int) placement.Shard {
 	agreed := d.verifier.shards[shard]
-	s := placement.Shard{Copies: 2, CaughtUp: func(node model.NodeID) bool {
+	s := placement.Shard{Copies: 2, Uploading: len(d.ledger.States[shard]) > 0, CaughtUp: func(node model.NodeID) bool {
 		run := agreed.Find(node)
 		return run != nil && run.Reported && run.Have+caughtUpEpochs >= d.epoch
 	}}
@@ -139,14 +139,16 @@ func (d *dataDuties) outvoted(divergence *journalpb.Divergence) {
 
 func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	var running []int
+	var sizes [model.ShardsPerLane]int64
 	for _, r := range m.Running {
 		shard := int(r.Shard % model.ShardsPerLane)
-		running = append(running, shard)
+		running, sizes[shard] = append(running, shard), int64(r.Bytes)
 		if slices.Contains(d.placement.Workers[shard], from.Node) {
 			d.settled[shard] = max(d.settled[shard], model.Epoch(r.Settled))
 		}
 	}
 	d.placement.Hello(from.Node, m.Leaving, running)
+	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 
 	followers := d.healthyFollowers()
 	reply := &meshpb.Assignments{Term: d.term}

@@ -25,7 +25,7 @@ func (s sink) Crossing(in *model.Input, _ bool) {
 
 func (s sink) Block(digest model.CellDigest, records []byte) { s.block(digest, records) }
 func (sink) Output(*meshpb.Output)                           {}
-func (s sink) Checkpoint(_ model.Epoch, state []byte)        { s.checkpoint(state) }
+func (s sink) Checkpoint(_ model.Epoch, state shard.State)   { s.checkpoint(state.Bytes()) }
 
 func loadSet(state []byte, programs *cell.Programs, out sink) (*shard.Set, error) {
 	set, err := shard.Load(state, programs, out)

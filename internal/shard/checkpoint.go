@@ -1,13 +1,14 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -17,22 +18,34 @@ import (
 // stateVersion numbers the format of a saved Set, its cells included.
 const stateVersion = 1
 
-// saveFuelPerByte stands for the time that saving takes.
-const saveFuelPerByte = 1
+// These stand for the time that saving takes.
+const (
+	saveFuelPerByte = 1
+	layOutFuel      = 300 // for each cell
+)
+
+// State is a Set as it was at the end of an epoch.
+type State struct {
+	// Pieces, one after another, are the bytes for Load. Under a Governor there are none
+	// if they came to more than it would keep, or would hold a cell whose account is doomed.
+	Pieces [][]byte
+	// CellBytes is the size of the cells' states, kept or not. Under a Governor, Sum is their hash.
+	Sum       uint64
+	CellBytes int
+}
+
+// Bytes returns a copy of the pieces, joined.
+func (s State) Bytes() []byte { return bytes.Join(s.Pieces, nil) }
 
 // cut is a checkpoint in the making. Each cell adds itself when it has finished
 // the epoch, and at the latest before it enters a later one.
 type cut struct {
+	State
 	epoch   model.Epoch
 	missing int
 	cells   []savedCell
-	// Under a Governor, sum is that of the cells' hashes, and skipped says that a doomed cell left its state out.
-	sum     uint64
-	skipped bool
-
-	// Once no cell is missing, the pieces are copied to encoded, a slice at a time.
-	encoded []byte
-	pieces  [][]byte
+	// room is how many more bytes may be kept. Once it is negative, cells are only hashed.
+	room int
 }
 
 type savedCell struct {
@@ -43,14 +56,17 @@ type savedCell struct {
 
 // saving is a cell that has been saved in part.
 type saving struct {
-	saver   *cell.Saver
-	pieces  [][]byte
-	hash    *xxhash.Digest
-	skipped bool
+	saver  *cell.Saver
+	pieces [][]byte
+	hash   *xxhash.Digest
+	size   int
 }
 
 func (s *Set) startCut(epoch model.Epoch) {
-	c := &cut{epoch: epoch, missing: len(s.slots)}
+	c := &cut{epoch: epoch, missing: len(s.slots), room: math.MaxInt}
+	if s.governor != nil {
+		c.room = s.governor.Keep(epoch)
+	}
 	s.cuts = append(s.cuts, c)
 	for _, sl := range s.slots {
 		sl.owed = append(sl.owed, c)
@@ -67,7 +83,7 @@ func (s *Set) canSave() bool { return s.unsaved.len() > 0 || len(s.cuts) > 0 && 
 func (s *Set) saveSome(limit int64) {
 	for s.canSave() && s.fuel < limit {
 		if len(s.cuts) > 0 && s.cuts[0].missing == 0 {
-			s.assemble(s.cuts[0], limit)
+			s.handOver()
 		} else if sl := *s.unsaved.first(); sl.at == nil && s.savesInTurns(sl) {
 			sl.saveDue = true
 			s.enqueue(s.unsaved.pop())
@@ -87,69 +103,81 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 	if len(sl.owed) == 0 || sl.owed[0].epoch >= before {
 		return true
 	}
-	if sl.cell.Live() {
-		if sl.saver == nil {
-			sl.saver, sl.hash = sl.cell.NewSaver(), xxhash.NewWithSeed(uint64(sl.cell.ID()))
-			sl.saver.Spill = func(piece []byte) {
-				if s.addPiece(sl, piece); s.turn == sl && s.governor != nil {
-					s.giveWay(sl)
-				}
-			}
-		}
-		piece, last := sl.saver.Next(s.bytesWithin(limit))
-		s.addPiece(sl, piece)
-		if !last {
-			return false
-		}
+	if sl.cell.Live() && !s.savePiece(sl, before, limit) {
+		return false
 	}
 	for len(sl.owed) > 0 && sl.owed[0].epoch < before {
 		c := sl.owed[0]
 		sl.owed = slices.Delete(sl.owed, 0, 1)
-		if c.missing--; sl.cell.Live() {
+		if c.missing--; !sl.cell.Live() {
+			continue
+		}
+		c.Sum, c.CellBytes = c.Sum+sl.hash.Sum64(), c.CellBytes+sl.size
+		if c.room -= sl.size; c.room < 0 || sl.pieces == nil {
+			c.room, c.cells = -1, nil
+		} else {
 			c.cells = append(c.cells, savedCell{sl.cell.ID(), sl.cell.Program(), sl.pieces})
-			c.sum, c.skipped = c.sum+sl.hash.Sum64(), c.skipped || sl.skipped
 		}
 	}
 	sl.saving = saving{}
 	return true
 }
 
-func (s *Set) addPiece(sl *slot, piece []byte) {
-	s.fuel += int64(len(piece)) * saveFuelPerByte
-	if sl.pieces = append(sl.pieces, piece); s.governor == nil {
-		return
+// savePiece saves as much of a live cell as the limit allows, and reports whether that was the last of it.
+func (s *Set) savePiece(sl *slot, before model.Epoch, limit int64) (last bool) {
+	// Only in a turn of its own can the cell be suspended.
+	inTurn := s.turn == sl && s.governor != nil
+	if sl.cell.Use(s.env); sl.saver == nil {
+		sl.saver, sl.hash = sl.cell.NewSaver(), xxhash.NewWithSeed(uint64(sl.cell.ID()))
 	}
-	_, _ = sl.hash.Write(piece)
+	sl.saver.Spill = func(piece []byte) {
+		if !inTurn {
+			s.addPiece(sl, before, piece)
+			return
+		}
+		s.endRunning(sl)
+		s.addPiece(sl, before, piece)
+		s.giveWay(sl)
+		s.running = sl
+	}
+	if inTurn {
+		s.running, s.weighing = sl, true
+	}
+	piece, last := sl.saver.Next(s.bytesWithin(limit))
+	s.endRunning(sl)
+	s.weighing = false
+	s.addPiece(sl, before, piece)
+	return last
+}
+
+// addPiece hashes a piece, and copies it only if some checkpoint can use it.
+func (s *Set) addPiece(sl *slot, before model.Epoch, piece []byte) {
+	s.fuel += int64(len(piece)) * saveFuelPerByte
+	if s.governor != nil {
+		_, _ = sl.hash.Write(piece)
+	}
+	whole := sl.size == 0 || sl.pieces != nil
+	sl.size += len(piece)
+	wanted := slices.ContainsFunc(sl.owed, func(c *cut) bool { return c.epoch < before && c.room >= sl.size })
 	// The doomed grow one at a time, and a checkpoint would hold them all at once.
-	if sl.skipped = sl.skipped || sl.account != nil && sl.account.Doomed(); sl.skipped {
+	if whole && wanted && (sl.account == nil || !sl.account.Doomed()) {
+		sl.pieces = append(sl.pieces, bytes.Clone(piece))
+	} else {
 		sl.pieces = nil
 	}
 }
 
-// assemble carries on with the oldest checkpoint, which has all its cells.
-func (s *Set) assemble(c *cut, limit int64) {
-	if c.encoded == nil && !c.skipped {
+// handOver gives the Sink the oldest checkpoint, which has all its cells.
+func (s *Set) handOver() {
+	c := s.cuts[0]
+	if s.cuts = slices.Delete(s.cuts, 0, 1); c.room >= 0 {
+		s.fuel += int64(len(c.cells)) * layOutFuel
 		c.layOut()
 	}
-	for len(c.pieces) > 0 && s.fuel < limit {
-		piece := c.pieces[0]
-		n := min(len(piece), s.bytesWithin(limit))
-		c.encoded = append(c.encoded, piece[:n]...)
-		s.fuel += int64(n) * saveFuelPerByte
-		if c.pieces[0] = piece[n:]; n == len(piece) {
-			c.pieces[0], c.pieces = nil, c.pieces[1:]
-		}
-	}
-	if len(c.pieces) == 0 {
-		s.cuts = slices.Delete(s.cuts, 0, 1)
-		if s.governor != nil {
-			s.governor.Fingerprint(c.sum)
-		}
-		s.sink.Checkpoint(c.epoch, c.encoded)
-	}
+	s.sink.Checkpoint(c.epoch, c.State)
 }
 
-// The fields that layOut writes by hand, as proto.Marshal would copy all the cells in one go.
+// These fields are written and read by hand, as package proto would copy all the cells in one go.
 const (
 	cellsField protowire.Number = 4 // of ShardState
 	stateField protowire.Number = 3 // of CellState
@@ -160,7 +188,7 @@ func (c *cut) layOut() {
 	slices.SortFunc(c.cells, func(a, b savedCell) int { return cmp.Compare(a.id, b.id) })
 	state := &journalpb.ShardState{Version: stateVersion, Epoch: uint64(c.epoch)}
 	indexes := make(map[string]uint32)
-	c.pieces = [][]byte{nil}
+	c.Pieces = [][]byte{nil}
 	for _, saved := range c.cells {
 		bytecode := saved.program.Bytecode()
 		index, known := indexes[bytecode]
@@ -171,10 +199,9 @@ func (c *cut) layOut() {
 		}
 		size := totalLength(saved.pieces)
 		fields := appendLength(model.Marshal(&journalpb.CellState{Id: uint64(saved.id), Program: index}), stateField, size)
-		c.pieces = append(append(c.pieces, appendLength(nil, cellsField, len(fields)+size), fields), saved.pieces...)
+		c.Pieces = append(append(c.Pieces, appendLength(nil, cellsField, len(fields)+size), fields), saved.pieces...)
 	}
-	c.pieces[0], c.cells = model.Marshal(state), nil
-	c.encoded = make([]byte, 0, totalLength(c.pieces))
+	c.Pieces[0] = model.Marshal(state)
 }
 
 func appendLength(b []byte, field protowire.Number, length int) []byte {
@@ -196,34 +223,36 @@ func Load(state []byte, programs *cell.Programs, sink Sink) (*Set, error) {
 		return s, nil
 	}
 	saved := new(journalpb.ShardState)
-	if err := proto.Unmarshal(state, saved); err != nil {
+	cells, err := model.UnmarshalAround(state, cellsField, saved)
+	if err != nil {
 		return nil, fmt.Errorf("the shard's checkpoint is damaged: %w", err)
 	}
 	if saved.Version != stateVersion {
 		return nil, fmt.Errorf("the shard's checkpoint has format %d, but this release reads format %d; upgrade it", saved.Version, stateVersion)
 	}
 	s.epoch = model.Epoch(saved.Epoch)
-	for _, savedCell := range saved.Cells {
-		id := model.CellID(savedCell.Id)
-		if err := s.loadCell(id, savedCell, saved.Programs); err != nil {
+	for _, encoded := range cells {
+		if id, err := s.loadCell(encoded, saved.Programs); err != nil {
 			return nil, fmt.Errorf("the checkpoint of %v at epoch %d is damaged: %w", id, s.epoch, err)
 		}
 	}
 	return s, nil
 }
 
-func (s *Set) loadCell(id model.CellID, saved *journalpb.CellState, programs [][]byte) error {
-	if int(saved.Program) >= len(programs) || s.byID[id] != nil {
-		return model.ErrMalformed
+func (s *Set) loadCell(encoded []byte, programs [][]byte) (model.CellID, error) {
+	saved := new(journalpb.CellState)
+	state, err := model.UnmarshalAround(encoded, stateField, saved)
+	id := model.CellID(saved.Id)
+	if err != nil || len(state) != 1 || int(saved.Program) >= len(programs) || s.byID[id] != nil {
+		return id, cmp.Or(err, model.ErrMalformed)
 	}
 	program, err := s.env.Programs.Decode(programs[saved.Program])
 	if err != nil {
-		return err
+		return id, err
 	}
-	c, err := cell.Load(id, program, saved.State, s.env)
-	if err != nil {
-		return err
+	c, err := cell.Load(id, program, state[0], s.env)
+	if err == nil {
+		s.timers.set(s.add(c), c.Wake())
 	}
-	s.timers.set(s.add(c), c.Wake())
-	return nil
+	return id, err
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -14,9 +15,11 @@ type Governor interface {
 	// Start runs a task on a stack of its own until it ends or calls pause. After
 	// a pause, resume carries on in the same way. Only one stack runs at a time.
 	Start(task func(pause func())) (resume func())
-	// Fingerprint comes just before each Sink.Checkpoint, with a hash of the cells' states.
-	// The Sink then gets no state if that would hold a cell whose account is doomed.
-	Fingerprint(sum uint64)
+	// Away calls work, which stands for about that much fuel, on another thread if it can.
+	// Afterwards it has back called as a method of the Set would be, and never from within one.
+	Away(fuel int64, work, back func())
+	// Keep returns the most bytes that are worth keeping of the checkpoint of an epoch.
+	Keep(epoch model.Epoch) int
 }
 
 // Account is one cell's part of a worker's memory.
@@ -46,6 +49,7 @@ type governed struct {
 	granted, step int64
 	// credit is the fuel that the cell may use before its weight is out of date.
 	credit int64
+	weight int64
 	// weighDue and saveDue are work for the cell's next turn.
 	weighDue, saveDue bool
 	// asking says that the account has the cell's size, and has given it no room yet.
@@ -54,6 +58,9 @@ type governed struct {
 	held      bool // in Set.held
 	// resume is set while the cell is suspended within an operation.
 	resume func()
+	// away says that the cell has left for another thread. The Set must not touch it, nor its trip.
+	away bool
+	trip *trip
 }
 
 // stack is one run of turns under Governor.Start.
@@ -65,7 +72,15 @@ type stack struct {
 
 // Govern makes the Set suspend long operations and keep to the Governor's
 // limits. Call it before the first Run, and call Close in the end.
-func (s *Set) Govern(governor Governor) { s.governor, s.env.Yield = governor, s.yield }
+func (s *Set) Govern(governor Governor) {
+	s.governor = governor
+	for _, sl := range s.slots {
+		if s.accountOf(sl).Scarce(0) {
+			s.weigh(sl)
+		}
+	}
+	s.env.Yield, s.env.Long = s.yield, s.long
+}
 
 // runGoverned takes turns on a stack that can be left to a cell in mid-operation.
 func (s *Set) runGoverned(fuel int64) {
@@ -78,6 +93,7 @@ func (s *Set) runGoverned(fuel int64) {
 		st.owner.resume = resume
 	}
 	s.env.Tidy()
+	s.sendAway()
 }
 
 // continueTurn gives a suspended cell a turn.
@@ -121,13 +137,40 @@ func (s *Set) savesInTurns(sl *slot) bool {
 }
 
 func (s *Set) suspend(sl *slot) {
-	st, running, weighing, restore := s.stack, s.running, s.weighing, s.env.SetAside()
-	st.owner, s.turn, s.running, s.weighing = sl, nil, nil, false
-	if st.pause(); s.closed {
+	p := s.stepAside(sl)
+	p.stack.pause()
+	s.stepBack(sl, p)
+}
+
+// place is what a suspended cell needs to carry on. Its work in progress stays in its Env.
+type place struct {
+	stack    *stack
+	env      *cell.Env
+	running  *slot
+	weighing bool
+}
+
+// stepAside readies the Set to go on without the cell whose turn it is.
+func (s *Set) stepAside(sl *slot) place {
+	p := place{s.stack, s.env, s.running, s.weighing}
+	if s.env, s.spareEnv = s.spareEnv, nil; s.env == nil {
+		s.env = &cell.Env{Programs: p.env.Programs, Sink: s.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long}
+	}
+	p.stack.owner, s.turn, s.running, s.weighing = sl, nil, nil, false
+	return p
+}
+
+// stepBack undoes stepAside, once the cell has its turn again.
+func (s *Set) stepBack(sl *slot, p place) {
+	if s.closed {
 		panic(abandoned{})
 	}
-	restore()
-	s.stack, s.turn, s.running, s.weighing = st, sl, running, weighing
+	if s.spareEnv != nil {
+		*s.spareEnv = cell.Env{} // idle cells still point to it
+	}
+	s.env.Tidy()
+	s.spareEnv, s.env = s.env, p.env
+	s.stack, s.turn, s.running, s.weighing = p.stack, sl, p.running, p.weighing
 }
 
 // mayRun reports whether a cell may go on, and allocate that much at once. Only one at rest can be weighed.
@@ -168,20 +211,24 @@ func (s *Set) accountOf(sl *slot) Account {
 func (s *Set) weigh(sl *slot) {
 	s.running, s.weighing = sl, true
 	fuel := sl.cell.Weigh() + 10*turnFuel
-	s.running, s.weighing = nil, false
+	s.endRunning(sl)
+	s.weighing = false
 	s.fuel += fuel
 	sl.credit, sl.weighDue = reweighAfter*fuel, false
-	s.accountOf(sl).Note(sl.cell.Footprint(), true)
+	sl.weight = sl.cell.Footprint()
+	s.accountOf(sl).Note(sl.weight, true)
 }
 
-// Weigh has the next Run bring every account up to date.
-func (s *Set) Weigh() {
+// Weigh has the next Run bring every account up to date. It returns what the cells weighed before.
+func (s *Set) Weigh() (bytes int64) {
 	for _, sl := range s.slots {
+		bytes += sl.weight
 		if sl.credit <= 0 && sl.resume == nil {
 			sl.weighDue = true
 			s.enqueue(sl)
 		}
 	}
+	return bytes
 }
 
 func (s *Set) hold(sl *slot) {
@@ -225,18 +272,25 @@ func (s *Set) Position(id model.CellID) (epoch model.Epoch, idle bool) {
 	if sl == nil || sl.at == nil {
 		return s.epoch, true
 	}
-	return sl.at.epoch, !sl.queued && !sl.held
+	return sl.at.epoch, !sl.queued && !sl.held && !sl.away
 }
 
 // Close frees the stacks and accounts of a governed Set, which must not be used further.
+// Those of a cell that is away are freed when it comes back.
 func (s *Set) Close() {
 	s.closed = true
 	for _, sl := range slices.Clone(s.slots) {
-		if sl.resume != nil {
-			sl.resume()
+		if !sl.away {
+			s.abandon(sl)
 		}
-		s.drop(sl)
 	}
+}
+
+func (s *Set) abandon(sl *slot) {
+	if sl.resume != nil {
+		sl.resume()
+	}
+	s.drop(sl)
 }
 
 // endTurns must be deferred by takeTurns.

@@ -6,6 +6,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/record"
+	"github.com/reprise-grid/reprise/internal/vm"
 )
 
 const (
@@ -72,6 +73,8 @@ func (s *Set) takeTurns(fuel int64) {
 		switch sl := s.nextTurn(); {
 		case sl == nil:
 			s.saveSome(sliceEnd())
+		case sl.away:
+			sl.queued = false // it gets a turn when it is back
 		case sl.resume != nil:
 			s.continueTurn(sl)
 		default:
@@ -102,6 +105,7 @@ func (s *Set) nextTurn() *slot {
 func (s *Set) runTurn(sl *slot, limit int64) {
 	start := s.fuel
 	s.turn, sl.queued = sl, false
+	sl.cell.Use(s.env)
 	if sl.weighDue && sl.saver == nil {
 		s.weigh(sl)
 	}
@@ -135,7 +139,7 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 			}
 			s.running = sl
 			used, settled := sl.cell.Run(limit - s.fuel)
-			s.running = nil
+			s.endRunning(sl)
 			s.fuel += used
 			sl.unsettled = !settled
 		case !sl.entered:
@@ -191,7 +195,7 @@ func (s *Set) apply(sl *slot) {
 // an input or a timer, if there is one yet.
 func (s *Set) leave(sl *slot) {
 	if block := sl.cell.Records(); len(block) > 0 {
-		s.sink.Block(model.CellDigest{Epoch: sl.at.epoch, Cell: sl.cell.ID(), Digest: record.Digest(block)}, block)
+		s.sink.Block(model.CellDigest{Epoch: sl.at.epoch, Cell: sl.cell.ID(), Digest: s.digest(sl, block)}, block)
 		s.fuel += int64(len(block))
 	}
 	sl.cell.Close()
@@ -215,6 +219,17 @@ func (s *Set) leave(sl *slot) {
 		s.save(sl, s.epoch+1, s.fuel) // an ended cell has nothing to write
 		s.drop(sl)
 	}
+}
+
+func (s *Set) digest(sl *slot, block []byte) model.Hash {
+	if s.governor == nil || len(block) < vm.LongFuel {
+		return record.Digest(block)
+	}
+	s.running = sl
+	s.long(int64(len(block)))
+	digest := record.Digest(block)
+	s.endRunning(sl)
+	return digest
 }
 
 // firstMarker returns the first marker after an epoch at which a wake time is due.

@@ -14,12 +14,12 @@ import (
 // may call Supply on any Set, but no other method of the calling one.
 type Sink interface {
 	cell.Sink
-	// Block hands over the records of one cell in one epoch, which are valid
-	// only during the call. A cell's blocks come in order.
+	// Block hands over the records of one cell in one epoch, which are valid only during the
+	// call, unless they are longer than cell.ReusedBlockBytes. A cell's blocks come in order.
 	Block(digest model.CellDigest, records []byte)
 	// Checkpoint hands over the state at the end of an epoch, for Load. Cells may
 	// have sent crossings of later epochs by then.
-	Checkpoint(epoch model.Epoch, state []byte)
+	Checkpoint(epoch model.Epoch, state State)
 }
 
 // Set is the cells of one shard, or any other group of one lane's cells. It
@@ -55,9 +55,11 @@ type Set struct {
 	exceptAt        model.Epoch
 
 	governor         Governor // may be nil
-	stack            *stack   // the one that is running
-	turn             *slot    // the cell whose turn it is
-	running          *slot    // the same, while it may be suspended by Yield
+	spareEnv         *cell.Env
+	departing        []*slot // they leave for another thread when Run ends
+	stack            *stack  // the one that is running
+	turn             *slot   // the cell whose turn it is
+	running          *slot   // the same, while it may be suspended by Yield
 	held, throttled  []*slot
 	weighing, closed bool
 }

@@ -33,8 +33,8 @@ func (r *rig) Crossing(*model.Input, bool)    {}
 func (r *rig) Output(*meshpb.Output)          { r.replies++ }
 func (r *rig) Block(model.CellDigest, []byte) {}
 
-func (r *rig) Checkpoint(epoch model.Epoch, state []byte) {
-	r.checkpoints, r.state = append(r.checkpoints, epoch), state
+func (r *rig) Checkpoint(epoch model.Epoch, state State) {
+	r.checkpoints, r.state = append(r.checkpoints, epoch), state.Bytes()
 }
 
 func markerOf(epoch model.Epoch) model.Input {

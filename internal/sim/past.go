@@ -169,4 +169,4 @@ func (p *past) Crossing(in *model.Input, _ bool) { p.crossings = append(p.crossi
 
 func (*past) Output(*meshpb.Output) {}
 
-func (*past) Checkpoint(model.Epoch, []byte) {}
+func (*past) Checkpoint(model.Epoch, shard.State) {}

@@ -51,20 +51,36 @@ type page struct {
 	epochs    epochs
 	directory directory
 	data      []byte
+	// borrowed says that data is a block that others may still read.
+	borrowed bool
+}
+
+// pageOf returns a page that is one block, without copying it.
+func pageOf(k key, records []byte) *page {
+	p := &page{borrowed: true}
+	p.list(k, len(records))
+	p.data = records
+	return p
 }
 
 func (p *page) size() int { return len(p.directory) + len(p.data) }
 
 func (p *page) add(k key, records []byte) {
+	p.list(k, len(records))
+	p.data = append(p.data, records...)
+}
+
+// list adds the row of a block that is to follow the data.
+func (p *page) list(k key, size int) {
 	le := binary.LittleEndian
 	row := le.AppendUint64(le.AppendUint64(le.AppendUint64(p.directory, uint64(k.epoch)), uint64(k.cell)), k.digest)
-	p.directory = le.AppendUint32(le.AppendUint32(row, uint32(len(p.data))), uint32(len(records)))
-	p.data = append(p.data, records...)
+	p.directory = le.AppendUint32(le.AppendUint32(row, uint32(len(p.data))), uint32(size))
 	p.epochs.include(k.epoch)
 }
 
 // reset empties the page, and reports whether its buffers are small enough to use again.
 func (p *page) reset() bool {
+	reusable := !p.borrowed && cap(p.data) <= 2*pageBytes
 	*p = page{directory: p.directory[:0], data: p.data[:0]}
-	return cap(p.data) <= 2*pageBytes
+	return reusable
 }

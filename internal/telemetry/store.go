@@ -111,6 +111,12 @@ func (f *front) Receive(from actor.Addr, msg any) {
 func (f *front) Flush() {}
 
 func (f *front) take(batch *page) {
+	if batch.size() >= pageBytes && batch.borrowed {
+		f.store.queued.Add(-int64(batch.size()))
+		f.pages = slices.Insert(f.pages, len(f.pages)-1, batch)
+		f.closed(batch)
+		return
+	}
 	for i := range batch.directory.count() {
 		k, offset, size := batch.directory.row(i)
 		open := f.pages[len(f.pages)-1]
@@ -123,14 +129,21 @@ func (f *front) take(batch *page) {
 }
 
 func (f *front) closePage(full *page) {
-	if len(f.pages) == 1 {
-		f.noteIdle()
-		f.toShelf(full)
-	}
 	if f.spare == nil {
 		f.spare = &page{data: make([]byte, 0, pageBytes+batchBytes)}
 	}
 	f.pages, f.spare = append(f.pages, f.spare), nil
+	f.closed(full)
+}
+
+// closed follows the adding of a page that is to be written.
+func (f *front) closed(full *page) {
+	if len(f.pages) == 2 {
+		if f.diskFetches == 0 {
+			f.progressAt = f.env.Uptime()
+		}
+		f.toShelf(full)
+	}
 	f.closedBytes += full.size()
 	// Dropping the oldest keeps the blocks that followers are about to ask for.
 	for f.closedBytes > maxUnwrittenBytes && len(f.pages) > 2 {
@@ -187,6 +200,9 @@ func (f *front) fetch(from actor.Addr, request *meshpb.FetchBlocks) {
 		}
 	}
 	f.env.Send(from, &meshpb.Blocks{Blocks: s.collect(count, func(at place) []byte {
+		if p := f.pages[at.page]; p.borrowed {
+			return p.data
+		}
 		return bytes.Clone(f.pages[at.page].data[at.offset:][:at.size])
 	})})
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/cell"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -28,10 +29,17 @@ type Writer struct {
 // Writer returns a new writer.
 func (s *Store) Writer() *Writer { return &Writer{store: s} }
 
-// Add copies a block for the store, or drops it if the store is too far behind. It never blocks.
+// Add gives the store a block, or drops it if the store is too far behind. It never blocks.
+// It copies a block of up to cell.ReusedBlockBytes, and keeps a longer one, which must not change.
 func (w *Writer) Add(env actor.Env, digest model.CellDigest, records []byte) {
 	if len(records) > maxBlockBytes {
 		w.store.dropped.Add(1)
+		return
+	}
+	if len(records) > cell.ReusedBlockBytes {
+		w.Flush(env)
+		w.batch = pageOf(keyOf(digest), records)
+		w.Flush(env)
 		return
 	}
 	if w.batch == nil {

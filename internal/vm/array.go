@@ -90,7 +90,7 @@ func (m *Machine) toArray(kind Kind, from Value) Value {
 		return m.zeros(kind, from.int())
 	case KindBytes:
 		text := from.text()
-		return arrayFromBytes(m, kind, unsafe.Slice(unsafe.StringData(text), len(text))) // only read
+		return arrayFromBytes(m, kind, bytesIn(text))
 	case kind:
 		return m.shallowCopy(from)
 	}
@@ -239,7 +239,7 @@ func arrayMethods() []definition {
 			m.allocText(8 * int64(c.receiver.Len()))
 			w := writer{make([]byte, 0, 8*c.receiver.Len())}
 			w.words(c.receiver.array())
-			return textValue(KindBytes, unsafe.String(unsafe.SliceData(w.buf), len(w.buf))) // nothing else holds buf
+			return textValue(KindBytes, ownedText(w.buf))
 		}},
 	}
 }

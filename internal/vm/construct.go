@@ -1,8 +1,6 @@
 package vm
 
 import (
-	"strings"
-
 	"github.com/reprise-grid/reprise/internal/detmath"
 )
 
@@ -93,7 +91,7 @@ func (m *Machine) newSequence(kind Kind, n int) Value {
 // sequenceOf makes a list or tuple from a copy of elems.
 func (m *Machine) sequenceOf(kind Kind, elems ...Value) Value {
 	v := m.newSequence(kind, len(elems))
-	copy(v.seq().elems, elems)
+	copyBulk(v.seq().elems, elems)
 	return finished(v)
 }
 
@@ -109,7 +107,7 @@ func (m *Machine) appendTo(list *sequence, elems ...Value) {
 	n := int64(len(elems))
 	m.reserve(n * valueBytes)
 	m.charge(n * 2 * valueBytes / bytesPerFuel) // growing copies each element about once more
-	list.elems = append(list.elems, elems...)
+	list.elems = appendBulk(m, list.elems, elems...)
 }
 
 // newArray returns an array whose elements the caller must all set.
@@ -143,7 +141,7 @@ func (m *Machine) allocText(n int64) { m.alloc(textBytes(n)) }
 func copyText[T string | []byte](m *Machine, kind Kind, s T) Value {
 	m.allocText(int64(len(s)))
 	if text, ok := any(s).(string); ok {
-		return textValue(kind, strings.Clone(text))
+		return textValue(kind, concatText(bytesIn(text), nil))
 	}
 	return textValue(kind, string(s))
 }

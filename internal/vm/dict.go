@@ -125,7 +125,7 @@ func (m *Machine) put(d *dict, key, value Value) bool {
 		return false
 	}
 	m.alloc(entryBytes)
-	entries := append(d.entries, entry{key, value, hash})
+	entries := append(Grow(m, d.entries, 1), entry{key, value, hash})
 	if indexSize(len(entries)) != len(d.index) {
 		m.reindex(d, entries)
 	} else {
@@ -204,7 +204,7 @@ func (m *Machine) cloneDict(v Value) Value {
 	d := v.dict()
 	m.alloc(dictBytes + product(len(d.entries), entryBytes))
 	return object(v.Kind(), &dict{
-		entries: append([]entry(nil), d.entries...), index: append([]int32(nil), d.index...),
+		entries: appendBulk(m, nil, d.entries...), index: appendBulk(m, nil, d.index...),
 		live: d.live, first: d.first,
 	})
 }

@@ -62,7 +62,7 @@ func (p *printer) convert(c conversion, v Value) {
 	bare := printer{m: p.m}
 	bare.convertBare(c, v)
 	p.m.charge(fuelObject + int64(len(bare.buf)))
-	sign, text := "", string(bare.buf)
+	sign, text := "", ownedText(bare.buf)
 	if v.isNumber() {
 		if sign = c.sign; text[0] == '-' || text[0] == '+' {
 			sign, text = text[:1], text[1:]

@@ -90,7 +90,7 @@ func bytesMethods() []definition {
 		{"hex", "", func(m *Machine, c *Call) Value {
 			m.allocText(2 * int64(c.receiver.Len()))
 			m.charge(int64(c.receiver.Len()))
-			return String(hex.EncodeToString([]byte(c.text())))
+			return String(ownedText(hex.AppendEncode(nil, bytesIn(c.text()))))
 		}},
 	}
 }
@@ -104,7 +104,7 @@ func changeCase(rule caseRule) func(*Machine, *Call) Value {
 		for i := range changed {
 			changed[i] = withCase(s[i], rule(s, i))
 		}
-		return String(string(changed))
+		return String(ownedText(changed))
 	}
 }
 
@@ -293,8 +293,16 @@ func stringReplace(m *Machine, c *Call) Value {
 		n = min(n, int(limit))
 	}
 	m.charge(searchCost(len(s), old) + product(n, 2*fuelVisit))
-	m.allocText(int64(len(s)-n*len(old)) + product(n, int64(len(replacement))))
-	return String(strings.Replace(s, old, replacement, n))
+	size := int64(len(s)-n*len(old)) + product(n, int64(len(replacement)))
+	if m.allocText(size); size < largeBytes || old == "" {
+		return String(strings.Replace(s, old, replacement, n))
+	}
+	text := make([]byte, 0, size)
+	for range n {
+		before, after, _ := strings.Cut(s, old)
+		text, s = appendBulk(m, appendBulk(m, text, bytesIn(before)...), bytesIn(replacement)...), after
+	}
+	return String(ownedText(appendBulk(m, text, bytesIn(s)...)))
 }
 
 func splitter(right bool) func(*Machine, *Call) Value {

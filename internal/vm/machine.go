@@ -21,6 +21,9 @@ type Config struct {
 	// Yield, if set, is called now and then during a long operation, with 0, and before a large
 	// allocation, with its size. It may use only Footprint, and must leave Scratch as it found it.
 	Yield func(allocating int64)
+	// Long, if set, is called before work of about that much fuel that may not call Yield. The host
+	// can move to another thread there, as the machine touches only itself and its Scratch.
+	Long func(fuel int64)
 	// Owner becomes Machine.Owner.
 	Owner any
 }
@@ -38,6 +41,7 @@ type Machine struct {
 	hostFuncs []*builtin
 	roots     func(c *Census)
 	onYield   func(allocating int64)
+	onLong    func(fuel int64)
 	limit     int64
 
 	// Saved state.
@@ -64,7 +68,7 @@ func NewMachine(program *Program, config Config) (*Machine, error) {
 		return nil, fmt.Errorf("memory limit %d is not between 0 and %d bytes", limit, int64(maxMemoryLimit))
 	}
 	m := &Machine{
-		Owner: config.Owner, program: program, roots: config.Roots, onYield: config.Yield, limit: limit,
+		Owner: config.Owner, program: program, roots: config.Roots, onYield: config.Yield, onLong: config.Long, limit: limit,
 		globals: make([]Value, len(program.globals)), threshold: limit, patience: yieldFuel, nextMark: 1,
 	}
 	if m.Scratch = config.Scratch; m.Scratch == nil {

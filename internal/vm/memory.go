@@ -31,6 +31,7 @@ func (m *Machine) reserve(bytes int64) {
 	}
 	if bytes >= largeBytes {
 		m.yield(bytes)
+		m.announce(bytes / bytesPerFuel)
 	}
 	m.used += bytes
 }
@@ -203,11 +204,11 @@ func (c *Census) add(v Value) {
 			return
 		}
 		c.fuel += fuelCacheMiss
-		c.pending = append(c.pending, v)
+		c.pending = appendBulk(c.m, c.pending, v)
 		if v.Kind() == KindList {
 			// Spare capacity is not counted, so a list that shrank gives it up.
 			if list := v.seq(); cap(list.elems) > 2*len(list.elems) {
-				list.elems = append([]Value(nil), list.elems...)
+				list.elems = appendBulk(c.m, nil, list.elems...)
 			}
 		}
 	}
@@ -228,10 +229,10 @@ func (m *Machine) Freeze() {
 	var pending []Value
 	freeze := func(v Value) {
 		m.fuel += fuelVisit
-		if !v.immutable() {
+		if m.Pace(fuelVisit); !v.immutable() {
 			m.fuel += fuelCacheMiss
 			*v.header() |= frozenBit
-			pending = append(pending, v)
+			pending = appendBulk(m, pending, v)
 		}
 	}
 	for _, v := range m.globals {

@@ -3,7 +3,6 @@ package vm
 import (
 	"math"
 	"math/bits"
-	"strings"
 )
 
 var opSymbols = [opCount]string{
@@ -172,10 +171,10 @@ func (m *Machine) combine(op opcode, x, y Value) Value {
 	switch kind := x.Kind(); {
 	case op == opAdd && x.isText():
 		m.allocText(int64(x.Len() + y.Len()))
-		return textValue(kind, x.text()+y.text())
+		return textValue(kind, concatText(bytesIn(x.text()), bytesIn(y.text())))
 	case op == opAdd && (kind == KindList || kind == KindTuple):
 		v := m.newSequence(kind, x.Len()+y.Len())
-		copy(v.seq().elems[copy(v.seq().elems, x.seq().elems):], y.seq().elems)
+		copyBulk(v.seq().elems[copyBulk(v.seq().elems, x.seq().elems):], y.seq().elems)
 		return finished(v)
 	case op == opOr && kind == KindDict:
 		v := m.cloneDict(x)
@@ -192,13 +191,12 @@ func (m *Machine) repeat(x, times Value) Value {
 	switch kind := x.Kind(); kind {
 	case KindString, KindBytes:
 		m.allocText(product(x.Len(), n))
-		return textValue(kind, strings.Repeat(x.text(), int(n)))
+		text := make([]byte, product(x.Len(), n))
+		fillBulk(text, bytesIn(x.text()))
+		return textValue(kind, ownedText(text))
 	case KindList, KindTuple:
 		v := m.newSequence(kind, int(product(x.Len(), n)))
-		elems := v.seq().elems
-		for done := copy(elems, x.seq().elems); done < len(elems); {
-			done += copy(elems[done:], elems[:done])
-		}
+		fillBulk(v.seq().elems, x.seq().elems)
 		return finished(v)
 	}
 	panic(errOperands(opMul, x, times))

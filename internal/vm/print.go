@@ -24,13 +24,18 @@ func (p *printer) put(s string) {
 	}
 	p.m.reserve(int64(len(s)))
 	p.m.charge(fuelProbe + 2*int64(len(s))/bytesPerFuel)
-	p.buf = append(p.buf, s...)
+	if len(p.buf)+len(s) < largeBytes {
+		p.buf = append(p.buf, s...)
+	} else {
+		p.buf = appendBulk(p.m, p.buf, bytesIn(s)...)
+	}
 }
 
 // result returns the text as a string. Its bytes were counted by put.
 func (p *printer) result() Value {
 	p.m.alloc(objectBytes)
-	return String(string(p.buf))
+	p.m.announce(int64(len(p.buf)) / bytesPerFuel)
+	return String(concatText(p.buf, nil))
 }
 
 // briefBytes is the length of the longest Value.String.

@@ -1,5 +1,7 @@
 package vm
 
+import "slices"
+
 const stateMagic = "RPSS"
 
 const spillBytes = 256 << 10
@@ -99,10 +101,14 @@ func (e *Encoder) Value(v Value) {
 	e.pending = e.pending[:0]
 }
 
-func (e *Encoder) head(v Value) {
+func (e *Encoder) spillIfFull() {
 	if len(e.buf) >= spillBytes && e.spill != nil {
 		e.spill(e)
 	}
+}
+
+func (e *Encoder) head(v Value) {
+	e.spillIfFull()
 	kind := v.Kind()
 	tag := byte(kind)
 	if kind <= KindFloat {
@@ -138,10 +144,17 @@ func (e *Encoder) head(v Value) {
 	e.byte(tag)
 	switch kind {
 	case KindString, KindBytes:
-		e.String(v.text())
+		e.size(v.Len())
+		for piece := range slices.Chunk(bytesIn(v.text()), strideBytes) {
+			e.buf = append(e.buf, piece...)
+			e.spillIfFull()
+		}
 	case KindInts, KindFloats, KindWords:
 		e.size(v.Len())
-		e.words(v.array())
+		for piece := range slices.Chunk(v.array(), strideBytes/8) {
+			e.words(piece)
+			e.spillIfFull()
+		}
 	case KindBuiltin:
 		e.String(v.builtin().name)
 	case KindModule:
@@ -162,7 +175,7 @@ func (e *Encoder) head(v Value) {
 		e.scalar(v)
 	}
 	if kind.hasElems() || kind == KindDict || kind == KindSet {
-		e.pending = append(e.pending, v)
+		e.pending = appendBulk(e.walk.m, e.pending, v)
 	}
 }
 

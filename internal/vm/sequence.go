@@ -114,7 +114,7 @@ func (m *Machine) unpack(v Value, into []Value) {
 		raise(CodeValue, "cannot unpack %d values into %d variables", n, len(into))
 	}
 	if elems, ok := v.AsSlice(); ok {
-		m.charge(int64(copy(into, elems)))
+		m.charge(int64(copyBulk(into, elems)))
 		return
 	}
 	i := 0
@@ -230,7 +230,7 @@ func slicePositions(start, end, step Value, n int) span {
 
 func gather[T any](dst, src []T, positions span) {
 	if positions.step == 1 {
-		copy(dst, src[positions.start:])
+		copyBulk(dst, src[positions.start:])
 		return
 	}
 	for i := range dst {
@@ -268,7 +268,7 @@ func (m *Machine) slice(v, start, end, step Value) Value {
 		for i := range picked {
 			picked[i] = text[positions.at(int64(i))]
 		}
-		return textValue(kind, string(picked))
+		return textValue(kind, ownedText(picked))
 	}
 	result := m.newArray(kind, n)
 	gather(result.array(), v.array(), positions)

@@ -109,7 +109,7 @@ func (m *Machine) shallowCopy(v Value) Value {
 	switch kind {
 	case KindInts, KindFloats, KindWords:
 		c = m.blankArray(kind, v.Len())
-		copy(c.array(), v.array())
+		copyBulk(c.array(), v.array())
 		return c
 	case KindStruct:
 		c = recordValue(v.record().shape)
@@ -120,7 +120,7 @@ func (m *Machine) shallowCopy(v Value) Value {
 	default:
 		c = sequenceValue(kind, len(v.seq().elems))
 	}
-	copy(c.seq().elems, v.seq().elems)
+	copyBulk(c.seq().elems, v.seq().elems)
 	return c
 }
 

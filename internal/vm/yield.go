@@ -1,7 +1,8 @@
 package vm
 
 // An operation always finishes before Run returns, but a long one calls
-// Config.Yield as it goes, where the host may do other work. None of this is
+// Config.Yield as it goes, where the host may do other work. Work that cannot be
+// cut up is announced to Config.Long first. None of this is
 // saved or charged, so it changes no result.
 
 const (
@@ -9,6 +10,8 @@ const (
 	yieldFuel = 1 << 18
 	// largeBytes is the least allocation that is announced to Yield.
 	largeBytes = 1 << 20
+	// LongFuel is the least work that is announced to Long.
+	LongFuel = 1 << 21
 )
 
 func (m *Machine) yield(allocating int64) {
@@ -17,10 +20,18 @@ func (m *Machine) yield(allocating int64) {
 	}
 }
 
+// announce comes before work that may not yield until it is done.
+func (m *Machine) announce(fuel int64) {
+	if fuel >= LongFuel && m.onLong != nil {
+		m.onLong(fuel)
+	}
+}
+
 // overrun is the slow path of charge.
 func (m *Machine) overrun(fuel int64) {
 	m.afford(fuel)
 	m.yield(0)
+	m.announce(fuel)
 	m.patience = min(MaxOpFuel, m.fuel-m.opStart+yieldFuel)
 }
 

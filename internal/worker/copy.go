@@ -54,8 +54,8 @@ type shardCopy struct {
 	outbox   outbox
 	governor governor
 	// What the cells have sent since the last Flush, and what quarantine holds back.
-	ready, held sent
-	running     bool
+	ready, held      sent
+	running, leaving bool
 
 	resendAt, loadSince, busy time.Duration
 	millicores                int
@@ -67,27 +67,31 @@ type sent struct {
 }
 
 func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
-	programs *cell.Programs, writer *telemetry.Writer, pool *budget.Pool,
+	programs *cell.Programs, writer *telemetry.Writer, pool *budget.Pool, errands *errands,
 ) *shardCopy {
 	c := &shardCopy{env: env, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
-	c.governor.pool = pool
 	c.follower = follower.New(env, lane, index, o.replica, c, func(msg any) {
 		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
 	})
+	c.startGoverning(pool, errands)
 	actor.OnBeat(env, follower.TickEvery, copyTick{})
 	return c
 }
 
 func (c *shardCopy) Receive(from actor.Addr, msg any) {
-	if c.follower.Receive(from, msg) {
+	if done, ok := msg.(errandDone); ok {
+		done.then(done.took)
+	}
+	if c.leaving || c.follower.Receive(from, msg) {
 		return
 	}
 	switch msg := msg.(type) {
 	case runMore:
 		c.running = false
 	case retryHeld:
-		c.governor.retrying = false
-		c.cells.Retry()
+		if c.governor.retrying = false; c.follower.Restored() {
+			c.cells.Retry()
+		}
 	case throttle:
 		c.governor.unstamped = msg
 		c.throttle()
@@ -103,8 +107,16 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		c.orders = msg
 		c.follower.SetReplica(msg.replica)
 	case dismiss:
+		c.leaving = true
 		c.closeCells()
+		c.governor.pool.Release(&c.governor)
 		c.telemetry.Flush(c.env)
+	}
+}
+
+// leave stops a dismissed copy, once none of its cells is away.
+func (c *shardCopy) leave() {
+	if c.governor.errands == 0 {
 		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, dismissed{})
 		c.env.Stop()
 	}
@@ -113,10 +125,15 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 func (c *shardCopy) closeCells() {
 	if c.cells != nil {
 		c.cells.Close()
+		c.cells = nil
 	}
 }
 
 func (c *shardCopy) Flush() {
+	if c.leaving {
+		c.leave()
+		return
+	}
 	if !c.follower.Restored() {
 		return
 	}
@@ -159,7 +176,7 @@ func (c *shardCopy) handOver(complete model.Epoch) {
 		complete = min(complete, c.held.crossings[0].Epoch-1)
 	}
 	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
-		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete})
+		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete, bytes: max(c.governor.savedBytes, c.governor.liveBytes)})
 	c.ready.crossings = nil
 }
 
@@ -202,6 +219,8 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 		cells.Govern(&c.governor)
 		c.throttle()
 	}
+	c.governor.savedBytes = int64(len(checkpoint.State))
+	c.governor.pool.Release(&c.governor)
 	return err
 }
 
@@ -243,6 +262,7 @@ func (c *shardCopy) Block(d model.CellDigest, records []byte) {
 	}
 }
 
-func (c *shardCopy) Checkpoint(_ model.Epoch, state []byte) {
-	c.follower.AddHashedCheckpoint(&journalpb.ShardCheckpoint{State: state, Outbox: c.outbox.save()}, c.governor.fingerprint)
+func (c *shardCopy) Checkpoint(_ model.Epoch, state shard.State) {
+	c.governor.savedBytes = int64(state.CellBytes)
+	c.follower.AddHashedCheckpoint(state.Pieces, state.Sum, c.outbox.save())
 }

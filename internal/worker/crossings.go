@@ -21,6 +21,8 @@ type crossings struct {
 	batch []crossing
 	// complete is the epoch through which the copy has handed over every crossing.
 	complete model.Epoch
+	// bytes is about how much memory the copy's cells take.
+	bytes int64
 }
 
 // sentCrossings tracks a copy's crossings until they are stamped.

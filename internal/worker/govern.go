@@ -22,17 +22,44 @@ type retryHeld struct{}
 
 // governor is the part of a copy that keeps its cells within the worker's means.
 type governor struct {
-	pool        *budget.Pool
-	fingerprint uint64
-	retrying    bool
+	pool *budget.Pool
+	// away and keep implement shard.Governor's.
+	away func(fuel int64, work, back func())
+	keep func(epoch model.Epoch) int
+
+	retrying bool
+	// errands counts the cells that are away.
+	errands int
+	// savedBytes is the size of the cells in their last checkpoint, and liveBytes in memory, if that is scarce.
+	savedBytes, liveBytes int64
 	// These cells wait for their crossings to be stamped, or to be settled.
 	unstamped, unsettled []model.CellID
 }
 
 func (g *governor) Open(id model.CellID) shard.Account { return g.pool.Open(id, g) }
-func (g *governor) Fingerprint(sum uint64)             { g.fingerprint = sum }
+func (g *governor) Away(fuel int64, work, back func()) { g.away(fuel, work, back) }
+func (g *governor) Keep(epoch model.Epoch) int         { return g.keep(epoch) }
 
 func (*governor) Start(task func(pause func())) (resume func()) { return startOnStack(task) }
+
+// startGoverning must follow the making of the follower.
+func (c *shardCopy) startGoverning(pool *budget.Pool, errands *errands) {
+	g := &c.governor
+	g.pool = pool
+	g.keep = func(epoch model.Epoch) int { return c.follower.Keep(epoch, c.orders.keeper) }
+	g.away = func(fuel int64, work, back func()) {
+		g.errands++
+		errands.run(c.env, fuel, work, func(took time.Duration) {
+			g.errands--
+			c.busy += took
+			back()
+		})
+	}
+	c.follower.MayLoad = func(bytes int64) bool {
+		c.closeCells() // those of a copy that starts again would hold on to the room that it waits for
+		return pool.Reserve(g, bytes)
+	}
+}
 
 // govern follows each run of the cells.
 func (c *shardCopy) govern() {
@@ -56,8 +83,8 @@ func (c *shardCopy) govern() {
 // review runs at each tick.
 func (c *shardCopy) review() {
 	g := &c.governor
-	if g.pool.Scarce(0) {
-		c.cells.Weigh()
+	if g.liveBytes = 0; g.pool.Scarce(0) {
+		g.liveBytes = c.cells.Weigh()
 	}
 	// Only later epochs wait, or the next one could never settle.
 	settled := c.follower.News.Settled
@@ -89,6 +116,19 @@ func (c *shardCopy) Backlog() int {
 		}
 	}
 	return max(0, c.cells.Backlog()-heldBacklog)
+}
+
+// roomFor returns what is left of the cells' share for one lane, beside the worker's others.
+func (m *Manager) roomFor(lane *servedLane) int64 {
+	room := m.pool.Share()
+	for _, other := range m.lanes {
+		for _, c := range other.copies {
+			if c != nil && other != lane {
+				room -= c.bytes
+			}
+		}
+	}
+	return max(room, 1)
 }
 
 // shed asks the grid to terminate a job. Repeats do nothing, so the input belongs to no stream.

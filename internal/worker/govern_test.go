@@ -3,8 +3,10 @@ package worker
 import (
 	"fmt"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -30,6 +32,18 @@ var longOperations = map[string]string{
 	"effects": "[book('nobody/nothing', 1, wait = False) for _ in range(5000)]",
 }
 
+// bulkOperations each allocate or copy many megabytes at once.
+var bulkOperations = map[string]string{
+	"repeat":    "emit('x', len('ab' * 5000000))",
+	"concat":    "x = 'a' * 3000000; emit('x', hash(x + x))",
+	"join":      "emit('x', hash(''.join(['x' * 100000] * 100)))",
+	"replace":   "emit('x', hash(('a' * 99999 + 'b').replace('a' * 1000, 'c' * 100000)))",
+	"array":     "emit('x', (word.stream(1000000) * 3).sum())",
+	"append":    "x = [0] * 200000; x += x; emit('x', len(x))",
+	"dict":      "emit('x', len({i: i for i in range(100000)}))",
+	"telemetry": "[emit_each('x', word.stream(100000)) for _ in range(10)]",
+}
+
 // bench runs one shard, with or without a governor, and keeps all that comes out of it.
 type bench struct {
 	*shard.Set
@@ -39,6 +53,29 @@ type bench struct {
 	replies  int
 	outputs  map[string]string
 	skipped  bool
+	sum      uint64
+	// keep is the most bytes of a checkpoint that are kept.
+	keep int
+	// away holds the errands of the cells that have left the shard, which wait until the test runs them.
+	away []errand
+}
+
+type errand struct{ work, back func() }
+
+// Run lets the cells that are away work on other goroutines meanwhile, as a worker would.
+func (b *bench) Run(fuel int64) (more bool) {
+	away := b.away
+	b.away = nil
+	var working sync.WaitGroup
+	for _, e := range away {
+		working.Go(e.work)
+	}
+	more = b.Set.Run(fuel)
+	working.Wait()
+	for _, e := range away {
+		e.back()
+	}
+	return more || len(away)+len(b.away) > 0
 }
 
 func (b *bench) Crossing(in *model.Input, _ bool) {
@@ -49,9 +86,9 @@ func (b *bench) Block(d model.CellDigest, records []byte) {
 	b.outputs[fmt.Sprint("block ", d.Cell, d.Epoch)] = string(records)
 }
 
-func (b *bench) Checkpoint(epoch model.Epoch, state []byte) {
-	if b.skipped = state == nil; !b.skipped {
-		b.outputs[fmt.Sprint("checkpoint ", epoch)] = string(state)
+func (b *bench) Checkpoint(epoch model.Epoch, state shard.State) {
+	if b.sum, b.skipped = state.Sum, state.Pieces == nil; !b.skipped {
+		b.outputs[fmt.Sprint("checkpoint ", epoch)] = string(state.Bytes())
 	}
 }
 
@@ -59,10 +96,13 @@ func cellOf(job int) model.CellID { return model.CellOf(model.JobID(job), 0, 1) 
 
 // newBench starts jobs 1, 2, ... whose main functions have those bodies. With no memory, it has no governor.
 func newBench(t *testing.T, memory int64, bodies ...string) *bench {
-	b := &bench{t: t, outputs: map[string]string{}}
+	b := &bench{t: t, outputs: map[string]string{}, keep: math.MaxInt}
 	b.Set = shard.New(new(cell.Programs), b)
 	if memory > 0 {
-		b.governor = &governor{pool: budget.New(memory, nil)}
+		b.governor = &governor{
+			pool: budget.New(memory, nil), keep: func(model.Epoch) int { return b.keep },
+			away: func(_ int64, work, back func()) { b.away = append(b.away, errand{work, back}) },
+		}
 		b.Govern(b.governor)
 		t.Cleanup(b.Close)
 	}
@@ -126,8 +166,68 @@ func TestALightCellIsAnsweredDuringALongOperation(t *testing.T) {
 	}
 }
 
+func TestALightCellIsAnsweredWhileAnotherIsAway(t *testing.T) {
+	for name, bulk := range bulkOperations {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 1<<40, bulk, echo)
+			for b.Set.Run(sliceFuel) {
+			}
+			if len(b.away) != 1 {
+				t.Fatal("the work was done on the shard's own thread")
+			}
+			b.mark(true)
+			b.ping(cellOf(1))
+			b.ping(cellOf(2))
+			if b.Set.Run(sliceFuel); b.replies != 1 {
+				t.Error("the other cell had to wait")
+			}
+			b.mark(false)
+			if b.drain(); b.Complete() != b.epoch-1 {
+				t.Errorf("complete through epoch %d of %d", b.Complete(), b.epoch)
+			}
+		})
+	}
+}
+
+func TestClosingUnwindsACellThatIsAwayWhenItComesBack(t *testing.T) {
+	b := newBench(t, 1<<40, bulkOperations["repeat"])
+	for b.Set.Run(sliceFuel) {
+	}
+	before := len(idleStacks.list)
+	b.Close()
+	b.away[0].work()
+	if b.away[0].back(); len(idleStacks.list) != before+1 {
+		t.Error("the cell's stack was not given back")
+	}
+}
+
+func TestACheckpointThatIsNotKeptIsOnlyHashed(t *testing.T) {
+	const stateBytes = 16 << 20
+	allocated := func(b *bench) uint64 {
+		var before, after runtime.MemStats
+		b.mark(true)
+		b.drain()
+		runtime.ReadMemStats(&before)
+		b.End()
+		b.drain()
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	bodies := append(slices.Repeat([]string{"kept = words(8192)"}, 128), "kept = 'x' * (8 << 20)")
+	keeper, other := newBench(t, 1<<40, bodies...), newBench(t, 1<<40, bodies...)
+	other.keep = 64 << 10
+	allocated(keeper)
+	if bytes := allocated(other); bytes > stateBytes/4 || !other.skipped {
+		t.Errorf("the copy allocated %d bytes for a state that it does not keep", bytes)
+	}
+	if keeper.skipped || keeper.sum != other.sum || len(keeper.outputs["checkpoint 2"]) < stateBytes {
+		t.Error("the copies disagree, or neither has the state")
+	}
+}
+
 func TestSuspendingAndWeighingChangeNoOutput(t *testing.T) {
 	bodies := slices.Sorted(maps.Values(longOperations))
+	bodies = append(bodies, slices.Sorted(maps.Values(bulkOperations))...)
 	plain, governed := newBench(t, 0, bodies...), newBench(t, 1<<40, bodies...)
 	for _, b := range []*bench{plain, governed} {
 		b.mark(true)
@@ -148,7 +248,7 @@ func TestSuspendingAndWeighingChangeNoOutput(t *testing.T) {
 }
 
 func TestClosingUnwindsASuspendedCell(t *testing.T) {
-	b := newBench(t, 1<<40, longOperations["mix"])
+	b := newBench(t, 1<<40, longOperations["compare"])
 	b.Run(sliceFuel)
 	before := len(idleStacks.list)
 	if b.Close(); len(idleStacks.list) != before+1 {
@@ -221,7 +321,7 @@ func TestHoardersOverrunOneAtATime(t *testing.T) {
 				t.Errorf("cells %v are left; skipped the checkpoint: %v, and with room: %v", b.Cells(), b.skipped, roomy.skipped)
 			}
 			delete(roomy.outputs, "checkpoint 2")
-			if !maps.Equal(b.outputs, roomy.outputs) || b.governor.fingerprint != roomy.governor.fingerprint {
+			if !maps.Equal(b.outputs, roomy.outputs) || b.sum != roomy.sum {
 				t.Error("a copy with room disagrees with the one without")
 			}
 		})

@@ -37,6 +37,8 @@ type Config struct {
 	// MemoryBytes is the worker's budget; 0 means no limit. Heap is as for budget.New.
 	MemoryBytes int64
 	Heap        budget.Heap
+	// Post sends a message from any goroutine. If it is nil, cells never leave their shard's thread.
+	Post func(to actor.Addr, msg any)
 }
 
 // Manager is the actor at a worker's PortMain.
@@ -46,6 +48,7 @@ type Manager struct {
 	programs  *cell.Programs
 	telemetry *telemetry.Store
 	pool      *budget.Pool
+	errands   *errands
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
@@ -70,6 +73,7 @@ type servedLane struct {
 type placedCopy struct {
 	orders orders
 	sent   sentCrossings
+	bytes  int64
 }
 
 type helloTick struct{}
@@ -86,6 +90,7 @@ func New(env actor.Env, cfg Config) *Manager {
 		programs:  new(cell.Programs),
 		telemetry: telemetry.Start(env, cfg.Disk, cfg.TelemetryBytes),
 		pool:      budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap),
+		errands:   newErrands(cfg.Post),
 	}
 }
 
@@ -97,7 +102,7 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
 	case *crossings:
 		msg.of.sent.add(m.producer, msg)
-		m.news = true
+		msg.of.bytes, m.news = msg.bytes, true
 	case helloTick:
 		m.tick()
 		if m.news {
@@ -191,10 +196,12 @@ func (m *Manager) tick() {
 }
 
 func (m *Manager) hello(lane *servedLane) {
-	hello := &meshpb.Hello{Leaving: lane.leaving}
+	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane))}
 	for shard, c := range lane.copies {
 		if c != nil {
-			hello.Running = append(hello.Running, &meshpb.Running{Shard: uint32(shard), Settled: uint64(c.sent.settle(m.producer))})
+			hello.Running = append(hello.Running, &meshpb.Running{
+				Shard: uint32(shard), Settled: uint64(c.sent.settle(m.producer)), Bytes: uint64(c.bytes),
+			})
 		}
 	}
 	lane.answered = false
@@ -256,7 +263,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		lane.copies[shard] = placed
 		id, programs, writer := lane.id, m.programs, m.telemetry.Writer()
 		m.env.Spawn(addr.Port, func(env actor.Env) actor.Actor {
-			return newShardCopy(env, id, shard, next, placed, programs, writer, m.pool)
+			return newShardCopy(env, id, shard, next, placed, programs, writer, m.pool, m.errands)
 		})
 	case placed.orders != next:
 		m.env.Send(addr, next)

@@ -61,10 +61,10 @@ func (r *rig) must(err error) {
 	}
 }
 
-func (r *rig) Crossing(in *model.Input, _ bool)       { r.crossings = append(r.crossings, *in) }
-func (r *rig) Output(o *meshpb.Output)                { r.replies[o.Tag]++ }
-func (r *rig) Block(model.CellDigest, []byte)         {}
-func (r *rig) Checkpoint(_ model.Epoch, state []byte) { r.savedBytes = len(state) }
+func (r *rig) Crossing(in *model.Input, _ bool)            { r.crossings = append(r.crossings, *in) }
+func (r *rig) Output(o *meshpb.Output)                     { r.replies[o.Tag]++ }
+func (r *rig) Block(model.CellDigest, []byte)              {}
+func (r *rig) Checkpoint(_ model.Epoch, state shard.State) { r.savedBytes = state.CellBytes }
 
 func (r *rig) control(source uint64, c *journalpb.Control) {
 	body, err := proto.Marshal(c)

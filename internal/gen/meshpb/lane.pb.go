@@ -741,7 +741,9 @@ type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Running []*Running             `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty"`
 	// The worker wants its shards moved elsewhere.
-	Leaving       bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The memory that the worker has for this lane's cells; 0 if it has no limit.
+	RoomBytes     uint64 `protobuf:"varint,3,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,11 +792,20 @@ func (x *Hello) GetLeaving() bool {
 	return false
 }
 
+func (x *Hello) GetRoomBytes() uint64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
+}
+
 type Running struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Every crossing that the copy sent through this epoch has been stamped.
-	Settled       uint64 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled uint64 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	// About how much memory the copy's cells take; 0 until it has loaded them.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +850,13 @@ func (x *Running) GetShard() uint32 {
 func (x *Running) GetSettled() uint64 {
 	if x != nil {
 		return x.Settled
+	}
+	return 0
+}
+
+func (x *Running) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
 	}
 	return 0
 }
@@ -1284,13 +1302,16 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"U\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"t\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
-	"\aleaving\x18\x02 \x01(\bR\aleaving\"9\n" +
+	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\x03 \x01(\x04R\troomBytes\"O\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\asettled\x18\x02 \x01(\x04R\asettled\"V\n" +
+	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"V\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"v\n" +

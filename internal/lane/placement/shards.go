@@ -17,6 +17,8 @@ const (
 	// A shard that is not idle moves only after the gap has lasted patience ticks, and
 	// one at a time: a move replays part of the lane, which an overloaded cluster can ill afford.
 	patience = 50
+	// Only the keeper may hold the checkpoint that it is uploading, so a move waits this many ticks for that.
+	uploadPatience = 200
 )
 
 // Shard is what placement needs to know of one shard.
@@ -25,6 +27,8 @@ type Shard struct {
 	Copies int
 	// Millicores is what one copy uses.
 	Millicores int
+	// Uploading says that its latest checkpoint is not yet in the lane.
+	Uploading bool
 	// CaughtUp reports whether a worker's copy has reached the present.
 	CaughtUp func(model.NodeID) bool
 }
@@ -37,7 +41,11 @@ type Lane struct {
 	retiring [model.ShardsPerLane]model.NodeID
 	// outvoted is the worker whose copy of a shard last diverged, or 0.
 	outvoted [model.ShardsPerLane]model.NodeID
-	members  []*member
+	// waited counts the ticks for which a finished move has waited for an upload.
+	waited [model.ShardsPerLane]int
+	// bytes is the memory that one copy of a shard takes.
+	bytes   [model.ShardsPerLane]int64
+	members []*member
 	// uneven counts the ticks for which some busy shard has been worth moving.
 	uneven int
 }
@@ -47,6 +55,7 @@ type member struct {
 	leaving bool
 	silent  int
 	load    int
+	memory
 }
 
 // Hello notes that a worker is alive. A new one keeps what it already runs. If that makes three
@@ -86,19 +95,20 @@ func (l *Lane) remove(shard int, node model.NodeID) {
 	}
 	// Lists are never changed in place, since readers may hold them.
 	l.Workers[shard] = slices.DeleteFunc(slices.Clone(l.Workers[shard]), func(n model.NodeID) bool { return n == node })
-	l.retiring[shard] = 0
+	l.retiring[shard], l.waited[shard] = 0, 0
 }
 
 func (l *Lane) add(shard int, to *member, weight int) {
 	l.Workers[shard] = append(slices.Clip(l.Workers[shard]), to.node)
 	to.load += weight
+	to.used += l.bytes[shard]
 }
 
 // Tick drops workers that have been silent for limit ticks, fills gaps, and moves load.
 func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
 		m.silent++
-		m.load = 0
+		m.load, m.used = 0, 0
 		if m.silent <= limit {
 			return false
 		}
@@ -111,7 +121,8 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		l.finishMove(shard, &shards[shard])
 		for _, node := range l.Workers[shard] {
 			if node != l.retiring[shard] {
-				l.member(node).load += shards[shard].weight()
+				m := l.member(node)
+				m.load, m.used = m.load+shards[shard].weight(), m.used+l.bytes[shard]
 			}
 		}
 	}
@@ -131,6 +142,9 @@ func (s *Shard) weight() int { return baseMillicores + s.Millicores }
 
 func (s *Shard) idle() bool { return s.Millicores < baseMillicores/2 }
 
+// cheap reports whether a shard can be moved at any time, and along with others.
+func (l *Lane) cheap(shard int, s *Shard) bool { return s.idle() && l.bytes[shard] < bulkyBytes }
+
 func (l *Lane) finishMove(shard int, s *Shard) {
 	workers := l.Workers[shard]
 	if len(workers) <= s.Copies {
@@ -139,9 +153,14 @@ func (l *Lane) finishMove(shard int, s *Shard) {
 	if l.retiring[shard] == 0 {
 		l.retiring[shard] = workers[len(workers)-1]
 	}
-	if !slices.ContainsFunc(workers, func(n model.NodeID) bool { return n != l.retiring[shard] && !s.CaughtUp(n) }) {
-		l.remove(shard, l.retiring[shard])
+	if slices.ContainsFunc(workers, func(n model.NodeID) bool { return n != l.retiring[shard] && !s.CaughtUp(n) }) {
+		return
 	}
+	if l.retiring[shard] == workers[0] && s.Uploading && l.bytes[shard] > smallBytes && l.waited[shard] < uploadPatience {
+		l.waited[shard]++
+		return
+	}
+	l.remove(shard, l.retiring[shard])
 }
 
 // lightest returns the best worker for another copy of a shard, or nil.
@@ -150,7 +169,7 @@ func (l *Lane) lightest(shard int) *member {
 	var best *member
 	bestCost := 0
 	for _, m := range l.members {
-		cost := m.load
+		cost := m.load + m.crowdingCost(l.bytes[shard])
 		if m.leaving || m.node == l.outvoted[shard] {
 			cost += lastResort
 		}
@@ -164,7 +183,7 @@ func (l *Lane) lightest(shard int) *member {
 func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 	moving, wanted := false, false
 	for shard := range shards {
-		moving = moving || len(l.Workers[shard]) > 2 && !shards[shard].idle()
+		moving = moving || len(l.Workers[shard]) > 2 && !l.cheap(shard, &shards[shard])
 	}
 	for shard := range shards {
 		s := &shards[shard]
@@ -172,11 +191,13 @@ func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 		if from == nil {
 			continue
 		}
-		wanted = wanted || !s.idle()
-		if s.idle() || !moving && (from.leaving || l.uneven >= patience) {
+		cheap := l.cheap(shard, s)
+		wanted = wanted || !cheap
+		if cheap || !moving && (from.leaving || l.uneven >= patience) {
 			l.add(shard, to, s.weight())
 			l.retiring[shard], from.load = from.node, from.load-s.weight()
-			moving = moving || !s.idle()
+			from.used -= l.bytes[shard]
+			moving = moving || !cheap
 		}
 	}
 	if l.uneven++; !wanted {
@@ -192,6 +213,12 @@ func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
 	}
 	for _, node := range l.Workers[shard] {
 		from = l.member(node)
+		if !from.leaving && to.crowdingCost(l.bytes[shard]) > 0 {
+			continue
+		}
+		if from.relievedOf(l.bytes[shard]) {
+			return from, to
+		}
 		// An idle shard moves only to even out the counts. If its state is large, the move itself is load
 		// that would set off the next, and a copy that never stays never finishes uploading a checkpoint.
 		if s.idle() && !from.leaving && l.count(node) <= l.count(to.node)+1 {

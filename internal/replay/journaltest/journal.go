@@ -211,7 +211,7 @@ func (j *Journal) runGrid(seal model.Seal) (decisions []model.Input) {
 		control.shards[0].Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)
 	}
 	if seal.Checkpoint {
-		control.shards[0].Checkpoint(seal.Epoch, j.Grid.Save())
+		control.shards[0].Checkpoint(seal.Epoch, shard.State{Pieces: [][]byte{j.Grid.Save()}})
 	}
 	for _, job := range outcome.Jobs {
 		j.Jobs[model.JobID(job.Id)] = job
@@ -321,6 +321,6 @@ func (s *liveShard) Block(digest model.CellDigest, records []byte) {
 	s.journal.Blocks[digest] = slices.Clone(records)
 }
 
-func (s *liveShard) Checkpoint(epoch model.Epoch, state []byte) {
-	s.checkpoints[epoch] = &journalpb.ShardCheckpoint{State: state}
+func (s *liveShard) Checkpoint(epoch model.Epoch, state shard.State) {
+	s.checkpoints[epoch] = &journalpb.ShardCheckpoint{State: state.Bytes()}
 }

@@ -50,6 +50,9 @@ type Pool struct {
 	accounts []*Account
 	doomed   []*Account
 	total    int64
+	// reserved is the sum of loading, which is what each owner has set aside for a checkpoint.
+	reserved int64
+	loading  map[any]int64
 	// judged is the total when the doomed were last picked.
 	judged int64
 	// runner is the one doomed cell that may grow.
@@ -60,7 +63,9 @@ type Pool struct {
 
 // New returns the pool of a worker with that much memory. Cells are weighed
 // only while the heap is large. If it is nil, they always are, and their sizes alone decide.
-func New(memory int64, heap Heap) *Pool { return &Pool{share: memory / shareOf, heap: heap} }
+func New(memory int64, heap Heap) *Pool {
+	return &Pool{share: memory / shareOf, heap: heap, loading: map[any]int64{}}
+}
 
 // Share returns what the cells may hold together.
 func (p *Pool) Share() int64 { return p.share }

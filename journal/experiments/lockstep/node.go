@@ -34,9 +34,9 @@ type node struct {
 	replies   []int64
 }
 
-func (n *node) Output(out *meshpb.Output)      { n.replies = append(n.replies, out.Tag) }
-func (n *node) Block(model.CellDigest, []byte) {}
-func (n *node) Checkpoint(model.Epoch, []byte) {}
+func (n *node) Output(out *meshpb.Output)           { n.replies = append(n.replies, out.Tag) }
+func (n *node) Block(model.CellDigest, []byte)      {}
+func (n *node) Checkpoint(model.Epoch, shard.State) {}
 
 func (n *node) Crossing(in *model.Input, _ bool) {
 	sent := *in

@@ -1,0 +1,78 @@
+package vm
+
+import (
+	"slices"
+	"unsafe"
+)
+
+// Go cannot interrupt one copy of memory, and a collection that starts meanwhile stops every
+// other goroutine until it ends. Into fresh pages that takes most of a millisecond for each
+// megabyte. So whatever a program can make large is copied through these functions, in strides.
+
+const strideBytes = 128 << 10
+
+func bytesOf[T any](n int) int64 {
+	var element T
+	return int64(n) * int64(unsafe.Sizeof(element))
+}
+
+// copyBulk is copy for slices that do not overlap.
+func copyBulk[T any](dst, src []T) int {
+	n, stride := min(len(dst), len(src)), int(strideBytes/bytesOf[T](1))
+	if n <= stride {
+		return copy(dst, src)
+	}
+	for done := 0; done < n; {
+		done += copyStride(dst[done:min(done+stride, n)], src[done:])
+	}
+	return n
+}
+
+// copyStride is never inlined, because entering a function is where Go interrupts.
+//
+//go:noinline
+func copyStride[T any](dst, src []T) int { return copy(dst, src) }
+
+// Grow is slices.Grow for memory that a program can make large. It may call Config.Long.
+func Grow[T any](m *Machine, s []T, n int) []T {
+	if n <= cap(s)-len(s) {
+		return s
+	}
+	size := max(len(s)+n, len(s)+len(s)/4)
+	if bytesOf[T](size) < largeBytes {
+		return slices.Grow(s, n)
+	}
+	m.announce(bytesOf[T](size) / bytesPerFuel)
+	grown := make([]T, len(s), size)
+	copyBulk(grown, s)
+	return grown
+}
+
+// appendBulk is append, by way of Grow.
+func appendBulk[T any](m *Machine, s []T, more ...T) []T {
+	if len(more) == 1 && len(s) < cap(s) {
+		return append(s, more[0])
+	}
+	s = Grow(m, s, len(more))
+	return s[:len(s)+copyBulk(s[len(s):cap(s)], more)]
+}
+
+// bytesIn returns the bytes of s, which must only be read.
+func bytesIn(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
+
+// ownedText returns b as a string. Nothing may change b afterwards.
+func ownedText(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// concatText returns the bytes of a and then b, as a string of its own.
+func concatText(a, b []byte) string {
+	joined := make([]byte, len(a)+len(b))
+	copyBulk(joined[copyBulk(joined, a):], b)
+	return ownedText(joined)
+}
+
+// fillBulk fills dst with copies of a pattern whose length divides its own.
+func fillBulk[T any](dst, pattern []T) {
+	for done := copyBulk(dst, pattern); done < len(dst); {
+		done += copyBulk(dst[done:], dst[:done])
+	}
+}

@@ -207,11 +207,8 @@ func addElements(kind Kind, x, y uint64) uint64 {
 func (m *Machine) sumArray(v Value) Value {
 	kind, total := v.Kind(), uint64(0)
 	if kind == KindWords {
-		m.charge(int64(v.Len()) / 2)
-		for _, w := range v.array() {
-			total += w
-		}
-		return Int(int64(total))
+		m.charge(int64(v.Len()) / wordsPerFuel)
+		return Int(int64(sumWords(v.array())))
 	}
 	m.chargeEach(v.Len(), 3)
 	for _, bits := range v.array() {

@@ -85,18 +85,7 @@ const (
 )
 
 // holds interprets the sign of a three-way comparison.
-func holds(r relation, sign int) bool {
-	const masks = 0b011_100_110_001_101_010 // for each relation: greater, equal, less
-	return masks>>(3*uint(r)+uint(sign+1))&1 != 0
-}
-
-// jumpsOn says whether a comparing jump is taken, given such a sign.
-func jumpsOn(op opcode, sign int) bool {
-	if op >= opJumpUnless {
-		return !holds(op-opJumpUnless, sign)
-	}
-	return holds(op-opJumpWhen, sign)
-}
+func holds(r relation, sign int) bool { return signsOf(r)&(signLess<<(sign+1)) != 0 }
 
 // operand says how the validator checks one field of an instruction.
 type operand uint8
@@ -170,7 +159,6 @@ type callSite struct {
 	private bool // see findPrivate
 
 	// Set by link, if there are operands.
-	wordOp  opcode       // the builtin's, if it is given two arguments
 	builtin *builtin     // what the target means as a constant
 	methods *methodTable // what it means as a name
 }
@@ -210,9 +198,11 @@ type proto struct {
 	places          []place // one for each instruction
 
 	// Set by link.
-	program *Program
-	index   int
-	arity   int // the number of arguments that need no binding, or -1
+	program   *Program
+	constants []Value // the program's
+	quick     []quick // see quicken
+	index     int
+	arity     int // the number of arguments that need no binding, or -1
 }
 
 // capture is a free variable: a register of the enclosing function or, if

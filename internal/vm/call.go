@@ -79,12 +79,25 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	m.forgetCall()
 }
 
-// callPlain calls a builtin with a site's operands, unless it must run in steps.
-func (m *Machine) callPlain(b *builtin, site *callSite, result *Value, regs, constants []Value) (called bool) {
-	c := &m.call
-	args := m.operands[:len(site.operands)-1]
-	for i, operand := range site.operands[1:] {
-		args[i] = read(regs, constants, operand)
+// callPlain makes a call if it is one of a builtin with a site's operands, and needs no steps.
+func (m *Machine) callPlain(in *instruction, p *proto, regs []Value) (called bool) {
+	s, site := m.Scratch, &p.program.sites[in.c]
+	c, b := &s.call, site.builtin
+	if in.op == opCallMethod {
+		if b = nil; site.methods != nil {
+			c.receiver = read(regs, p.constants, site.operands[0])
+			b = site.methods[c.receiver.Kind()]
+		}
+	} else if b != nil && b.fn == nil {
+		b = m.hostFuncs[b.hostIndex]
+	}
+	if b == nil || !b.takes(site.positional) {
+		return false
+	}
+	operands := site.operands[1:]
+	args := s.operands[:len(operands)]
+	for i, operand := range operands {
+		args[i] = read(regs, p.constants, operand)
 	}
 	c.callee, c.args, c.fresh = b, args, site.fresh
 	if b.stepwise != nil && b.needsSteps(c) {
@@ -95,8 +108,7 @@ func (m *Machine) callPlain(b *builtin, site *callSite, result *Value, regs, con
 	if site.fresh|site.peeked != 0 {
 		m.endLoans(site, regs)
 	}
-	m.storeResult(site, result, v)
-	m.settle()
+	m.storeResult(site, &regs[in.a], v)
 	return true
 }
 

@@ -75,6 +75,8 @@ func BenchmarkAgainstStarlarkGo(b *testing.B) {
 		{"floats", "def main():\n  x = 1.0\n  for i in range(200000): x = x * 0.5 + 1.0 / x"},
 		{"calls", "def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)\ndef main(): fib(24)"},
 		{"dicts", "def main():\n  d = {}\n  for i in range(50000):\n    k = 'k%d' % (i % 500)\n    d[k] = d.get(k, 0) + 1"},
+		{"lists", "def main():\n  a = [j * 0.5 for j in range(1000)]\n  for _ in range(100):\n    best = -1.0\n    for i in range(len(a)):\n      v = -a[i] * 2\n      if v > best: best = v\n    for v in a: best += v"},
+		{"strings", "def main():\n  n = 0\n  for i in range(20000):\n    for bit in ('0110' + str(i % 2)).elems():\n      n += 1 if bit == '1' else 0"},
 	} {
 		b.Run(c.name+"/vm", func(b *testing.B) {
 			for b.Loop() {

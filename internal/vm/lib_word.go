@@ -72,16 +72,8 @@ func builtinMix(m *Machine, c *Call) Value {
 // wordOp applies any binary operator but opDiv.
 func wordOp(op opcode, x, y uint64) uint64 {
 	switch op {
-	case opAdd:
-		return x + y
-	case opSub:
-		return x - y
-	case opMul:
-		return x * y
-	case opShl:
-		return x << y
-	case opShr:
-		return x >> y
+	case opAnd, opOr, opXor:
+		return bitwise(op, x, y)
 	case opFloorDiv, opMod:
 		if y == 0 {
 			panic(errZeroDivision())
@@ -91,7 +83,29 @@ func wordOp(op opcode, x, y uint64) uint64 {
 		}
 		return x / y
 	}
-	return bitwise(op, x, y)
+	return wrappingOp(op, x, y)
+}
+
+// wrappingOp applies an operator that cannot fail on words, though it can on ints.
+func wrappingOp(op opcode, x, y uint64) uint64 {
+	switch op {
+	case opAdd:
+		return x + y
+	case opSub:
+		return x - y
+	case opMul:
+		return x * y
+	case opShl:
+		return x << y
+	}
+	return x >> y
+}
+
+func sumWords(words []uint64) (total uint64) {
+	for _, w := range words {
+		total += w
+	}
+	return total
 }
 
 func wordFunctions() []definition {

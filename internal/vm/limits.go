@@ -26,11 +26,13 @@ const (
 	// its Config sets another.
 	DefaultMemoryLimit = 256 << 20
 
-	maxMemoryLimit = 16 << 30
-	maxRegisters   = 1 << 16 // per function
-	maxScopes      = 20      // functions and comprehensions inside each other
-	maxParams      = 255
-	maxProbes      = 256 // honest keys need more with probability below 1e-20
+	maxMemoryLimit  = 16 << 30
+	maxRegisters    = 1 << 16             // per function
+	maxInstructions = 16 * MaxSourceBytes // per function
+	maxLiterals     = MaxSourceBytes
+	maxScopes       = 20 // functions and comprehensions inside each other
+	maxParams       = 255
+	maxProbes       = 256 // honest keys need more with probability below 1e-20
 )
 
 // Logical sizes in bytes. They follow the real layout on 64-bit machines.
@@ -46,9 +48,10 @@ const (
 // Fuel prices, where one fuel is about a nanosecond. BenchmarkFuel compares
 // them with real time.
 const (
-	fuelInstruction = 3
-	fuelSlowPath    = 15 // an instruction that leaves the interpreter's inner loop
-	fuelCall        = 15 // entering a function or a builtin
+	fuelInstruction = 2
+	fuelDivide      = 3  // on top of that
+	fuelSlowPath    = 10 // an instruction that leaves the interpreter's inner loop
+	fuelCall        = 10 // entering a function or a builtin
 	fuelObject      = 40 // one allocation, before its bytes
 	fuelVisit       = 12 // one value in a traversal
 	fuelProbe       = 6
@@ -56,4 +59,5 @@ const (
 	fuelError       = 3000
 	fuelFloatText   = 150
 	bytesPerFuel    = 2 // allocating, copying, comparing or hashing
+	wordsPerFuel    = 2 // adding up
 )

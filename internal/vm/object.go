@@ -142,6 +142,9 @@ func arrayBytes(n int) int64 { return valueBytes + product(n, 8) }
 func (v Value) arrayLen() int   { return int(v.n & lengthMask) }
 func (v Value) array() []uint64 { return unsafe.Slice((*uint64)(v.p), 1+v.n&lengthMask)[1:] }
 
+// word returns an element of an array, whose length the caller has checked.
+func (v Value) word(i uint64) *uint64 { return (*uint64)(unsafe.Add(v.p, 8*(1+i))) }
+
 // withElems allocates a T and n values, together when n is small.
 func withElems[T any](n int) (*T, []Value) {
 	switch {
@@ -236,12 +239,35 @@ func NewShape(fields ...string) *Shape {
 // fewFields is the most that are searched one by one.
 const fewFields = 16
 
-// fieldKey packs a name's length and its first seven bytes into a word.
+// keyedBytes is the length of the longest name that its key tells from all others.
+const keyedBytes = 7
+
+// fieldKey packs a name's length and its first bytes into a word.
 func fieldKey(name string) uint64 {
 	var packed [8]byte
 	packed[0] = byte(len(name))
 	copy(packed[1:], name)
 	return binary.LittleEndian.Uint64(packed[:])
+}
+
+// findKey returns the position of the first field with that key, or -1, as it does if there are many fields.
+func (s *Shape) findKey(key uint64) int {
+	for i, k := range s.keys {
+		if k == key {
+			return i
+		}
+	}
+	return -1
+}
+
+// sameName compares two names that have the same key, without a call.
+func sameName(a, b string) bool {
+	for i := keyedBytes; i < len(a) && i < len(b); i++ {
+		if a[i] != b[i] {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Shape) structBytes() int64 { return objectBytes + s.bytes + int64(len(s.names))*valueBytes }

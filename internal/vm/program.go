@@ -21,7 +21,6 @@ type Program struct {
 
 	// Set by link.
 	constants []Value        // one for each literal
-	fieldKeys []uint64       // for each name
 	methods   []*methodTable // for each name, nil if no type has such a method
 	hostFuncs []*builtin     // stand-ins, which each machine binds by name
 	checksum  uint64         // ties a saved machine to its program
@@ -74,7 +73,6 @@ func (p *Program) link() error {
 	}
 	for _, name := range p.names {
 		p.methods = append(p.methods, methodTables[name])
-		p.fieldKeys = append(p.fieldKeys, fieldKey(name))
 	}
 	for i := range p.sites {
 		site := &p.sites[i]
@@ -83,20 +81,18 @@ func (p *Program) link() error {
 		}
 		if site.target < len(p.constants) && p.constants[site.target].Kind() == KindBuiltin {
 			site.builtin = p.constants[site.target].builtin()
-			if site.positional == 2 {
-				site.wordOp = site.builtin.wordOp
-			}
 		}
 		if site.target < len(p.methods) {
 			site.methods = p.methods[site.target]
 		}
 	}
 	for i, f := range p.protos {
-		f.program, f.index, f.arity = p, i, f.params
+		f.program, f.constants, f.index, f.arity = p, p.constants, i, f.params
 		if f.varargs || f.kwargs || f.keywordOnly > 0 {
 			f.arity = -1
 		}
 		p.findPrivate(f)
+		f.quick = quicken(f)
 	}
 	p.checksum = xxhash.Sum64(p.Encode())
 	return nil
@@ -200,6 +196,9 @@ func (p *Program) validate() error {
 	if len(p.protos) == 0 || len(p.protos[0].captures) > 0 || p.protos[0].params > 0 {
 		return errors.New("no valid top level")
 	}
+	if len(p.literals) > maxLiterals {
+		return errors.New("too many constants")
+	}
 	made := make([]bool, len(p.protos))
 	for _, f := range p.protos {
 		if f.keywordOnly > f.params || f.defaults != 0 && f.defaults != f.params ||
@@ -208,6 +207,9 @@ func (p *Program) validate() error {
 		}
 		if len(f.code) == 0 || f.code[len(f.code)-1].op != opReturn {
 			return fmt.Errorf("function %q does not end with a return", f.name)
+		}
+		if len(f.code) > maxInstructions {
+			return fmt.Errorf("function %q is too long", f.name)
 		}
 		for pc, in := range f.code {
 			if !p.validInstruction(f, in, made) {

@@ -102,7 +102,7 @@ func (m *Machine) freeStruct(v Value) {
 // share notes that v may gain references that the VM does not follow.
 func share(v Value) {
 	if v.isArray() {
-		*v.header() &^= soleBit
+		*(*header)(v.p) &^= soleBit
 	}
 }
 

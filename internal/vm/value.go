@@ -148,13 +148,10 @@ func (v Value) AsInt() (int64, bool) {
 
 // AsFloat returns the value of a float or an int.
 func (v Value) AsFloat() (float64, bool) {
-	switch {
-	case v.isFloat():
-		return v.float(), true
-	case v.isInt():
-		return float64(v.int()), true
+	if !v.isNumber() {
+		return 0, false
 	}
-	return 0, false
+	return v.number(), true
 }
 
 // AsString returns the contents of a string.
@@ -249,13 +246,58 @@ func (v Value) isInt() bool    { return v.p == unsafe.Pointer(&intMarker) }
 func (v Value) isFloat() bool  { return v.p == unsafe.Pointer(&floatMarker) }
 func (v Value) isNumber() bool { return v.isInt() || v.isFloat() }
 func (v Value) isArray() bool {
-	return Kind(v.n>>kindShift)-KindInts <= KindWords-KindInts && !v.isNumber()
+	return v.tag()-KindInts <= KindWords-KindInts && !v.isNumber()
 }
 func (v Value) isText() bool   { k := v.Kind(); return k == KindString || k == KindBytes }
 func (v Value) int() int64     { return int64(v.n) }
 func (v Value) float() float64 { return math.Float64frombits(v.n) }
 
-func (v Value) isShortString() bool { return v.Kind() == KindString && v.n&lengthMask <= shortString }
+// tag is the kind of a value that is not a number.
+func (v Value) tag() Kind { return Kind(v.n >> kindShift) }
+
+// is tests for a kind that is not a number.
+func (v Value) is(kind Kind) bool { return v.tag() == kind && !v.isNumber() }
+
+// isSequence reports whether v is a list or a tuple.
+func (v Value) isSequence() bool { return v.tag()-KindList <= KindTuple-KindList && !v.isNumber() }
+
+func (v Value) isShortString() bool {
+	return v.n-uint64(KindString)<<kindShift <= shortString && !v.isNumber()
+}
+
+// number returns an int or a float as a float.
+func (v Value) number() float64 {
+	if v.isInt() {
+		return float64(v.int())
+	}
+	return v.float()
+}
+
+// plainTruth is Truth, if that needs no look at an object.
+func (v Value) plainTruth() (truth, ok bool) {
+	const kinds = 1<<KindAbsent | 1<<KindNone | 1<<KindBool | 1<<KindString | 1<<KindBytes | 1<<KindInts | 1<<KindFloats | 1<<KindWords
+	if v.isInt() {
+		return v.n != 0, true
+	}
+	return v.n&lengthMask != 0, uint32(kinds)>>(v.tag()&31)&1 != 0 && !v.isFloat()
+}
+
+// signOfShort compares two short strings.
+func signOfShort(x, y Value) signSet {
+	a, b := x.n, y.n // which differ only in their lengths
+	for i := range min(a, b) & lengthMask {
+		if p, q := *(*byte)(unsafe.Add(x.p, i)), *(*byte)(unsafe.Add(y.p, i)); p != q {
+			a, b = uint64(p), uint64(q)
+			break
+		}
+	}
+	if a == b {
+		return signEqual
+	} else if a < b {
+		return signLess
+	}
+	return signGreater
+}
 
 // or returns fallback in place of an absent value.
 func (v Value) or(fallback Value) Value {

@@ -1,0 +1,352 @@
+package vm
+
+import "math"
+
+// maxQuickSum is the longest array that the inner loop adds up.
+const maxQuickSum = 1 << 12
+
+// runQuick is the inner loop, which stays in one frame and executes the common cases,
+// starting after the given instruction. It returns the last one that it fetched and paid
+// for, the fuel that is left, and whether that instruction has yet to be executed.
+//
+// It must call nothing that is not inlined. Go has no registers that survive a call,
+// so a single one would make every instruction save the loop's variables.
+func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *quick, _ int64, stopped bool) {
+	for left > 0 {
+		in = in.plus(quickSize)
+		left -= int64(in.fuel)
+		switch in.op {
+		case quickMove:
+			*w.register(in.a) = w.value(in.b)
+			continue
+		case quickCheck:
+			if !w.register(in.a).IsAbsent() {
+				continue
+			}
+		case quickGetGlobal:
+			if v := m.globals[in.b]; !v.IsAbsent() {
+				*w.register(in.a) = v
+				continue
+			}
+		case quickGetCell:
+			if v := *w.register(in.b); v.is(kindCell) && !v.seq().elems[0].IsAbsent() {
+				*w.register(in.a) = v.seq().elems[0]
+				continue
+			}
+		case quickSetCell:
+			if v := *w.register(in.a); v.is(kindCell) && !v.seq().frozen() {
+				v.seq().elems[0] = w.value(in.b)
+				continue
+			}
+		case quickGetFree:
+			if v := fn.elems[fn.proto.defaults+int(in.b)]; v.is(kindCell) && !v.seq().elems[0].IsAbsent() {
+				*w.register(in.a) = v.seq().elems[0]
+				continue
+			}
+
+		case quickAddK:
+			if x := *w.register(in.b); x.isInt() {
+				if sum, ok := addInts(x.int(), int64(in.k)); ok {
+					*w.register(in.a) = Int(sum)
+					continue
+				}
+			} else if x.isFloat() {
+				*w.register(in.a) = Float(x.float() + float64(int64(in.k)))
+				continue
+			}
+		case quickAdd:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
+				if sum, ok := addInts(x.int(), y.int()); ok {
+					*w.register(in.a) = Int(sum)
+					continue
+				}
+			} else if x.isNumber() && y.isNumber() {
+				*w.register(in.a) = Float(x.number() + y.number())
+				continue
+			}
+		case quickSub:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
+				if difference, ok := subInts(x.int(), y.int()); ok {
+					*w.register(in.a) = Int(difference)
+					continue
+				}
+			} else if x.isNumber() && y.isNumber() {
+				*w.register(in.a) = Float(x.number() - y.number())
+				continue
+			}
+		case quickMul:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
+				if result, ok := mulInts(x.int(), y.int()); ok {
+					*w.register(in.a) = Int(result)
+					continue
+				}
+			} else if x.isNumber() && y.isNumber() {
+				*w.register(in.a) = Float(float64(x.number() * y.number()))
+				continue
+			}
+		case quickDiv:
+			if x, y := w.value(in.b), w.value(in.c); x.isNumber() && y.isNumber() && y.number() != 0 {
+				*w.register(in.a) = Float(x.number() / y.number())
+				continue
+			}
+		case quickFloorDiv:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && x.int() >= 0 && y.int() > 0 {
+				*w.register(in.a) = Int(int64(x.n / y.n))
+				continue
+			}
+		case quickMod:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && x.int() >= 0 && y.int() > 0 {
+				*w.register(in.a) = Int(int64(x.n % y.n))
+				continue
+			}
+		case quickAnd:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
+				*w.register(in.a) = Int(x.int() & y.int())
+				continue
+			}
+		case quickOr:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
+				*w.register(in.a) = Int(x.int() | y.int())
+				continue
+			}
+		case quickXor:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
+				*w.register(in.a) = Int(x.int() ^ y.int())
+				continue
+			}
+		case quickShl:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && y.n < 64 && x.int()<<y.n>>y.n == x.int() {
+				*w.register(in.a) = Int(x.int() << y.n)
+				continue
+			}
+		case quickShr:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && y.n < 64 {
+				*w.register(in.a) = Int(x.int() >> y.n)
+				continue
+			}
+		case quickNeg:
+			if x := w.value(in.b); x.isFloat() {
+				*w.register(in.a) = Float(-x.float())
+				continue
+			} else if x.isInt() && x.int() != math.MinInt64 {
+				*w.register(in.a) = Int(-x.int())
+				continue
+			}
+
+		case quickNot:
+			if truth, ok := w.value(in.b).plainTruth(); ok {
+				*w.register(in.a) = Bool(!truth)
+				continue
+			}
+		case quickJump:
+			in = in.plus(in.a)
+			continue
+		case quickJumpIf:
+			if truth, ok := w.value(in.b).plainTruth(); ok {
+				if truth {
+					in = in.plus(in.a)
+				}
+				continue
+			}
+		case quickJumpIfNot:
+			if truth, ok := w.value(in.b).plainTruth(); ok {
+				if !truth {
+					in = in.plus(in.a)
+				}
+				continue
+			}
+		case quickJumpEqK:
+			if x := *w.register(in.b); x.isInt() {
+				if x.n == in.k {
+					in = in.plus(in.a)
+				}
+				continue
+			}
+		case quickJumpNeK:
+			if x := *w.register(in.b); x.isInt() {
+				if x.n != in.k {
+					in = in.plus(in.a)
+				}
+				continue
+			}
+		case quickCompare, quickJumpCompare:
+			var sign signSet
+			switch x, y := w.value(in.b), w.value(in.c); {
+			case x.isInt() && y.isInt():
+				sign = signOf(x.int(), y.int())
+			case x.isFloat() && y.isFloat():
+				sign = signOf(x.float(), y.float())
+			case x.isShortString() && y.isShortString():
+				left -= fuelProbe + int64(x.n&lengthMask)/bytesPerFuel
+				sign = signOfShort(x, y)
+			case in.signs.isEquality() && (x == None || y == None):
+				sign = signLess << count(x == y)
+			}
+			if sign == 0 {
+				break
+			}
+			if holds := in.signs&sign != 0; in.op == quickCompare {
+				*w.register(in.a) = Bool(holds)
+			} else if holds {
+				in = in.plus(in.a)
+			}
+			continue
+
+		case quickNext:
+			over, at := *w.register(in.b), w.register(in.b+valueSize)
+			switch i := uint64(uint32(at.n)); {
+			case !at.isInt():
+			case over.is(KindRange):
+				if s := over.span(); at.int() < s.count {
+					at.n++
+					*w.register(in.c) = Int(s.at(at.int() - 1))
+					in = in.plus(in.a)
+				}
+				continue
+			case over.is(KindTuple) || over.is(KindList) && at.n>>32 == uint64(len(over.seq().elems)):
+				if elems := over.seq().elems; i < uint64(len(elems)) {
+					at.n++
+					*w.register(in.c) = elems[i]
+					in = in.plus(in.a)
+				}
+				continue
+			case over.isArray():
+				if i < uint64(over.arrayLen()) {
+					at.n++
+					*w.register(in.c) = element(over.tag(), *over.word(i))
+					in = in.plus(in.a)
+				}
+				continue
+			}
+		case quickIndexK:
+			if x := *w.register(in.b); x.isArray() && in.k < uint64(x.arrayLen()) {
+				*w.register(in.a) = element(x.tag(), *x.word(in.k))
+				continue
+			} else if x.isSequence() && in.k < uint64(len(x.seq().elems)) {
+				*w.register(in.a) = x.seq().elems[in.k]
+				continue
+			}
+		case quickIndex:
+			switch x, i := w.value(in.b), w.value(in.c); {
+			case !i.isInt():
+			case x.isSequence() && i.n < uint64(len(x.seq().elems)):
+				*w.register(in.a) = x.seq().elems[i.n]
+				continue
+			case x.isArray() && i.n < uint64(x.arrayLen()):
+				*w.register(in.a) = element(x.tag(), *x.word(i.n))
+				continue
+			}
+		case quickSetIndex:
+			switch x, i, v := w.value(in.a), w.value(in.b), w.value(in.c); {
+			case !i.isInt():
+			case x.isArray() && i.n < uint64(x.arrayLen()) && v.p == element(x.tag(), 0).p && !(*header)(x.p).frozen():
+				*x.word(i.n) = v.n
+				continue
+			case x.is(KindList) && i.n < uint64(len(x.seq().elems)) && !x.seq().frozen():
+				x.seq().elems[i.n] = v
+				continue
+			}
+		case quickAttr, quickPeek:
+			if x := w.value(in.b); x.is(KindStruct) {
+				shape := x.record().shape
+				if i := shape.findKey(in.k); i >= 0 && (byte(in.k) <= keyedBytes || sameName(shape.names[i], fn.proto.program.names[in.c])) {
+					v := x.record().elems[i]
+					if *w.register(in.a) = v; in.op == quickAttr {
+						share(v)
+					}
+					continue
+				}
+			}
+
+		case quickLen:
+			if x := w.value(in.b); x.isSequence() {
+				*w.register(in.a) = Int(int64(len(x.seq().elems)))
+				continue
+			} else if x.isArray() {
+				*w.register(in.a) = Int(int64(x.arrayLen()))
+				continue
+			}
+		case quickMixOnce:
+			if x := w.value(in.b); x.isInt() {
+				*w.register(in.a) = Int(int64(mix(x.n)))
+				continue
+			}
+		case quickMix:
+			if x, rounds := w.value(in.b), w.value(in.c); x.isInt() && rounds.isInt() && rounds.n <= mixSlice {
+				value, todo := x.n, rounds.n
+				if m.ahead.start == value && m.ahead.rounds == todo {
+					value, todo = m.ahead.value, m.ahead.left
+					m.ahead = chain{}
+				} else if m.stopsAtMix && todo >= overlapRounds {
+					m.ahead, m.stopsAtMix = chain{value, todo, value, todo}, false
+					return in.plus(-quickSize), left + int64(in.fuel), false
+				}
+				for range todo {
+					value = mix(value)
+				}
+				left -= rounds.int() * fuelMix
+				*w.register(in.a) = Int(int64(value))
+				continue
+			}
+		case quickWordAdd:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
+				*w.register(in.a) = Int(x.int() + y.int())
+				continue
+			}
+		case quickWordMod:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && y.n != 0 {
+				*w.register(in.a) = Int(int64(x.n % y.n))
+				continue
+			}
+		case quickWordOp:
+			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && opcode(in.k) != opFloorDiv {
+				*w.register(in.a) = Int(int64(wrappingOp(opcode(in.k), x.n, y.n)))
+				continue
+			}
+		case quickSum:
+			if x := w.register(in.b); x.is(KindWords) && x.arrayLen() <= maxQuickSum {
+				left -= int64(x.arrayLen()) / wordsPerFuel
+				total := sumWords(x.array())
+				if in.k != 0 {
+					*x = Value{}
+				}
+				*w.register(in.a) = Int(int64(total))
+				continue
+			}
+		case quickAddAt:
+			x, i, v := w.value(in.b), w.value(in.c), w.value(in.d)
+			if x.is(KindWords) && i.isInt() && v.isInt() && i.n < uint64(x.arrayLen()) && !(*header)(x.p).frozen() {
+				*x.word(i.n) += v.n
+				*w.register(in.a) = None
+				continue
+			}
+		}
+		return in, left, true
+	}
+	return in, left, false
+}
+
+// signSet is a set of outcomes of a comparison.
+type signSet uint8
+
+const (
+	signLess signSet = 1 << iota
+	signEqual
+	signGreater
+	anySign = signLess | signEqual | signGreater
+)
+
+func signsOf(r relation) signSet {
+	return [relationCount]signSet{
+		relEq: signEqual, relNe: signLess | signGreater, relLt: signLess,
+		relGe: signGreater | signEqual, relGt: signGreater, relLe: signLess | signEqual,
+	}[r]
+}
+
+// isEquality reports whether the set is that of == or !=, which accept any operands.
+func (s signSet) isEquality() bool { return s == signEqual || s == signLess|signGreater }
+
+// signOf is empty if either number is a NaN.
+func signOf[T int64 | float64](x, y T) signSet {
+	return signSet(count(x < y))*signLess | signSet(count(x == y))*signEqual | signSet(count(x > y))*signGreater
+}

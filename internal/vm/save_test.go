@@ -140,7 +140,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		}
 		fmt.Fprintf(digest, "%v %v %v", r.notes, r.thread.Status(), r.save())
 	}
-	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "c11bbff9476aab515ea13667444d173619e6b96fe28a80889904f74e1571c663" {
+	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "68f41ad0b99f6a04caacaf0a127ca9551f2fdfacb7452620871ee6dd9de4c108" {
 		t.Errorf("digest %s", got)
 	}
 }

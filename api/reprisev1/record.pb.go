@@ -103,6 +103,8 @@ const (
 	ReservationEvent_KIND_RELEASED    ReservationEvent_Kind = 5
 	ReservationEvent_KIND_FORFEITED   ReservationEvent_Kind = 6
 	ReservationEvent_KIND_ENDED       ReservationEvent_Kind = 7
+	// The window has a new, earlier start and end.
+	ReservationEvent_KIND_MOVED ReservationEvent_Kind = 8
 )
 
 // Enum value maps for ReservationEvent_Kind.
@@ -116,6 +118,7 @@ var (
 		5: "KIND_RELEASED",
 		6: "KIND_FORFEITED",
 		7: "KIND_ENDED",
+		8: "KIND_MOVED",
 	}
 	ReservationEvent_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -126,6 +129,7 @@ var (
 		"KIND_RELEASED":    5,
 		"KIND_FORFEITED":   6,
 		"KIND_ENDED":       7,
+		"KIND_MOVED":       8,
 	}
 )
 
@@ -1375,7 +1379,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x03tag\x18\x05 \x01(\x12R\x03tag\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\x12-\n" +
 	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayloadB\x04\n" +
-	"\x02to\"\xbb\x03\n" +
+	"\x02to\"\xcb\x03\n" +
 	"\x10ReservationEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.reprise.v1.ReservationEvent.KindR\x04kind\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -1387,7 +1391,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12*\n" +
 	"\x06reason\x18\t \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05fault\x18\n" +
-	" \x01(\x04R\x05fault\"\x9b\x01\n" +
+	" \x01(\x04R\x05fault\"\xab\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_GRANTED\x10\x01\x12\x10\n" +
@@ -1397,7 +1401,9 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\rKIND_RELEASED\x10\x05\x12\x12\n" +
 	"\x0eKIND_FORFEITED\x10\x06\x12\x0e\n" +
 	"\n" +
-	"KIND_ENDED\x10\a\"\xca\x01\n" +
+	"KIND_ENDED\x10\a\x12\x0e\n" +
+	"\n" +
+	"KIND_MOVED\x10\b\"\xca\x01\n" +
 	"\n" +
 	"Escalation\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x14\n" +

@@ -322,3 +322,40 @@ func TestAWindowAheadOfItsLaneHoldsUpNoOther(t *testing.T) {
 		t.Errorf("the window of epoch %d was closed when its lane was at %v", granted, offeredIn)
 	}
 }
+
+func TestAWindowOpensWhereItHasMoved(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grant(1, 0, 300*ms, 400*ms)
+	w.grant(2, 0, 400*ms, 500*ms)
+	w.runTo(80 * ms)
+	w.schedule.Added[1] = w.window(2, 0, 100*ms, 200*ms)
+	w.command(1, 1)
+	w.command(2, 1)
+	w.runTo(250 * ms)
+	w.checkJournal("2:1 2:closed")
+
+	// News that comes after the window has begun can only end it sooner.
+	w.runTo(320 * ms)
+	w.schedule.Added[0] = w.window(1, 0, 250*ms, 350*ms)
+	w.runTo(380 * ms)
+	w.checkJournal("2:1 2:closed 1:1 1:closed")
+}
+
+func TestSpreadResultsGoToThePartOfTheirKey(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grant(1, 0, 100*ms, 200*ms)
+	w.schedule.Added[0].Parts, w.schedule.Added[0].Lanes = 3, 1
+	w.runTo(120 * ms)
+	w.tell(func(r agent.Reporter) {
+		for key := range uint64(5) {
+			r.Result(0, &agent.Result{At: at(110 * ms), Key: key, Tag: int64(10 + key)})
+		}
+	})
+	w.command(1, 1)
+	w.runTo(300 * ms)
+	all, shared := w.items, model.SharedReservation(0, 1)
+	for part, want := range []string{"1:10 1:13 1:1 1:closed", "S:11 S:14 S:closed", "S:12 S:closed"} {
+		w.items = slices.DeleteFunc(slices.Clone(all), func(item savedItem) bool { return item.part != part })
+		w.checkJournal(strings.ReplaceAll(want, "S", fmt.Sprint(shared)))
+	}
+}

@@ -36,9 +36,26 @@ type window struct {
 	queued      map[uint64]*Command // by number
 	running     *Command
 
+	// outlets has one entry for each part of the job if results are spread, and otherwise only the holder's.
+	outlets []outlet
+}
+
+// outlet is a window's way to one cell.
+type outlet struct {
+	cell model.CellID
+	// reservation is the id by which that cell knows the window.
+	reservation uint64
 	// batch holds packed items that are not yet offered, and results counts them.
 	batch   []byte
 	results int
+}
+
+// outletFor returns the way of a result. Answers to commands always go to the holder.
+func (w *window) outletFor(command, key uint64) *outlet {
+	if command != 0 {
+		key = uint64(w.Cell.Part())
+	}
+	return &w.outlets[key%uint64(len(w.outlets))]
 }
 
 func (w *window) cutShort(at model.Time) { w.until = min(w.until, at) }
@@ -116,13 +133,13 @@ func (a *Agent) release(now model.Time, d *device) {
 // offerResults sends a device's new results to the journal, and closes each
 // window whose results are all in.
 func (a *Agent) offerResults(d *device, through model.Time) {
-	// A cell gets one device's results in order, so its later windows wait behind a deferred one.
-	var waiting []model.CellID
+	// A cell gets one device's results in order, so its job's later windows wait behind a deferred one.
+	var waiting []model.JobID
 	defers := func(w *window) bool {
 		if a.outbox.defers(w) {
-			waiting = append(waiting, w.Cell)
+			waiting = append(waiting, w.Cell.Job())
 		}
-		return slices.Contains(waiting, w.Cell)
+		return slices.Contains(waiting, w.Cell.Job())
 	}
 	d.begun = slices.DeleteFunc(d.begun, func(w *window) bool {
 		// A cell must hear why a window was cut short before it hears that it
@@ -143,9 +160,12 @@ func (a *Agent) offerResults(d *device, through model.Time) {
 				return false
 			}
 		}
-		w.batch = (&model.Item{Flags: model.FlagClosed, Reservation: w.Reservation}).Append(w.batch)
+		for i := range w.outlets {
+			out := &w.outlets[i]
+			out.batch = (&model.Item{Flags: model.FlagClosed, Reservation: out.reservation}).Append(out.batch)
+		}
 		a.outbox.results(w)
-		w.batch, w.running = nil, nil
+		w.outlets, w.running = nil, nil
 		w.cutShort(w.Start) // it takes nothing more, even if the clock steps back
 		a.dropCommands(w)
 		a.closed = append(a.closed, w)

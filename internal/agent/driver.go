@@ -32,7 +32,7 @@ type Driver interface {
 
 // Listener is for a Driver that also wants to hear back from the grid.
 type Listener interface {
-	// Saved says that the window's next so many results are in the journal.
+	// Saved says that so many more of the window's results are in the journal.
 	Saved(now model.Time, window *Window, results int)
 	// Reply hands over a program's reply to a result that had
 	// model.FlagWantReply. A reply may be lost, or come more than once.
@@ -94,7 +94,7 @@ type Result struct {
 	At model.Time
 	// Flags are those of a model.Item, except FlagClosed.
 	Flags model.Flags
-	// Key picks one of the processes that listen to the window.
+	// Key picks one of the processes that listen to the window, and their part if the job spreads its results.
 	Key uint64
 	// Tag labels a free-running device's result. An answer has its command's.
 	Tag     int64

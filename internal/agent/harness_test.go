@@ -56,6 +56,7 @@ type world struct {
 type savedItem struct {
 	model.Item
 	cause model.Epoch
+	part  int
 }
 
 func newWorld(t testing.TB, seed uint64) *world {
@@ -109,9 +110,9 @@ func (w *world) save(in *model.Input) {
 		return
 	}
 	for body := in.Body; len(body) > 0; {
-		item := savedItem{cause: in.Epoch}
+		item := savedItem{cause: in.Epoch, part: in.Cell.Part()}
 		n, err := item.Read(body)
-		if err != nil || in.Cell != holder {
+		if err != nil || in.Cell != model.CellOf(holder.Job(), item.part, 1) {
 			w.Fatalf("bad results for %v: %v", in.Cell, err)
 		}
 		w.items, body = append(w.items, item), body[n:]

@@ -51,26 +51,31 @@ func (o *outbox) control(control *journalpb.Control) (seq uint64) {
 	return o.add(model.Input{Kind: model.KindControl, Cell: model.Grid, Body: model.Marshal(control)}, offered{})
 }
 
-// defers reports whether a window's items should wait until its lane is known to have reached their epoch.
+// defers reports whether a window's items should wait until each of its lanes is known to have reached their epoch.
 // The schedule can be ahead of a lane, which would then hold up the whole stream for that one window.
 // Only acknowledgements tell a lane's epoch, so nothing waits unless one is on its way.
 func (o *outbox) defers(w *window) bool {
-	lane := w.Cell.Lane()
-	if int(lane) >= len(o.streams) || len(o.streams[lane].unsaved) == 0 {
-		return false
+	for i := range w.outlets {
+		lane := w.outlets[i].cell.Lane()
+		if int(lane) >= len(o.streams) || len(o.streams[lane].unsaved) == 0 {
+			continue
+		}
+		if _, reached := o.producer.Saved(lane); reached < w.cause {
+			o.deferred = true
+			return true
+		}
 	}
-	_, reached := o.producer.Saved(lane)
-	o.deferred = o.deferred || reached < w.cause
-	return reached < w.cause
+	return false
 }
 
-// results offers a window's batch of items, and empties it.
+// results offers a window's batches of items, and empties them.
 func (o *outbox) results(w *window) {
-	if len(w.batch) == 0 {
-		return
+	for i := range w.outlets {
+		if out := &w.outlets[i]; len(out.batch) > 0 {
+			o.add(model.Input{Kind: model.KindResults, Cell: out.cell, Epoch: w.cause, Body: out.batch}, offered{window: &w.Window, results: out.results})
+			out.batch, out.results = out.batch[:0], 0
+		}
 	}
-	o.add(model.Input{Kind: model.KindResults, Cell: w.Cell, Epoch: w.cause, Body: w.batch}, offered{window: &w.Window, results: w.results})
-	w.batch, w.results = w.batch[:0], 0
 }
 
 // collectSaved notes the inputs that have been acknowledged, and calls saved

@@ -43,17 +43,18 @@ func (r reporter) Answer(command *Command, result *Result) {
 }
 
 func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
+	out := w.outletFor(command, result.Key)
 	item := model.Item{
-		Flags: result.Flags &^ model.FlagClosed, Reservation: w.Reservation, Command: command,
+		Flags: result.Flags &^ model.FlagClosed, Reservation: out.reservation, Command: command,
 		Key: result.Key, Tag: tag, Payload: result.Payload,
 	}
 	if len(item.Payload) > model.MaxPayload {
 		item.Flags = item.Flags&^model.FlagJSON | model.FlagError
 		item.Payload = fmt.Appendf(nil, "the result has %d bytes, over the limit of %d: ask for less in one command", len(item.Payload), model.MaxPayload)
 	}
-	w.batch = item.Append(w.batch)
-	w.results++
-	if len(w.batch) >= batchBytes {
+	out.batch = item.Append(out.batch)
+	out.results++
+	if len(out.batch) >= batchBytes {
 		r.outbox.results(w)
 	}
 }

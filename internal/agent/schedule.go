@@ -112,8 +112,7 @@ func (a *Agent) updateWindows(schedule *journalpb.Schedule, whole bool, sealed m
 func (a *Agent) addWindow(granted *journalpb.Window) {
 	start, end := model.Time(granted.GetStart()), model.Time(granted.GetEnd())
 	if known := a.windows[idOf(granted)]; known != nil {
-		// A granted window never moves or grows, but a release can shorten it.
-		known.until = min(known.until, end)
+		a.changeWindow(known, start, end)
 		return
 	}
 	d := a.byName[granted.GetDevice()]
@@ -127,17 +126,47 @@ func (a *Agent) addWindow(granted *journalpb.Window) {
 			Device: d.index, Cell: model.CellID(granted.GetCell()), Reservation: granted.GetId(),
 			Start: start, End: end, Fence: a.outbox.source,
 		},
-		until: end, cause: model.Epoch(granted.GetEpoch()), nextCommand: 1,
+		until: end, cause: model.Epoch(granted.GetEpoch()), nextCommand: 1, outlets: outletsOf(granted),
 	}
 	a.windows[w.id()] = w
 	d.upcoming = insertByStart(d.upcoming, w)
+}
+
+func outletsOf(w *journalpb.Window) []outlet {
+	holder := model.CellID(w.GetCell())
+	if w.GetParts() == 0 {
+		return []outlet{{cell: holder, reservation: w.GetId()}}
+	}
+	outlets := make([]outlet, w.GetParts())
+	for part := range outlets {
+		outlets[part] = outlet{cell: model.CellOf(holder.Job(), part, int(w.GetLanes())), reservation: model.SharedReservation(holder.Part(), w.GetId())}
+	}
+	outlets[holder.Part()].reservation = w.GetId()
+	return outlets
+}
+
+// changeWindow follows a window that has moved earlier. If the news comes after it has begun, only its end can.
+func (a *Agent) changeWindow(w *window, start, end model.Time) {
+	if w.until = min(w.until, end); w.begun || start >= w.Start {
+		return
+	}
+	d := a.devices[w.Device]
+	d.unqueue(w)
+	w.Start, w.End = start, end
+	d.upcoming = insertByStart(d.upcoming, w)
+}
+
+func (d *device) unqueue(w *window) {
+	if i := slices.Index(d.upcoming, w); i >= 0 {
+		d.upcoming = slices.Delete(d.upcoming, i, i+1)
+	}
 }
 
 // removeWindow handles a window that was revoked, released or has expired.
 func (a *Agent) removeWindow(w *window, sealed model.Time) {
 	d := a.devices[w.Device]
 	if !w.begun {
-		d.upcoming = slices.DeleteFunc(d.upcoming, func(other *window) bool { return other == w })
+		d.unqueue(w)
 		if !a.inCharge || w.Start > sealed {
 			a.dropCommands(w)
 			delete(a.windows, w.id())

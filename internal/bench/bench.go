@@ -49,8 +49,6 @@ type Options struct {
 
 	// NodeFaults injects the workload's node faults into a started cluster.
 	NodeFaults bool
-	// ShortWindows departs from the format: jobs also take gaps shorter than their windows.
-	ShortWindows bool
 	// OutsideFaults says that something else is making nodes fail.
 	OutsideFaults bool
 	// ReplayWorkers is how many processes replay the grid. With 0, this process does, on a worker for each core.
@@ -113,7 +111,6 @@ func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"
 func (r *run) offer(ctx context.Context) (err error) {
 	api := r.cluster.api
 	plan := traffic.NewPlan(r.Workload, "bench-"+strings.ToLower(rand.Text()[:6]))
-	plan.ShortWindows = r.ShortWindows
 	if r.Sites > 0 {
 		r.say("waiting for %d sites at %s", r.Sites, r.Listen)
 		if err := r.cluster.awaitSites(ctx, r.Listen, r.Sites); err != nil {

@@ -77,6 +77,7 @@ type Covered struct {
 	Faults          int     `json:"faults"`
 	AffectedJobs    int     `json:"affected_jobs"`
 	Windows         int     `json:"windows"`
+	MovedWindows    int     `json:"moved_windows"`
 	EpochsVerified  uint64  `json:"epochs_verified"`
 	ReplayWorkers   int     `json:"replay_workers"`
 	JobReplays      int     `json:"job_replays"`
@@ -105,7 +106,7 @@ func newReport(e *check.Evidence, v *check.Verdict) *Report {
 		Covered: Covered{
 			Jobs: len(o.Jobs), Inputs: v.Delivered.Inputs + v.Rejected, RejectedInputs: v.Rejected,
 			AuditedJobs: v.AuditedJobs, AuditedMessages: v.AuditedMessages, ReadRecords: o.ReadRecords,
-			Faults: v.Faults, AffectedJobs: v.Affected, Windows: v.Windows,
+			Faults: v.Faults, AffectedJobs: v.Affected, Windows: v.Windows, MovedWindows: v.Moves,
 			EpochsVerified: e.Grid.EpochsVerified, JobReplays: len(o.Replays),
 		},
 	}

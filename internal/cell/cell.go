@@ -3,6 +3,8 @@ package cell
 import (
 	"cmp"
 
+	"github.com/tidwall/btree"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -90,6 +92,7 @@ type job struct {
 	lastCommand     uint64
 	openCommands    int
 	credits         []credit
+	shared          btree.Map[uint64, *sharedWindow]
 
 	links    []*link
 	calls    table[incomingCall]
@@ -286,5 +289,5 @@ func (c *Cell) countMemory(census *vm.Census) {
 	for _, s := range c.supervisors {
 		census.Bytes(s.bytes())
 	}
-	census.Bytes(int64(c.calls.len()+c.outgoingCalls())*entryBytes + 8*int64(len(c.listeners)))
+	census.Bytes(int64(c.calls.len()+c.outgoingCalls()+c.shared.Len())*entryBytes + 8*int64(len(c.listeners)))
 }

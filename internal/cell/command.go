@@ -127,6 +127,10 @@ func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
 }
 
 func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
+	if model.IsShared(item.Reservation) {
+		c.takeSharedResult(agent, item)
+		return
+	}
 	r := c.current(item.Reservation)
 	if r != nil && (r.state < granted || r.window.agent != agent) {
 		r = nil // an agent speaks only for its own devices
@@ -138,20 +142,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 		return
 	}
 
-	m := c.newMessage(message{
-		kind: kindResult, sender: item.Reservation, tag: item.Tag, key: int64(item.Key), noisy: item.Flags&model.FlagNoisy != 0,
-	})
-	format := encodingOf(item.Flags)
-	switch {
-	case item.Flags&model.FlagTimeout != 0:
-		m.kind, m.reason, format = kindTimeout, reprisev1.Reason_REASON_DEVICE_TIMEOUT, asNothing
-	case item.Flags&model.FlagError != 0:
-		m.reason, format = reprisev1.Reason_REASON_DEVICE_ERROR, asBytes
-	}
-	if item.Flags&model.FlagWantReply != 0 {
-		m.origin = int64(model.AgentAddress(agent))
-	}
-
+	m, format := c.resultMessage(agent, item)
 	refusal := c.refusal()
 	switch {
 	case refusal != noReason:
@@ -175,8 +166,28 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 	receiver := c.mainPID()
 	if r != nil {
 		m.handle, receiver = r.handle, pick(r.receivers, item.Key, r.holder)
+		if r.want.spread && item.Command == 0 {
+			receiver = c.spreadTo(m)
+		}
 	}
 	c.arrive(receiver, m, item.Payload, format, refusal)
+}
+
+func (c *Cell) resultMessage(agent model.NodeID, item *model.Item) (*message, encoding) {
+	m := c.newMessage(message{
+		kind: kindResult, sender: item.Reservation, tag: item.Tag, key: int64(item.Key), noisy: item.Flags&model.FlagNoisy != 0,
+	})
+	format := encodingOf(item.Flags)
+	switch {
+	case item.Flags&model.FlagTimeout != 0:
+		m.kind, m.reason, format = kindTimeout, reprisev1.Reason_REASON_DEVICE_TIMEOUT, asNothing
+	case item.Flags&model.FlagError != 0:
+		m.reason, format = reprisev1.Reason_REASON_DEVICE_ERROR, asBytes
+	}
+	if item.Flags&model.FlagWantReply != 0 {
+		m.origin = int64(model.AgentAddress(agent))
+	}
+	return m, format
 }
 
 func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte, format encoding) {

@@ -32,6 +32,10 @@ func (c *Cell) decide(in *model.Input) {
 		switch d := decision.Kind.(type) {
 		case *journalpb.Decision_Granted:
 			c.granted(d.Granted)
+		case *journalpb.Decision_Moved:
+			c.moved(d.Moved)
+		case *journalpb.Decision_Shared:
+			c.share(d.Shared)
 		case *journalpb.Decision_Refused:
 			c.refused(d.Refused)
 		case *journalpb.Decision_Waiting:

@@ -31,7 +31,7 @@ var host = vm.NewHost(
 	borrowing(active("reply", "origin, value?, tag?", hostReply)),
 	borrowing(active("call", "link, value, key?, tag?, timeout?", hostCall)),
 	borrowing(active("request", "link, value, key?, tag?, origin?", hostRequest)),
-	active("book", "device, seconds, at?, avoid?, to?, wait?, at_least?", hostBook),
+	active("book", "device, seconds, at?, avoid?, to?, wait?, at_least?, movable?, spread?", hostBook),
 	active("release", "reservation", hostRelease),
 	active("run", "reservation, command, shots?, inputs?, stream?, wait?", hostRun),
 )

@@ -15,12 +15,20 @@ func hostBook(c *Cell, a *arguments) (vm.Value, error) {
 	r := &reservation{want: wishOf(a), holder: p.pid, supervisor: p.supervisor, blocking: a.flag(5, true)}
 	if !a.at(4).IsNone() {
 		r.receivers = c.localPIDs(a, "to", a.at(4))
+		if r.want.spread {
+			a.fail(vm.CodeValue, "to and spread exclude each other; each part names its receivers with listen")
+		}
 	}
 	if a.err != nil {
 		return vm.None, a.err
 	}
 	if err := c.m.Alloc(r.bytes()); err != nil {
 		return vm.None, err
+	}
+	if r.want.spread { // the grid tells every other part
+		if err := c.m.Charge(int64(c.parts-1) * fuelSharer); err != nil {
+			return vm.None, err
+		}
 	}
 	r.id, r.handle = c.lastReservation+1, c.lastReservation+1
 	if err := c.intend(effect{kind: effectBook, target: r.id}); err != nil {
@@ -35,7 +43,7 @@ func hostBook(c *Cell, a *arguments) (vm.Value, error) {
 }
 
 func wishOf(a *arguments) wish {
-	w := wish{device: a.name("device", a.at(0)), duration: a.duration("seconds", a.at(1))}
+	w := wish{device: a.name("device", a.at(0)), duration: a.duration("seconds", a.at(1)), movable: a.flag(7, false), spread: a.flag(8, false)}
 	if domain := slices.Index(domainNames, w.device); domain > 0 {
 		w.device, w.domain = "", reprisev1.Domain(domain)
 	} else if domain == 0 || w.device == "" {
@@ -50,7 +58,9 @@ func wishOf(a *arguments) wish {
 		}
 	}
 	if !a.at(2).IsNone() {
-		w.at = a.instant("at", a.at(2))
+		if w.at = a.instant("at", a.at(2)); w.movable {
+			a.fail(vm.CodeValue, "a window with a stated start cannot be movable")
+		}
 	}
 	if !a.at(3).IsNone() {
 		avoid := a.list("avoid", a.at(3))

@@ -69,4 +69,6 @@ const (
 	steadyEpochBytes = 512 << 10
 	// fuelRequest is high because all jobs share the grid.
 	fuelRequest = 20_000
+	// fuelSharer is for each other part that the grid tells of a window.
+	fuelSharer = 5_000
 )

@@ -49,6 +49,8 @@ type wish struct {
 	atLeast  model.Time // or 0 for the whole duration
 	at       model.Time
 	avoid    []string
+	// movable and spread are as in a journalpb.Book.
+	movable, spread bool
 	// dodged counts the devices at the end of avoid that were found to be down.
 	dodged int
 	// patient says that no other device would do, so the request waits.
@@ -152,6 +154,7 @@ func (c *Cell) ask(r *reservation, claim bool) {
 	book := &journalpb.Book{
 		Id: r.id, Device: r.want.device, Domain: r.want.domain, Avoid: slices.Clone(r.want.avoid),
 		Duration: int64(r.want.duration), AtLeast: int64(r.want.atLeast), At: int64(r.want.at), Supervised: r.supervisor != 0,
+		Movable: r.want.movable, Spread: r.want.spread,
 	}
 	if claim {
 		r.state = claiming
@@ -195,6 +198,16 @@ func (c *Cell) granted(g *journalpb.Granted) {
 	c.dispatchHeld(r)
 }
 
+func (c *Cell) moved(m *journalpb.Moved) {
+	r := c.current(m.Id)
+	if r == nil || r.state != granted {
+		return
+	}
+	r.window.start, r.window.end = model.Time(m.Start), model.Time(m.End)
+	c.logReservation(reprisev1.ReservationEvent_KIND_MOVED, r, noReason, 0)
+	c.timers.set(r, max(r.window.end, c.now))
+}
+
 func (c *Cell) answerBooking(r *reservation, reason reprisev1.Reason) {
 	if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
 		p.answer = c.reservationValue(r, reason)
@@ -217,15 +230,13 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 	case missed && w.at != 0:
 		// The stated time has passed, so the calendar could only call it late.
 		c.conclude(r, over, refusal.Reason)
-	case missed && w.at == 0:
+	case missed:
 		c.askAgain(r, c.spendCredit(w))
 	case r.state == claiming:
 		if c.heir && refusal.Reason == reprisev1.Reason_REASON_NO_SPARE_TIME {
 			c.creditFor(w.target()).refused = true
 		}
 		c.askAgain(r, false)
-	case missed:
-		c.askAgain(r, c.spendCredit(w))
 	case w.dodged > 0 && refusal.Reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE:
 		w.avoid, w.dodged, w.patient = w.avoid[:len(w.avoid)-w.dodged], 0, true
 		c.askAgain(r, false)
@@ -249,6 +260,9 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 		w.avoid = append(w.avoid, notice.Device)
 		w.dodged++
 		c.askAgain(r, false)
+	} else if w.movable && r.state == booking {
+		// The job is in the fault's scope now, and the time before its window may be voided.
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Borrow{Borrow: true}})
 	}
 }
 
@@ -282,7 +296,7 @@ func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 // conclude ends a reservation and tells its holder. Without a reason it has run
 // its time, and its commands may still get their outcomes.
 func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1.Reason) {
-	mayHaveOpened := r.state == granted && r.window.start < c.now+commandGrace
+	mayHaveOpened := r.state == granted && (r.want.movable || r.window.start < c.now+commandGrace)
 	r.state = state
 	if reason != noReason {
 		c.failCommands(r, reason)

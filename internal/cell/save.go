@@ -145,6 +145,7 @@ func (c *Cell) walkShared(k *codec) {
 	})
 	c.walkLinks(k)
 	c.walkReservations(k)
+	c.walkSharedWindows(k)
 }
 
 func (c *Cell) walkLinks(k *codec) {
@@ -214,7 +215,7 @@ func (c *Cell) walkReservation(k *codec, r *reservation) {
 	numbers(k, &r.window.domain)
 	numbers(k, &r.window.agent)
 	numbers(k, &r.want.duration, &r.want.atLeast, &r.want.at, &r.window.start, &r.window.end)
-	k.flags(&r.blocking, &r.want.patient, &r.window.borrowed)
+	k.flags(&r.blocking, &r.want.patient, &r.want.movable, &r.want.spread, &r.window.borrowed)
 	pointers(k, &r.commands, func(cmd *command) { cmd.walk(k) })
 }
 

@@ -208,6 +208,9 @@ func (s *scenario) decision(words []string) *journalpb.Decision {
 	if granted := decision.GetGranted(); granted != nil {
 		granted.Agent = uint32(agent)
 	}
+	if shared := decision.GetShared(); shared != nil && shared.Agent == 0 {
+		shared.Agent = uint32(agent)
+	}
 	return decision
 }
 

@@ -16,7 +16,7 @@ type timer struct {
 
 func (t *timer) alarm() *timer { return t }
 
-// sleeper is a process or a reservation.
+// sleeper is a process, a reservation or a shared window.
 type sleeper interface {
 	alarm() *timer
 	expire(c *Cell)

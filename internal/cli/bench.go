@@ -69,7 +69,6 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&duration, "duration", 0, "run for so many `seconds`, with the events moved in proportion (default: as in the file)")
 	flags.Uint64Var(&seed, "seed", 0, "seed the generator (default: as in the file)")
 	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
-	flags.BoolVar(&options.ShortWindows, "short-windows", false, "let jobs take gaps shorter than window_ms, which the format does not provide for")
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")

@@ -186,6 +186,8 @@ func describeReservation(e *reprisev1.ReservationEvent) string {
 		if e.Borrowed {
 			text += " of borrowed time"
 		}
+	case reprisev1.ReservationEvent_KIND_MOVED:
+		text += " was moved earlier"
 	case reprisev1.ReservationEvent_KIND_WAITING:
 		text += " had to wait for the device"
 	case reprisev1.ReservationEvent_KIND_ENDED:

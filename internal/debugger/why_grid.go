@@ -85,6 +85,8 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 		return w.fault(d.Waiting.Fault, in)
 	case *journalpb.Decision_Granted:
 		return w.answer(in, d.Granted.Id, d.Granted.Device)
+	case *journalpb.Decision_Moved:
+		return w.end(rootInput, in.Epoch, "moved", "the device would otherwise have been idle before reservation %d", d.Moved.Id)
 	case *journalpb.Decision_Refused:
 		return w.refusal(in, d.Refused)
 	case *journalpb.Decision_Stop:

@@ -42,7 +42,12 @@ type generator struct {
 	jobs         int
 	lastID       map[model.CellID]uint64
 	incarnations [providerCount]uint32
+	// fixed keeps every window in its place and its part.
+	fixed bool
 }
+
+// onceFailed are lanes that found leaks, before windows could move.
+var onceFailed = []uint64{257, 1290}
 
 func pick[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
 
@@ -55,7 +60,7 @@ func (g *generator) device(provider int) string {
 func (g *generator) recentJob() uint64 { return uint64(max(g.jobs-g.IntN(14), 1)) }
 
 func randomLane(seed uint64) []epoch {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), lastID: map[model.CellID]uint64{}}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), lastID: map[model.CellID]uint64{}, fixed: slices.Contains(onceFailed, seed)}
 	lane := make([]epoch, 150)
 	for i := range providerCount {
 		lane[0].inputs = append(lane[0].inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
@@ -126,6 +131,9 @@ func (g *generator) request(cell model.CellID) *journalpb.Request {
 	b := &journalpb.Book{
 		Id: g.lastID[cell], Device: pick(g, home, home, home, home, home, ""), Domain: reprisev1.Domain_DOMAIN_QUANTUM,
 		Duration: int64(pick[model.Time](g, 20, 50, 150) * ms), At: int64(pick(g, 0, 0, 0, g.now+model.Time(g.IntN(600))*ms)), Supervised: g.IntN(2) == 0,
+	}
+	if !g.fixed {
+		b.Movable, b.Spread = b.At == 0 && g.IntN(3) > 0, g.IntN(2) == 0
 	}
 	if g.IntN(3) == 0 {
 		return &journalpb.Request{Kind: &journalpb.Request_Claim{Claim: b}}
@@ -220,6 +228,19 @@ func faultsOf(outcomes []*grid.Outcome) map[uint64]*reprisev1.Fault {
 	return faults
 }
 
+func movesOf(t *testing.T, outcomes []*grid.Outcome) (moves int) {
+	for _, outcome := range outcomes {
+		records, err := record.Decode(outcome.Records)
+		must(t, err)
+		for _, r := range records {
+			if r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_MOVED {
+				moves++
+			}
+		}
+	}
+	return moves
+}
+
 // blank returns a lane in which the input with that ordinal does nothing.
 func blank(lane []epoch, ordinal uint64) []epoch {
 	lane = slices.Clone(lane)
@@ -236,14 +257,15 @@ func blank(lane []epoch, ordinal uint64) []epoch {
 }
 
 func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
-	var faults, compared, joined, heirs int
-	tried := []uint64{257, 1290} // these once failed
+	var faults, compared, joined, heirs, moves int
+	tried := slices.Clone(onceFailed)
 	for seed := range uint64(*seeds) {
 		tried = append(tried, *firstSeed+seed)
 	}
 	for _, seed := range tried {
 		lane := randomLane(seed)
 		with := playLane(lane, func(*driver) {})
+		moves += movesOf(t, with)
 		for id, f := range faultsOf(with) {
 			var without []*grid.Outcome
 			if f.Reason == reprisev1.Reason_REASON_DEVICE_CRASH {
@@ -258,8 +280,8 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 			faults, compared, joined, heirs = faults+1, compared+n, joined+len(f.Joined), heirs+len(f.Heirs)
 		}
 	}
-	t.Logf("%d faults, %d comparisons, %d joined, %d heirs", faults, compared, joined, heirs)
-	if min(faults, compared, joined, heirs) < 5**seeds {
+	t.Logf("%d faults, %d comparisons, %d joined, %d heirs, %d moves", faults, compared, joined, heirs, moves)
+	if min(faults, compared, joined, heirs, moves) < 5**seeds {
 		t.Error("the lanes are too tame to show anything")
 	}
 }
@@ -351,7 +373,7 @@ func TestSchedulesAddUp(t *testing.T) {
 			d.apply(e.inputs...)
 			for _, change := range d.seal(e.after).Schedules {
 				known[change.Agent] = append(slices.DeleteFunc(known[change.Agent], func(w *journalpb.Window) bool {
-					return slices.ContainsFunc(change.Removed, func(r *journalpb.Window) bool { return r.Cell == w.Cell && r.Id == w.Id })
+					return slices.ContainsFunc(slices.Concat(change.Removed, change.Added), func(r *journalpb.Window) bool { return r.Cell == w.Cell && r.Id == w.Id })
 				}), change.Added...)
 			}
 			for _, agent := range d.Agents() {

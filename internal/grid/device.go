@@ -28,6 +28,9 @@ type device struct {
 	maintenance     []*journalpb.Maintenance
 	// held is what both ledgers have handed out, by start. These never overlap.
 	held btree.Map[model.Time, *reservation]
+	// lookAt is the soonest that a window can be due to move, and left the latest gap that was left idle.
+	lookAt model.Time
+	left   ledger.Span
 
 	// The rest is overlay.
 	// down lists the faults that keep the device down.
@@ -92,7 +95,7 @@ func spanOf(m *journalpb.Maintenance) ledger.Span {
 }
 
 // setMaintenance closes a span to new reservations. Windows that were granted
-// stay, since a granted window never moves. An empty span removes the entry
+// stay. An empty span removes the entry
 // with that request id.
 func (g *Grid) setMaintenance(m *journalpb.Maintenance) reprisev1.Reason {
 	devices := g.devicesOf(m.Device)
@@ -106,7 +109,7 @@ func (g *Grid) setMaintenance(m *journalpb.Maintenance) reprisev1.Reason {
 		d.maintenance = slices.DeleteFunc(d.maintenance, func(old *journalpb.Maintenance) bool {
 			return old.RequestId == m.RequestId || model.Time(old.End) <= g.now()
 		})
-		if spanOf(m).Length() > 0 {
+		if d.lookAt = 0; spanOf(m).Length() > 0 {
 			d.maintenance = append(d.maintenance, m)
 		}
 	}
@@ -169,7 +172,7 @@ func (g *Grid) bringUp(d *device) {
 	g.recordDevice(d, first)
 	for _, r := range d.withheld.Values() {
 		r.void()
-		if r.Start >= g.now()+Lead {
+		if r.Start >= g.now()+r.lead() {
 			g.grant(r)
 			continue
 		}

@@ -157,6 +157,7 @@ func (g *Grid) notify(f *fault, h *hit) {
 			r.fault = f.info.Id
 			revoked[part] = append(revoked[part], r.id)
 		}
+		g.unshare(r, true)
 		g.takeBack(r)
 		f.keepUntil = max(f.keepUntil, r.End)
 		event := r.event(reprisev1.ReservationEvent_KIND_REVOKED, f.info.Reason)

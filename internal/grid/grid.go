@@ -119,6 +119,7 @@ func (g *Grid) Seal(seal model.Seal) *Outcome {
 	}
 	clear(g.inputs)
 	g.inputs = g.inputs[:0]
+	g.closeGaps()
 	g.announceDrained()
 	if seal.Checkpoint {
 		g.recallPrograms()
@@ -207,7 +208,10 @@ func (g *Grid) executeRequests(in *input) {
 		case *journalpb.Request_Book:
 			g.reserve(in, p, kind.Book, false)
 		case *journalpb.Request_Claim:
+			p.borrow()
 			g.reserve(in, p, kind.Claim, true)
+		case *journalpb.Request_Borrow:
+			p.borrow()
 		case *journalpb.Request_Release:
 			g.giveUp(p, kind.Release, g.release)
 		case *journalpb.Request_Forfeit:

@@ -48,6 +48,8 @@ type part struct {
 	cell  model.CellID
 	ended bool
 	idle  *journalpb.Idle
+	// borrows says that its movable windows may move into spare time.
+	borrows bool
 	// held is what the ledgers hold for the part, by id, whatever faults did to it.
 	held btree.Map[uint64, *reservation]
 	// withheld is overlay: the reservations that wait for their device, even past their end.

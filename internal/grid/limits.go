@@ -11,6 +11,9 @@ const (
 	// Lead is the least time between a decision and the window that it grants.
 	// It lets the agent hear of the window, and covers the skew of its clock.
 	Lead = model.Time(50 * time.Millisecond)
+	// Handover is the lead of a movable window, and how soon time that is given up is free. It is short
+	// because the device is idle meanwhile, whereas an agent that hears late loses only the window's start.
+	Handover = model.Time(20 * time.Millisecond)
 	// MaxWindow is the longest reservation.
 	MaxWindow = model.Time(7 * 24 * time.Hour)
 	// Horizon is how far ahead a window may start.

@@ -93,6 +93,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 			name: saved.Name, domain: saved.Domain, size: saved.Size, agent: a, retired: saved.Retired,
 			down: saved.Down, maintenance: saved.Maintenance,
 			calendar: unpackLedger(saved.Calendar), spare: unpackLedger(saved.Spare), voided: unpackLedger(saved.Voided),
+			lookAt: model.Time(saved.LookAt), left: ledger.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
 		}
 		g.devices.Set(d.name, d)
 		if !d.retired {
@@ -150,7 +151,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	g.rememberRequest(j)
 	for i, p := range j.parts {
 		p.ended, p.idle, p.deferred = saved.Parts[i].Ended, saved.Parts[i].Idle, saved.Parts[i].Deferred
-		if len(p.deferred) > 0 {
+		if p.borrows = saved.Parts[i].Borrows; len(p.deferred) > 0 {
 			g.backlogged = append(g.backlogged, p)
 		}
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
@@ -178,6 +179,7 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			Span: ledger.Span{Start: start, End: start + model.Time(fields[fieldLength])},
 			part: p, id: uint64(fields[fieldID]), device: devices[fields[fieldDevice]],
 			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift),
+			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
 			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),
 			charged: fields[fieldCharged], chargedSince: fields[fieldChargedSince],
 		}

@@ -28,6 +28,7 @@ type reservation struct {
 	id                   uint64
 	device               *device
 	borrowed, supervised bool
+	movable, spread      bool
 	// charged is what the project paid, in the period that began at chargedSince.
 	charged, chargedSince int64
 	// slot is the reservation's place in the expiry heap while the ledger holds it.
@@ -42,10 +43,21 @@ type reservation struct {
 }
 
 func (r *reservation) window() *journalpb.Window {
-	return &journalpb.Window{
+	w := &journalpb.Window{
 		Cell: uint64(r.part.cell), Id: r.id, Device: r.device.name,
 		Start: int64(r.Start), End: int64(r.End), Epoch: uint64(r.epoch),
 	}
+	if j := r.part.job; r.spread {
+		w.Parts, w.Lanes = uint32(len(j.parts)), j.info.Lanes
+	}
+	return w
+}
+
+func (r *reservation) lead() model.Time {
+	if r.movable {
+		return Handover
+	}
+	return Lead
 }
 
 func (r *reservation) withhold() {
@@ -71,7 +83,10 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, borrowed bool) 
 	if stale, waiting := p.withheld.Get(book.Id); waiting {
 		stale.void()
 	}
-	r := &reservation{part: p, id: book.Id, borrowed: borrowed, supervised: book.Supervised}
+	r := &reservation{
+		part: p, id: book.Id, borrowed: borrowed, supervised: book.Supervised,
+		movable: book.Movable, spread: book.Spread && len(p.job.parts) > 1,
+	}
 	reason := g.place(r, book)
 	if !borrowed {
 		p.job.refusal = reason
@@ -90,9 +105,7 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, borrowed bool) 
 		g.widenScope(id, p.job, d, false)
 	}
 	if borrowed {
-		for _, lent := range d.voided.Overlapping(r.Span) {
-			g.widenScope(lent.Label, p.job, d, true)
-		}
+		g.noteLoan(r, r.Span)
 	}
 	if len(d.down) == 0 {
 		g.grant(r)
@@ -107,12 +120,19 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, borrowed bool) 
 	}}, p)
 }
 
+// noteLoan makes a reservation's job an heir of the faults that voided a span.
+func (g *Grid) noteLoan(r *reservation, span ledger.Span) {
+	for _, lent := range r.device.voided.Overlapping(span) {
+		g.widenScope(lent.Label, r.part.job, r.device, true)
+	}
+}
+
 // place finds a reservation its device and window, and takes that from the ledger.
 func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
-	length, at, soonest := model.Time(book.Duration), model.Time(book.At), g.now()+Lead
+	length, at, soonest := model.Time(book.Duration), model.Time(book.At), g.now()+r.lead()
 	least := cmp.Or(model.Time(book.AtLeast), length)
 	switch {
-	case least <= 0 || least > length:
+	case least <= 0 || least > length || at != 0 && r.movable:
 		return reprisev1.Reason_REASON_MALFORMED
 	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld:
 		return reprisev1.Reason_REASON_LIMIT
@@ -138,8 +158,9 @@ func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
 		return reprisev1.Reason_REASON_QUOTA
 	}
 	free := r.device.ledger(r.borrowed)
-	free.Forget(soonest)
+	free.Forget(g.now() + Handover)
 	free.Remove(r.Span)
+	r.device.queued(g.now())
 	g.hold(r)
 	return accepted
 }
@@ -198,6 +219,33 @@ func (g *Grid) grant(r *reservation) {
 		Id: r.id, Device: d.name, Domain: d.domain, Agent: uint32(d.agent.node),
 		Start: int64(r.Start), End: int64(r.End), Borrowed: r.borrowed,
 	}}}, r.part)
+	if r.spread {
+		g.tellSharers(r, &journalpb.Shared{End: int64(r.End)})
+	}
+}
+
+// tellSharers tells the other parts of a job about a window whose results are spread.
+// Those of a job that is ending take no results, so they need not know.
+func (g *Grid) tellSharers(r *reservation, news *journalpb.Shared) {
+	j, holder := r.part.job, r.part.cell.Part()
+	if !j.finishing && !j.stopped {
+		news.Id, news.Agent = model.SharedReservation(holder, r.id), uint32(r.device.agent.node)
+		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Shared{Shared: news}}, slices.Concat(j.parts[:holder], j.parts[holder+1:])...)
+	}
+}
+
+// unshare tells the other parts that a granted window is being taken back.
+func (g *Grid) unshare(r *reservation, revoked bool) {
+	// An agent that is slow to hear of this may yet open a window that is so near.
+	const near = model.Time(time.Minute)
+	if !r.spread || r.status != granted {
+		return
+	}
+	news := &journalpb.Shared{Revoked: revoked}
+	if r.Start < g.now()+near {
+		news.End = int64(g.now())
+	}
+	g.tellSharers(r, news)
 }
 
 // takeBack ends the holder's right to a window, and tells the agent if it knew of it.
@@ -217,8 +265,10 @@ func (g *Grid) giveUp(p *part, set *journalpb.ReservationSet, dispose func(*rese
 	}
 	for _, id := range ids {
 		if r, held := p.held.Get(id); held {
+			g.unshare(r, false)
 			g.takeBack(r)
 			g.unhold(r)
+			r.device.lookAt = 0
 			dispose(r)
 		} else if r, waiting := p.withheld.Get(id); waiting {
 			r.void()
@@ -226,10 +276,11 @@ func (g *Grid) giveUp(p *part, set *journalpb.ReservationSet, dispose func(*rese
 	}
 }
 
-// release returns a window to the ledger that it came from.
+// release returns a window to the ledger that it came from. A movable one may
+// lie in both, and goes to the calendar.
 func (g *Grid) release(r *reservation) {
-	freed := r.After(g.now() + Lead)
-	r.device.ledger(r.borrowed).Add(freed, 0)
+	freed := r.After(g.now() + Handover)
+	r.device.ledger(r.borrowed && !r.movable).Add(freed, 0)
 	g.refund(r, freed.Length())
 	g.recordReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, accepted)
 }
@@ -237,7 +288,7 @@ func (g *Grid) release(r *reservation) {
 // forfeit makes a window spare time. The calendar never has it back, or a fault
 // would move the bookings of jobs outside its scope.
 func (g *Grid) forfeit(r *reservation) {
-	d, j, freed := r.device, r.part.job, r.After(g.now()+Lead)
+	d, j, freed := r.device, r.part.job, r.After(g.now()+Handover)
 	d.spare.Forget(g.now())
 	d.spare.Add(freed, 0)
 	if !r.borrowed {

@@ -29,6 +29,7 @@ func (g *Grid) Save() []byte {
 		state.Devices = append(state.Devices, &journalpb.GridDevice{
 			Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
 			Calendar: packLedger(d.calendar), Spare: packLedger(d.spare), Voided: packLedger(d.voided), Maintenance: d.maintenance,
+			LookAt: int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End),
 		})
 	}
 	const typicalReservationBytes = 24
@@ -64,7 +65,7 @@ func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
 	}
 	for _, p := range j.parts {
 		saved.Parts = append(saved.Parts, &journalpb.GridPart{
-			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p),
+			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows,
 		})
 	}
 	return saved
@@ -98,6 +99,8 @@ const (
 const (
 	flagBorrowed = 1 << iota
 	flagSupervised
+	flagMovable
+	flagSpread
 	statusShift = iota
 )
 
@@ -127,6 +130,12 @@ func (w *reservationPacker) pack(p *part) []byte {
 		}
 		if r.supervised {
 			fields[fieldFlags] |= flagSupervised
+		}
+		if r.movable {
+			fields[fieldFlags] |= flagMovable
+		}
+		if r.spread {
+			fields[fieldFlags] |= flagSpread
 		}
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)

@@ -42,6 +42,14 @@ type Item struct {
 	Payload []byte
 }
 
+const sharedIDBits = 48
+
+// SharedReservation returns the id by which the other parts of a job know a reservation of one part.
+func SharedReservation(part int, id uint64) uint64 { return uint64(part+1)<<sharedIDBits | id }
+
+// IsShared reports whether a reservation id came from SharedReservation.
+func IsShared(id uint64) bool { return id>>sharedIDBits != 0 }
+
 // Append packs the item onto buf.
 func (it *Item) Append(buf []byte) []byte {
 	buf = append(buf, byte(it.Flags))

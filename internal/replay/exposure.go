@@ -167,6 +167,9 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 		}
 		id := model.JobID(event.Job)
 		writes = append(writes, contact{id, deviceChannel(event.Device)}, contact{id, domainChannel(domains[event.Device])})
+		if event.Kind == reprisev1.ReservationEvent_KIND_MOVED { // a movable booking goes on asking for its device
+			reads = append(reads, contact{id, deviceChannel(event.Device)})
+		}
 		if project := e.projects[id]; quotas[project] {
 			c := contact{id, channel{kind: "project", name: project}}
 			reads, writes = append(reads, c), append(writes, c)

@@ -165,10 +165,12 @@ func (w *world) checkWindows(p *past) {
 			if b.Cell != model.Grid || e == nil {
 				continue
 			}
+			before := len(held)
 			held = slices.DeleteFunc(held, func(h *reprisev1.ReservationEvent) bool {
 				return h.Job == e.Job && h.Part == e.Part && h.Id == e.Id
 			})
-			if e.Kind != reprisev1.ReservationEvent_KIND_GRANTED {
+			moved := e.Kind == reprisev1.ReservationEvent_KIND_MOVED && len(held) < before
+			if e.Kind != reprisev1.ReservationEvent_KIND_GRANTED && !moved {
 				continue
 			}
 			for _, h := range held {

@@ -30,7 +30,7 @@ def analyst(args):
 
 def operator(args):
     while True:
-        window = book(args["command_device"], 0.12)
+        window = book(args["command_device"], 0.12, movable = job() % 2 == 0)
         if window.ok:
             for step in range(3):
                 emit("outcome", run(window, "step %d" % step).ok)
@@ -45,8 +45,13 @@ def main(args):
     listen(analysts)
     if args["commands"] and part() == 0:
         spawn(operator, args, domain = "quantum")
+
+    def queue():
+        spread = job() % 3 == 0
+        book(args["device"], 0.08, to = None if spread else analysts, wait = False, movable = job() % 4 > 0, spread = spread)
+
     for _ in range(args["windows"]):
-        book(args["device"], 0.08, to = analysts, wait = False)
+        queue()
     while True:
         m = recv()
         if m.kind == "finish":
@@ -54,4 +59,4 @@ def main(args):
         if m.kind == "window":
             if m.error != None:
                 sleep(0.05)
-            book(args["device"], 0.08, to = analysts, wait = False)
+            queue()

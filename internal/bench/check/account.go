@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/bench/oracle"
 	"github.com/reprise-grid/reprise/internal/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // account compares what a job says it handled with what it was offered. It
@@ -106,7 +107,9 @@ func (c *checker) judgeRejection(j *job, block *reprisev1.Block, r *reprisev1.Re
 	case reprisev1.Reason_REASON_JOB_ENDED:
 		since = j.closingAt
 	case reprisev1.Reason_REASON_RESERVATION_REVOKED:
-		since = j.revoked[reservation{block.Part, r.Sender}]
+		if since = j.revoked[reservation{block.Part, r.Sender}]; model.IsShared(r.Sender) {
+			since = j.revoked[reservation{id: r.Sender}]
+		}
 	}
 	if since == 0 || block.Epoch < since {
 		c.violation(Delivery, "job %d had no ground in epoch %d for the rejection %v", j.ID, block.Epoch, r)

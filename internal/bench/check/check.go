@@ -81,8 +81,8 @@ type Verdict struct {
 	// Missing lists the replies that were owed and never came.
 	Missing []load.Unanswered
 
-	Faults, Affected, Windows    int
-	AuditedJobs, AuditedMessages uint64
+	Faults, Affected, Windows, Moves int
+	AuditedJobs, AuditedMessages     uint64
 }
 
 // Failed returns the numbers of the checks that failed.

@@ -5,17 +5,19 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // standing is what the grid's log says about a job. Epochs are 0 until they have come.
 type standing struct {
 	state                   reprisev1.JobState
 	closingAt, terminatedAt uint64
-	// revoked holds the epoch in which each revoked reservation was.
+	// revoked holds the epoch in which each revoked reservation was, also under its shared id with no part.
 	revoked map[reservation]uint64
 	// scopes holds the faults whose scope names the job, and whether as affected.
 	scopes map[uint64]bool
@@ -142,7 +144,12 @@ func (g *gridLog) reservationEvent(block *reprisev1.Block, e *reprisev1.Reservat
 	w := window{e.Job, reservation{e.Part, e.Id}, e.Start, e.End}
 	switch e.Kind {
 	case reprisev1.ReservationEvent_KIND_GRANTED:
-		g.grant(device, w, now)
+		g.verdict.Windows++
+		if g.grant(device, w, now); j != nil && w.end-w.start != int64(g.Plan.Classes[j.Class].WindowMS)*int64(time.Millisecond) {
+			g.violation(Devices, "reservation %d of job %d is not one whole window", w.id, w.job)
+		}
+	case reprisev1.ReservationEvent_KIND_MOVED:
+		g.move(device, w, now)
 	case reprisev1.ReservationEvent_KIND_REVOKED:
 		g.takeBack(device, w, now)
 		if j != nil && !j.scopes[e.Fault] {
@@ -153,6 +160,7 @@ func (g *gridLog) reservationEvent(block *reprisev1.Block, e *reprisev1.Reservat
 				j.revoked = map[reservation]uint64{}
 			}
 			j.revoked[w.reservation] = block.Epoch
+			j.revoked[reservation{id: model.SharedReservation(int(e.Part), e.Id)}] = block.Epoch
 		}
 	case reprisev1.ReservationEvent_KIND_RELEASED, reprisev1.ReservationEvent_KIND_FORFEITED:
 		if held := g.takeBack(device, w, now); held && j != nil && j.closingAt == 0 {
@@ -164,7 +172,6 @@ func (g *gridLog) reservationEvent(block *reprisev1.Block, e *reprisev1.Reservat
 func startOf(w window, start int64) int { return cmp.Compare(w.start, start) }
 
 func (g *gridLog) grant(device int, w window, now int64) {
-	g.verdict.Windows++
 	windows := g.windows[device]
 	for len(windows) > 0 && windows[0].end <= now {
 		windows = windows[1:]
@@ -174,6 +181,20 @@ func (g *gridLog) grant(device int, w window, now int64) {
 		g.violation(Devices, "reservation %d of job %d overlaps the past or another window on %s", w.id, w.job, g.Plan.DeviceName(device))
 	}
 	g.windows[device] = slices.Insert(windows, at, w)
+}
+
+// move follows a granted window to its new place. One that is withheld or revoked is not in the list.
+func (g *gridLog) move(device int, to window, now int64) {
+	at := slices.IndexFunc(g.windows[device], func(w window) bool { return w.job == to.job && w.reservation == to.reservation })
+	if at < 0 {
+		return
+	}
+	if from := g.windows[device][at]; to.start >= from.start || to.end-to.start != from.end-from.start {
+		g.violation(Devices, "reservation %d of job %d moved later, or changed its length", to.id, to.job)
+	}
+	g.verdict.Moves++
+	g.windows[device] = slices.Delete(g.windows[device], at, at+1)
+	g.grant(device, to, now)
 }
 
 // takeBack ends a window now, and reports whether it was granted and not yet over.

@@ -94,9 +94,7 @@ def process(p, role, settings):
         if not at:
             if tag & (positions + 1):  # it is sampled
                 reply(origin, None, tag)
-
-            # main marks the noisy results that it forwards with a key.
-            if (role == END and not link) or m.noisy or (locate and m.kind == "message" and m.key):
+            if (role == END and not link) or m.noisy:
                 if origin:
                     reply(origin, None, tag + 1)
                 continue
@@ -162,27 +160,23 @@ def main(args):
     if entries:
         listen(entries)
 
-    # A window's results come to the part that holds it, so where the entries
-    # are spread over parts, main takes them and sends them on.
-    receivers = entries if n == 1 or one_entry else [me()]
-    seconds, at_least = args["window_ms"] / 1000, args["gap_ms"] / 1000 or None
+    seconds = args["window_ms"] / 1000
+
+    def queue(device):
+        book(device, seconds, to = entries if one_entry else None, wait = False, movable = True, spread = not one_entry)
+
     devices = args["devices"][here::n] if not one_entry else args["devices"] if here == 0 else []
     for _ in range(args["reservations"]):
         for device in devices:
-            book(device, seconds, to = receivers, wait = False, at_least = at_least)
+            queue(device)
 
     tally, total = words(len(TALLY)), words(len(TALLY))
-    locate = locator(group, words(len(TALLY)))  # passing a result on is no message of the workload
     at_exit(lambda: logged(tally))
     missing = len(range(here * group, processes, n * group)) * group + (n - 1 if here == 0 else 0)
     while missing:
         m = recv()
-        if m.kind == "result":
-            send(locate(m.key * group), m.value, m.tag, int(m.noisy), m.origin)
-        elif m.kind == "window":
-            book(m.value.device, seconds, to = receivers, wait = False, at_least = at_least)
-        elif m.kind == "timeout":
-            tally[TIMEOUTS] += 1
+        if m.kind == "window":
+            queue(m.value.device)
         elif m.kind == "message":
             total += m.value
             missing -= 1

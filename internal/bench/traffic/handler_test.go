@@ -133,8 +133,15 @@ func (r *rig) input(job model.JobID, source int, number uint64) (Input, model.In
 		}
 	}
 	if source < len(r.plan.Devices) {
-		item.Key, item.Reservation = r.plan.ResultKey(in), r.window.Id
-		return in, model.Input{Kind: model.KindResults, Cell: model.CellID(r.window.Cell), Source: provider, Body: item.Append(nil)}
+		holder := model.CellID(r.window.Cell)
+		to := holder
+		if item.Key, item.Reservation = r.plan.ResultKey(in), r.window.Id; r.window.Parts > 0 {
+			to = model.CellOf(job, int(item.Key%uint64(r.window.Parts)), 1)
+		}
+		if to != holder {
+			item.Reservation = model.SharedReservation(holder.Part(), r.window.Id)
+		}
+		return in, model.Input{Kind: model.KindResults, Cell: to, Source: provider, Body: item.Append(nil)}
 	}
 	part, key := r.plan.ClientKey(in)
 	item.Key = key

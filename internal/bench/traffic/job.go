@@ -76,7 +76,7 @@ func (p *Plan) Submission(class, slot int) (*reprisev1.SubmitRequest, error) {
 		"shape": c.Shape, "processes": c.Processes, "group": layout.group, "fanout": c.Fanout, "work": c.Work,
 		"message_words": c.MessageBytes / 8, "state_words": c.StateBytes / 8, "telemetry": c.Telemetry,
 		"sampled_bit": p.SampledBit(), "link": link, "service_processes": servers,
-		"domains": domains, "devices": devices, "window_ms": c.WindowMS, "gap_ms": p.gapMS(layout), "reservations": c.Reservations,
+		"domains": domains, "devices": devices, "window_ms": c.WindowMS, "reservations": c.Reservations,
 	})
 	spec.ArgsJson = string(args)
 	return &reprisev1.SubmitRequest{Filename: "handler.star", Source: handler, Spec: spec}, err
@@ -116,12 +116,4 @@ func (t *Tally) AddRecord(ints []int64) error {
 // Ledger returns the inputs that the job says it handled.
 func (t Tally) Ledger() Ledger {
 	return Ledger{Inputs: uint64(t.Inputs), Timeouts: uint64(t.Timeouts), Proof: uint64(t.Proof), Messages: uint64(t.Count)}
-}
-
-// gapMS is the shortest window that a class accepts, or 0 if it takes only whole ones.
-func (p *Plan) gapMS(layout Layout) int {
-	if !p.ShortWindows {
-		return 0
-	}
-	return layout.gapMS
 }

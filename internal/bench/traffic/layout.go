@@ -25,10 +25,6 @@ const (
 	openRoutes, messageBytes = 8, 256
 	// A part tells all its processes of a fault, and saves them, before it takes its next input.
 	partProcesses = 32_768
-	// A class whose whole windows would leave more than gapShare of its devices' time
-	// in gaps takes them too, down to shortestGapMS, if Plan.ShortWindows allows it.
-	gapShare      = 0.01
-	shortestGapMS = 10
 )
 
 // Layout is how the jobs of a class are split, as their researcher would declare it.
@@ -37,8 +33,6 @@ type Layout struct {
 	// group is how many consecutive processes share a part.
 	group     int
 	memoryMiB uint32
-	// gapMS is the shortest window that the jobs accept, or 0 if they take only whole ones.
-	gapMS int
 }
 
 func layOut(w *workload.Workload, c *workload.Class) Layout {
@@ -63,10 +57,6 @@ func layOut(w *workload.Workload, c *workload.Class) Layout {
 	// Only half of a part's memory may hold inputs that wait.
 	memory := 2*stateBytes(c)/best.Parts + inFlight + 2*waiting*(size+messageBytes)
 	best.memoryMiB = uint32(min(cell.DefaultMemoryMiB+memory>>20, cell.MaxMemoryMiB))
-	// A window that is cut short leaves a gap of half its length on average.
-	if c.WindowMS > shortestGapMS && float64(c.WindowMS)/2000*w.InterruptionsPerS(c) > gapShare {
-		best.gapMS = shortestGapMS
-	}
 	return best
 }
 

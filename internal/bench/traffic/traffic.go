@@ -21,9 +21,6 @@ const sampleEvery = 64
 // highest bits down, a tag holds the input's number and source, whether it is
 // sampled, and a route position.
 type Plan struct {
-	// ShortWindows lets jobs take gaps shorter than their windows, which the format does not provide for.
-	ShortWindows bool
-
 	*workload.Workload
 	// Run sets this run's names apart from those of others on the same cluster.
 	Run     string

@@ -37,23 +37,6 @@ func (w *Workload) PeakMessagesPerS(c *Class) float64 {
 	return w.peakInputs(c) * float64(c.RouteMessages()) * w.burst()
 }
 
-// InterruptionsPerS estimates how often a running window on one of a class's
-// devices is cut short, by the end of its job or by a fault.
-func (w *Workload) InterruptionsPerS(c *Class) (rate float64) {
-	for _, p := range c.Pools {
-		rate = max(rate, p.CrashesPerHour/3600)
-	}
-	if c.LifetimeS > 0 {
-		rate += 1 / c.LifetimeS
-	}
-	for _, e := range w.Events {
-		if e.Kind == Outage || e.Kind == Churn && c.LifetimeS > 0 {
-			rate += 1 / w.DurationS
-		}
-	}
-	return rate
-}
-
 // PeakBacklog estimates the most inputs or calls that wait in one job of a class,
 // after a hold or a burst, and gives the size of the largest.
 func (w *Workload) PeakBacklog(c *Class) (inputs, bytes int) {

@@ -20,7 +20,7 @@ def act(m, state, held, team):
     elif choice == 8:
         emit_each("noise", [roll(100), random.random(), str(state[-1:])])
     elif choice == 9:
-        held.append(book(["p/q", "quantum", "p/a"][roll(3)], 0.05, to = [me(), pid(part(), 1)], wait = roll(2)))
+        held.append(book(["p/q", "quantum", "p/a"][roll(3)], 0.05, to = [me(), pid(part(), 1)], wait = roll(2), movable = len(held) % 2))
     elif choice < 13 and held:
         state.append(run(held[-1], "circuit", stream = roll(2), wait = roll(2)))
     elif choice == 13 and held:

@@ -78,6 +78,7 @@ type Request struct {
 	//	*Request_Escalate
 	//	*Request_Idle
 	//	*Request_Ended
+	//	*Request_Borrow
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +184,15 @@ func (x *Request) GetEnded() *Ended {
 	return nil
 }
 
+func (x *Request) GetBorrow() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Borrow); ok {
+			return x.Borrow
+		}
+	}
+	return false
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -219,6 +229,11 @@ type Request_Ended struct {
 	Ended *Ended `protobuf:"bytes,7,opt,name=ended,proto3,oneof"`
 }
 
+type Request_Borrow struct {
+	// From now on the cell's movable windows may move into spare time. A claim says so too.
+	Borrow bool `protobuf:"varint,8,opt,name=borrow,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -232,6 +247,8 @@ func (*Request_Escalate) isRequest_Kind() {}
 func (*Request_Idle) isRequest_Kind() {}
 
 func (*Request_Ended) isRequest_Kind() {}
+
+func (*Request_Borrow) isRequest_Kind() {}
 
 type Book struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -247,7 +264,11 @@ type Book struct {
 	// The holder is under a supervisor, so a fault need not reach the job's other parts.
 	Supervised bool `protobuf:"varint,7,opt,name=supervised,proto3" json:"supervised,omitempty"`
 	// If set, an earlier hole of at least this length is taken in place of a later, whole window.
-	AtLeast       int64 `protobuf:"varint,8,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	AtLeast int64 `protobuf:"varint,8,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	// The window may be moved earlier, to close a gap.
+	Movable bool `protobuf:"varint,9,opt,name=movable,proto3" json:"movable,omitempty"`
+	// Each result of a free-running device goes to the part that its key names.
+	Spread        bool `protobuf:"varint,10,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +357,20 @@ func (x *Book) GetAtLeast() int64 {
 		return x.AtLeast
 	}
 	return 0
+}
+
+func (x *Book) GetMovable() bool {
+	if x != nil {
+		return x.Movable
+	}
+	return false
+}
+
+func (x *Book) GetSpread() bool {
+	if x != nil {
+		return x.Spread
+	}
+	return false
 }
 
 type ReservationSet struct {
@@ -616,6 +651,8 @@ type Decision struct {
 	//	*Decision_Finish
 	//	*Decision_Drained
 	//	*Decision_LinkDown
+	//	*Decision_Moved
+	//	*Decision_Shared
 	Kind          isDecision_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -739,6 +776,24 @@ func (x *Decision) GetLinkDown() uint64 {
 	return 0
 }
 
+func (x *Decision) GetMoved() *Moved {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Moved); ok {
+			return x.Moved
+		}
+	}
+	return nil
+}
+
+func (x *Decision) GetShared() *Shared {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Shared); ok {
+			return x.Shared
+		}
+	}
+	return nil
+}
+
 type isDecision_Kind interface {
 	isDecision_Kind()
 }
@@ -783,6 +838,14 @@ type Decision_LinkDown struct {
 	LinkDown uint64 `protobuf:"varint,9,opt,name=link_down,json=linkDown,proto3,oneof"`
 }
 
+type Decision_Moved struct {
+	Moved *Moved `protobuf:"bytes,10,opt,name=moved,proto3,oneof"`
+}
+
+type Decision_Shared struct {
+	Shared *Shared `protobuf:"bytes,11,opt,name=shared,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -800,6 +863,10 @@ func (*Decision_Finish) isDecision_Kind() {}
 func (*Decision_Drained) isDecision_Kind() {}
 
 func (*Decision_LinkDown) isDecision_Kind() {}
+
+func (*Decision_Moved) isDecision_Kind() {}
+
+func (*Decision_Shared) isDecision_Kind() {}
 
 type Start struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1134,6 +1201,139 @@ func (x *Granted) GetBorrowed() bool {
 	return false
 }
 
+// A granted window has moved earlier.
+type Moved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moved) Reset() {
+	*x = Moved{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moved) ProtoMessage() {}
+
+func (x *Moved) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moved.ProtoReflect.Descriptor instead.
+func (*Moved) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Moved) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Moved) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Moved) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// Another part of the job holds a window whose results are spread, or has ceased to.
+type Shared struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The reservation, as model.SharedReservation names it.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The node id of the device's agent.
+	Agent uint32 `protobuf:"varint,2,opt,name=agent,proto3" json:"agent,omitempty"`
+	// When the window is over at the latest, or 0 if it will never open.
+	End           int64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Revoked       bool  `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shared) Reset() {
+	*x = Shared{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shared) ProtoMessage() {}
+
+func (x *Shared) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shared.ProtoReflect.Descriptor instead.
+func (*Shared) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Shared) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Shared) GetAgent() uint32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *Shared) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Shared) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 type Refused struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1144,7 +1344,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1356,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1369,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -1198,7 +1398,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1410,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1423,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -1263,7 +1463,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1475,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1488,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -1342,14 +1542,17 @@ type Window struct {
 	Start  int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	End    int64                  `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
 	// The epoch of the grant: the causal epoch of the window's results.
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If its results are spread: the job's parts, and the data lanes at its admission.
+	Parts         uint32 `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
+	Lanes         uint32 `protobuf:"varint,8,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1564,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1577,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -1419,6 +1622,20 @@ func (x *Window) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Window) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *Window) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
+}
+
 // An agent's windows: all of them, or what changed in one epoch.
 type Schedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1438,7 +1655,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1667,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1680,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -1514,7 +1731,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\x92\x03\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xac\x03\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -1522,8 +1739,9 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\aforfeit\x18\x04 \x01(\v2\".reprise.journal.v1.ReservationSetH\x00R\aforfeit\x12:\n" +
 	"\bescalate\x18\x05 \x01(\v2\x1c.reprise.journal.v1.EscalateH\x00R\bescalate\x12.\n" +
 	"\x04idle\x18\x06 \x01(\v2\x18.reprise.journal.v1.IdleH\x00R\x04idle\x121\n" +
-	"\x05ended\x18\a \x01(\v2\x19.reprise.journal.v1.EndedH\x00R\x05endedB\x06\n" +
-	"\x04kind\"\xd7\x01\n" +
+	"\x05ended\x18\a \x01(\v2\x19.reprise.journal.v1.EndedH\x00R\x05ended\x12\x18\n" +
+	"\x06borrow\x18\b \x01(\bH\x00R\x06borrowB\x06\n" +
+	"\x04kind\"\x89\x02\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12*\n" +
@@ -1534,7 +1752,10 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"supervised\x18\a \x01(\bR\n" +
 	"supervised\x12\x19\n" +
-	"\bat_least\x18\b \x01(\x03R\aatLeast\"4\n" +
+	"\bat_least\x18\b \x01(\x03R\aatLeast\x12\x18\n" +
+	"\amovable\x18\t \x01(\bR\amovable\x12\x16\n" +
+	"\x06spread\x18\n" +
+	" \x01(\bR\x06spread\"4\n" +
 	"\x0eReservationSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"f\n" +
@@ -1549,7 +1770,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xaa\x03\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x93\x04\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -1559,7 +1780,10 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x04stop\x18\x06 \x01(\x0e2\x14.reprise.v1.JobStateH\x00R\x04stop\x12\x18\n" +
 	"\x06finish\x18\a \x01(\bH\x00R\x06finish\x12\x1a\n" +
 	"\adrained\x18\b \x01(\bH\x00R\adrained\x12\x1d\n" +
-	"\tlink_down\x18\t \x01(\x04H\x00R\blinkDownB\x06\n" +
+	"\tlink_down\x18\t \x01(\x04H\x00R\blinkDown\x121\n" +
+	"\x05moved\x18\n" +
+	" \x01(\v2\x19.reprise.journal.v1.MovedH\x00R\x05moved\x124\n" +
+	"\x06shared\x18\v \x01(\v2\x1a.reprise.journal.v1.SharedH\x00R\x06sharedB\x06\n" +
 	"\x04kind\"\xfc\x02\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
@@ -1588,7 +1812,16 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05agent\x18\x04 \x01(\rR\x05agent\x12\x14\n" +
 	"\x05start\x18\x05 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x03R\x03end\x12\x1a\n" +
-	"\bborrowed\x18\a \x01(\bR\bborrowed\"E\n" +
+	"\bborrowed\x18\a \x01(\bR\bborrowed\"?\n" +
+	"\x05Moved\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\"Z\n" +
+	"\x06Shared\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05agent\x18\x02 \x01(\rR\x05agent\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\"E\n" +
 	"\aRefused\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"G\n" +
@@ -1602,14 +1835,16 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06action\x18\x03 \x01(\x0e2\x12.reprise.v1.ActionR\x06action\x12\x18\n" +
 	"\adevices\x18\x04 \x03(\tR\adevices\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x04R\arevoked\x12\x1b\n" +
-	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\"\x82\x01\n" +
+	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\"\xae\x01\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x03 \x01(\tR\x06device\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xdf\x01\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05parts\x18\a \x01(\rR\x05parts\x12\x14\n" +
+	"\x05lanes\x18\b \x01(\rR\x05lanes\"\xdf\x01\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\rR\x05agent\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -1631,7 +1866,7 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
@@ -1646,18 +1881,20 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*StartRef)(nil),          // 10: reprise.journal.v1.StartRef
 	(*Link)(nil),              // 11: reprise.journal.v1.Link
 	(*Granted)(nil),           // 12: reprise.journal.v1.Granted
-	(*Refused)(nil),           // 13: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 14: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 15: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 16: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 17: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 18: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 19: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 20: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 21: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 22: reprise.v1.JobSpec
-	(*Program)(nil),           // 23: reprise.journal.v1.Program
-	(reprisev1.Action)(0),     // 24: reprise.v1.Action
+	(*Moved)(nil),             // 13: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 14: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 15: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 16: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 17: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 18: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 19: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 20: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 21: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 22: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 23: reprise.v1.Payload
+	(*reprisev1.JobSpec)(nil), // 24: reprise.v1.JobSpec
+	(*Program)(nil),           // 25: reprise.journal.v1.Program
+	(reprisev1.Action)(0),     // 26: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -1668,32 +1905,34 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	4,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
 	5,  // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
 	6,  // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	18, // 8: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	19, // 9: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	20, // 10: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	21, // 11: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	20, // 8: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	21, // 9: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	22, // 10: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	23, // 11: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
 	8,  // 12: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
 	9,  // 13: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
 	12, // 14: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	13, // 15: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	14, // 16: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	15, // 17: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	20, // 18: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	22, // 19: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	23, // 20: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	11, // 21: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	10, // 22: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	18, // 23: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	19, // 24: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	19, // 25: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	24, // 26: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	16, // 27: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	16, // 28: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 15: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	16, // 16: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	17, // 17: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	22, // 18: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	13, // 19: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	14, // 20: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	24, // 21: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	25, // 22: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	11, // 23: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	10, // 24: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	20, // 25: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	21, // 26: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	21, // 27: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	26, // 28: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	18, // 29: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	18, // 30: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -1710,6 +1949,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Escalate)(nil),
 		(*Request_Idle)(nil),
 		(*Request_Ended)(nil),
+		(*Request_Borrow)(nil),
 	}
 	file_reprise_journal_v1_decision_proto_msgTypes[8].OneofWrappers = []any{
 		(*Decision_Start)(nil),
@@ -1721,6 +1961,8 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Finish)(nil),
 		(*Decision_Drained)(nil),
 		(*Decision_LinkDown)(nil),
+		(*Decision_Moved)(nil),
+		(*Decision_Shared)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1728,7 +1970,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -261,10 +261,14 @@ type GridDevice struct {
 	// The faults that keep it down.
 	Down []uint64 `protobuf:"varint,6,rep,packed,name=down,proto3" json:"down,omitempty"`
 	// Ledgers, as a start, an end and a label for each span.
-	Calendar      []int64        `protobuf:"varint,7,rep,packed,name=calendar,proto3" json:"calendar,omitempty"`
-	Spare         []int64        `protobuf:"varint,8,rep,packed,name=spare,proto3" json:"spare,omitempty"`
-	Voided        []int64        `protobuf:"varint,9,rep,packed,name=voided,proto3" json:"voided,omitempty"`
-	Maintenance   []*Maintenance `protobuf:"bytes,10,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	Calendar    []int64        `protobuf:"varint,7,rep,packed,name=calendar,proto3" json:"calendar,omitempty"`
+	Spare       []int64        `protobuf:"varint,8,rep,packed,name=spare,proto3" json:"spare,omitempty"`
+	Voided      []int64        `protobuf:"varint,9,rep,packed,name=voided,proto3" json:"voided,omitempty"`
+	Maintenance []*Maintenance `protobuf:"bytes,10,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// When to look for a window to move, and the latest gap that was left idle.
+	LookAt        int64 `protobuf:"varint,11,opt,name=look_at,json=lookAt,proto3" json:"look_at,omitempty"`
+	LeftStart     int64 `protobuf:"varint,12,opt,name=left_start,json=leftStart,proto3" json:"left_start,omitempty"`
+	LeftEnd       int64 `protobuf:"varint,13,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +371,27 @@ func (x *GridDevice) GetMaintenance() []*Maintenance {
 		return x.Maintenance
 	}
 	return nil
+}
+
+func (x *GridDevice) GetLookAt() int64 {
+	if x != nil {
+		return x.LookAt
+	}
+	return 0
+}
+
+func (x *GridDevice) GetLeftStart() int64 {
+	if x != nil {
+		return x.LeftStart
+	}
+	return 0
+}
+
+func (x *GridDevice) GetLeftEnd() int64 {
+	if x != nil {
+		return x.LeftEnd
+	}
+	return 0
 }
 
 type GridJob struct {
@@ -519,6 +544,7 @@ type GridPart struct {
 	Deferred [][]byte `protobuf:"bytes,3,rep,name=deferred,proto3" json:"deferred,omitempty"`
 	// Nine varints for each reservation.
 	Reservations  []byte `protobuf:"bytes,4,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	Borrows       bool   `protobuf:"varint,5,opt,name=borrows,proto3" json:"borrows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +605,13 @@ func (x *GridPart) GetReservations() []byte {
 		return x.Reservations
 	}
 	return nil
+}
+
+func (x *GridPart) GetBorrows() bool {
+	if x != nil {
+		return x.Borrows
+	}
+	return false
 }
 
 type GridFault struct {
@@ -793,7 +826,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vapplied_seq\x18\x03 \x01(\x04R\n" +
 	"appliedSeq\x12\x1a\n" +
-	"\bprovider\x18\x04 \x01(\tR\bprovider\"\xb1\x02\n" +
+	"\bprovider\x18\x04 \x01(\tR\bprovider\"\x84\x03\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -806,7 +839,11 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05spare\x18\b \x03(\x03R\x05spare\x12\x16\n" +
 	"\x06voided\x18\t \x03(\x03R\x06voided\x12A\n" +
 	"\vmaintenance\x18\n" +
-	" \x03(\v2\x1f.reprise.journal.v1.MaintenanceR\vmaintenance\"\xa0\x03\n" +
+	" \x03(\v2\x1f.reprise.journal.v1.MaintenanceR\vmaintenance\x12\x17\n" +
+	"\alook_at\x18\v \x01(\x03R\x06lookAt\x12\x1d\n" +
+	"\n" +
+	"left_start\x18\f \x01(\x03R\tleftStart\x12\x19\n" +
+	"\bleft_end\x18\r \x01(\x03R\aleftEnd\"\xa0\x03\n" +
 	"\aGridJob\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.reprise.journal.v1.GridPartR\x05parts\x12\x14\n" +
@@ -821,12 +858,13 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	" \x03(\x04R\fterminatedBy\x12\x18\n" +
 	"\aprepaid\x18\v \x01(\x03R\aprepaid\x12,\n" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
-	"\x06weight\x18\r \x01(\x03R\x06weight\"\x8e\x01\n" +
+	"\x06weight\x18\r \x01(\x03R\x06weight\"\xa8\x01\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +
 	"\bdeferred\x18\x03 \x03(\fR\bdeferred\x12\"\n" +
-	"\freservations\x18\x04 \x01(\fR\freservations\"S\n" +
+	"\freservations\x18\x04 \x01(\fR\freservations\x12\x18\n" +
+	"\aborrows\x18\x05 \x01(\bR\aborrows\"S\n" +
 	"\tGridFault\x12'\n" +
 	"\x05fault\x18\x01 \x01(\v2\x11.reprise.v1.FaultR\x05fault\x12\x1d\n" +
 	"\n" +

@@ -3,6 +3,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -81,6 +82,22 @@ func (l Ledger) Earliest(from, least, most model.Time) (Span, bool) {
 		}
 	}
 	return Span{}, false
+}
+
+// Next returns the first instant at or after from that the ledger holds, or the end of time.
+func (l Ledger) Next(from model.Time) model.Time {
+	if i := l.firstEndingAfter(from); i < len(l) {
+		return max(l[i].Start, from)
+	}
+	return math.MaxInt64
+}
+
+// Back returns the start of the entry that reaches up to t, or t if none does.
+func (l Ledger) Back(t model.Time) model.Time {
+	if i := l.firstEndingAfter(t - 1); i < len(l) {
+		return min(l[i].Start, t)
+	}
+	return t
 }
 
 // Overlapping returns the entries that share an instant with s. They are valid

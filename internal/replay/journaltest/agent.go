@@ -82,7 +82,11 @@ func (a *agent) update(schedule *journalpb.Schedule) {
 		}
 	}
 	for _, added := range schedule.Added {
-		a.windows = append(a.windows, &window{Window: added})
+		if i := a.find(added.Cell, added.Id); i >= 0 {
+			a.windows[i].Window = added
+		} else {
+			a.windows = append(a.windows, &window{Window: added})
+		}
 	}
 }
 

@@ -27,14 +27,14 @@ def main(args):
         return serve()
     helper = spawn(relay, args, domain = "quantum")
     for _ in range(args["windows"]):
-        book(args["device"], args["seconds"], wait = False)
+        book(args["device"], args["seconds"], wait = False, movable = job() % 2 == 0)
     count = 0
     while True:
         m = recv()
         if m.kind == "finish":
             return count
         if m.kind == "window":
-            book(args["device"], args["seconds"], wait = False)
+            book(args["device"], args["seconds"], wait = False, movable = job() % 2 == 0)
         elif m.kind == "client" and m.value == "crash":
             fail("told to crash")
         elif m.kind in ("result", "client"):

@@ -38,6 +38,17 @@ type window struct {
 
 	// outlets has one entry for each part of the job if results are spread, and otherwise only the holder's.
 	outlets []outlet
+	// results counts those in the outlets. unsaved holds the offers that follow the first saved ones.
+	results int
+	unsaved []offer
+	saved   int
+}
+
+// offer is a run of a window's results, which may be in several lanes.
+type offer struct {
+	results int
+	// inputs counts those that are not yet saved.
+	inputs int
 }
 
 // outlet is a window's way to one cell.
@@ -45,9 +56,8 @@ type outlet struct {
 	cell model.CellID
 	// reservation is the id by which that cell knows the window.
 	reservation uint64
-	// batch holds packed items that are not yet offered, and results counts them.
-	batch   []byte
-	results int
+	// batch holds packed items that are not yet offered.
+	batch []byte
 }
 
 // outletFor returns the way of a result. Answers to commands always go to the holder.

@@ -32,7 +32,7 @@ type Driver interface {
 
 // Listener is for a Driver that also wants to hear back from the grid.
 type Listener interface {
-	// Saved says that so many more of the window's results are in the journal.
+	// Saved says that the window's next so many results are in the journal.
 	Saved(now model.Time, window *Window, results int)
 	// Reply hands over a program's reply to a result that had
 	// model.FlagWantReply. A reply may be lost, or come more than once.

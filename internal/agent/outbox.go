@@ -25,9 +25,10 @@ type stream struct {
 
 // offered is an input on its way to the journal.
 type offered struct {
-	ticket  uint64
-	window  *Window
-	results int
+	ticket uint64
+	// window is nil for a control input. offer counts the window's offers from 0.
+	window *window
+	offer  int
 }
 
 func newOutbox(p *producer.Producer, source uint64) *outbox {
@@ -70,12 +71,28 @@ func (o *outbox) defers(w *window) bool {
 
 // results offers a window's batches of items, and empties them.
 func (o *outbox) results(w *window) {
+	inputs := 0
 	for i := range w.outlets {
 		if out := &w.outlets[i]; len(out.batch) > 0 {
-			o.add(model.Input{Kind: model.KindResults, Cell: out.cell, Epoch: w.cause, Body: out.batch}, offered{window: &w.Window, results: out.results})
-			out.batch, out.results = out.batch[:0], 0
+			o.add(model.Input{Kind: model.KindResults, Cell: out.cell, Epoch: w.cause, Body: out.batch}, offered{window: w, offer: w.saved + len(w.unsaved)})
+			out.batch = out.batch[:0]
+			inputs++
 		}
 	}
+	if inputs > 0 {
+		w.unsaved, w.results = append(w.unsaved, offer{w.results, inputs}), 0
+	}
+}
+
+// acknowledge notes that one input of an offer is saved, and returns how many
+// more results are then saved with none missing before them.
+func (w *window) acknowledge(number int) (results int) {
+	w.unsaved[number-w.saved].inputs--
+	for len(w.unsaved) > 0 && w.unsaved[0].inputs == 0 {
+		results += w.unsaved[0].results
+		w.saved, w.unsaved = w.saved+1, w.unsaved[1:]
+	}
+	return results
 }
 
 // collectSaved notes the inputs that have been acknowledged, and calls saved
@@ -88,8 +105,10 @@ func (o *outbox) collectSaved(saved func(w *Window, results int)) {
 		}
 		ticket, epoch := o.producer.Saved(model.LaneID(lane))
 		for len(s.unsaved) > 0 && s.unsaved[0].ticket <= ticket {
-			if first := s.unsaved[0]; first.results > 0 {
-				saved(first.window, first.results)
+			if first := s.unsaved[0]; first.window != nil {
+				if results := first.window.acknowledge(first.offer); results > 0 {
+					saved(&first.window.Window, results)
+				}
 			}
 			if model.LaneID(lane) == model.ControlLane && s.saved == 0 {
 				o.startEpoch = epoch

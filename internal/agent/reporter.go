@@ -53,7 +53,7 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 		item.Payload = fmt.Appendf(nil, "the result has %d bytes, over the limit of %d: ask for less in one command", len(item.Payload), model.MaxPayload)
 	}
 	out.batch = item.Append(out.batch)
-	out.results++
+	w.results++
 	if len(out.batch) >= batchBytes {
 		r.outbox.results(w)
 	}

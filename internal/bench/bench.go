@@ -16,6 +16,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
@@ -67,7 +68,7 @@ type run struct {
 	meter    *meter
 	evidence check.Evidence
 
-	injected      []string
+	injected      []NodeFaultReport
 	replayWorkers int
 	replaySpeedup float64
 }
@@ -100,6 +101,9 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	defer func() { err = errors.Join(err, r.cluster.close()) }()
 	if err := r.offer(ctx); err != nil {
 		return nil, errors.Join(err, r.cluster.casualties())
+	}
+	if err := r.preview(); err != nil {
+		return nil, err
 	}
 	report, err = r.judge(ctx)
 	return report, errors.Join(err, r.cluster.casualties())
@@ -171,12 +175,16 @@ func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
 		if err := sleep(ctx, time.Until(zero.Add(f.Start()))); err != nil {
 			return err
 		}
-		id, err := r.victim(ctx, f.Target, random)
+		status, err := awaitStatus(ctx, r.cluster.api, "its status", func(*reprisev1.GetClusterResponse) bool { return true })
 		if err != nil {
 			return err
 		}
-		r.injected = append(r.injected, fmt.Sprintf("%s of %s (%s) at %.1f s for %.1f s", f.Kind, id, f.Target, time.Since(zero).Seconds(), f.ForS))
-		r.say("%s", r.injected[len(r.injected)-1])
+		id := r.victim(f.Target, status, random)
+		r.injected = append(r.injected, NodeFaultReport{
+			Kind: f.Kind, Node: id.String(), Role: roleOf(id, status), Target: f.Target,
+			Period: workload.Period{AtS: round(time.Since(zero).Seconds(), 3), ForS: f.ForS},
+		})
+		r.say("%s", &r.injected[len(r.injected)-1])
 		during, cancel := context.WithTimeout(ctx, workload.Seconds(f.ForS))
 		err = r.cluster.faults.Inject(during, f.Kind, id)
 		cancel()
@@ -187,25 +195,45 @@ func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
 	return nil
 }
 
-func (r *run) victim(ctx context.Context, target string, random *mathrand.Rand) (model.NodeID, error) {
+func (r *run) victim(target string, status *reprisev1.GetClusterResponse, random *mathrand.Rand) model.NodeID {
+	nodes, name := r.cluster.Nodes(), status.Lanes[model.ControlLane].Leader
 	switch target {
 	case workload.RandomNode:
-		nodes := r.cluster.Nodes()
-		return nodes[random.IntN(len(nodes))], nil
+		return nodes[random.IntN(len(nodes))]
 	case workload.BusiestNode:
-		if id, err := model.ParseNode(r.meter.busiest()); err == nil {
-			return id, nil
-		}
-	default:
-		status, err := awaitStatus(ctx, r.cluster.api, "its status", func(*reprisev1.GetClusterResponse) bool { return true })
-		if err != nil {
-			return 0, err
-		}
-		if id, err := model.ParseNode(status.Lanes[model.ControlLane].Leader); err == nil {
-			return id, nil
+		name = r.meter.busiest()
+	}
+	if id, err := model.ParseNode(name); err == nil {
+		return id
+	}
+	return nodes[0]
+}
+
+func roleOf(id model.NodeID, status *reprisev1.GetClusterResponse) string {
+	if id.Role() == model.Worker {
+		return "worker"
+	}
+	var led []string
+	for lane, s := range status.Lanes {
+		if s.Leader == id.String() {
+			led = append(led, strconv.Itoa(lane))
 		}
 	}
-	return r.cluster.Nodes()[0], nil
+	if len(led) == 0 {
+		return "follower"
+	}
+	return "leader of lane " + strings.Join(led, ", ")
+}
+
+// preview shows the waits before the checks, which take long after a large run. Only they can tell which missing replies were owed.
+func (r *run) preview() error {
+	o := r.evidence.Outcome
+	early := &Report{Usage: r.meter.usage, DeviceIdleShare: share(o.Idle, o.Results), TelemetryLagMS: ms(o.TelemetryLag)}
+	early.addWaits(&r.evidence, r.injected)
+	r.say("not yet checked, and without %d inputs that had no reply:", len(o.Unanswered))
+	table := newTable(r.Progress)
+	early.writeMeasured(table)
+	return table.Flush()
 }
 
 // judge completes the evidence, and checks it.
@@ -223,12 +251,13 @@ func (r *run) judge(ctx context.Context) (*Report, error) {
 	r.countReplayWorkers(last)
 	r.replayGrid(ctx, remote.Dial(r.cluster.api.HTTP(), r.cluster.api.Endpoints()))
 	r.say("checking the logs")
+	r.evidence.Progress = r.Progress
 	verdict, err := check.Run(ctx, &r.evidence)
 	if err != nil {
 		return nil, err
 	}
-	report := newReport(&r.evidence, verdict)
-	report.Usage, report.NodeFaults, report.ReplaySpeedup = r.meter.usage, r.injected, round(r.replaySpeedup, 1)
+	report := newReport(&r.evidence, verdict, r.injected)
+	report.Usage, report.ReplaySpeedup = r.meter.usage, round(r.replaySpeedup, 1)
 	report.Covered.ReplayWorkers, report.Covered.CheckingS = r.replayWorkers, round(time.Since(began).Seconds(), 1)
 	return report, nil
 }

@@ -42,6 +42,9 @@ func TestSmallWorkload(t *testing.T) {
 		t.Fatal("the run failed", err)
 	}
 	checkKeys(t, report)
+	if kill := report.NodeFaults[1]; kill.RouteP99MS <= 0 || !strings.HasPrefix(kill.Role, "leader of lane 0") {
+		t.Errorf("the kill is reported as %+v", kill)
+	}
 
 	honest := r.evidence
 	for _, p := range plants(t.Context(), r) {
@@ -117,8 +120,18 @@ func plants(ctx context.Context, r *run) []plant {
 			}
 		})},
 		{"overlapping windows", check.Devices, "overlaps", inRecords(func(r *reprisev1.Record) {
+			if event := r.GetReservation(); event.GetId()%2 == 1 {
+				event.Start, event.End = event.Start+1, event.End+1
+			}
+		})},
+		{"a short window", check.Devices, "whole", inRecords(func(r *reprisev1.Record) {
 			if event := r.GetReservation(); event != nil {
-				event.End++
+				event.End--
+			}
+		})},
+		{"a window that moves onto another", check.Devices, "overlaps", inRecords(func(r *reprisev1.Record) {
+			if event := r.GetReservation(); event.GetKind() == reprisev1.ReservationEvent_KIND_MOVED {
+				event.Start, event.End = event.Start-1, event.End-1
 			}
 		})},
 		{"idle devices", check.Devices, "idle", func(e *check.Evidence) { e.NodeFaults, e.Outcome.Idle = false, e.Outcome.Results/19 }},

@@ -35,6 +35,8 @@ type Report struct {
 	Classes           []ClassReport `json:"classes"`
 	// RouteP99BySecondMS is of the worst class, from the start of the run.
 	RouteP99BySecondMS []float64 `json:"route_p99_by_second_ms"`
+	// CalmRouteP99MS is of the worst class, in the seconds without a node fault or an event that changes the load.
+	CalmRouteP99MS float64 `json:"calm_route_p99_ms"`
 
 	DeviceIdleShare float64 `json:"device_idle_share"`
 	TelemetryLagMS  float64 `json:"telemetry_lag_ms"`
@@ -42,9 +44,9 @@ type Report struct {
 	JobReplayMS     float64 `json:"job_replay_ms"`
 
 	Usage
-	StampedShare float64  `json:"stamped_share"`
-	NodeFaults   []string `json:"node_faults"`
-	Covered      Covered  `json:"covered"`
+	StampedShare float64           `json:"stamped_share"`
+	NodeFaults   []NodeFaultReport `json:"node_faults"`
+	Covered      Covered           `json:"covered"`
 }
 
 // ClassReport holds the waits of one class.
@@ -55,6 +57,24 @@ type ClassReport struct {
 	Route        WaitsReport `json:"route"`
 	Submit       WaitsReport `json:"submit"`
 	OutsideScope WaitsReport `json:"outside_scope"`
+}
+
+// NodeFaultReport is one injected node fault, and what it did to the waits.
+type NodeFaultReport struct {
+	Kind string `json:"kind"`
+	Node string `json:"node"`
+	// Role is what the node did when the fault began, and Target how the workload chose it.
+	Role   string `json:"role"`
+	Target string `json:"target"`
+	workload.Period
+	// RouteP99MS is of the worst class, in the seconds that the fault overlaps.
+	RouteP99MS float64 `json:"route_p99_ms"`
+	// Events says that one which changes the load overlaps those seconds too.
+	Events bool `json:"events"`
+}
+
+func (f *NodeFaultReport) String() string {
+	return fmt.Sprintf("%s of %s (%s: %s) at %.1f s for %.1f s", f.Kind, f.Node, f.Target, f.Role, f.AtS, f.ForS)
 }
 
 // WaitsReport summarises one kind of wait.
@@ -92,7 +112,7 @@ func ms(d time.Duration) float64 { return round(d.Seconds()*1000, 2) }
 
 func share(part, whole uint64) float64 { return round(float64(part)/float64(max(whole, 1)), 5) }
 
-func newReport(e *check.Evidence, v *check.Verdict) *Report {
+func newReport(e *check.Evidence, v *check.Verdict, faults []NodeFaultReport) *Report {
 	o := e.Outcome
 	rate := func(delivered, warmUp uint64) float64 {
 		return round(float64(delivered-min(delivered, warmUp))/o.Scored.Seconds(), 0)
@@ -116,12 +136,37 @@ func newReport(e *check.Evidence, v *check.Verdict) *Report {
 	for _, missing := range v.Missing {
 		o.CountInfinite(missing)
 	}
+	r.addWaits(e, faults)
+	return r
+}
+
+func (r *Report) addWaits(e *check.Evidence, faults []NodeFaultReport) {
+	r.NodeFaults = slices.Clone(faults)
 	for class, c := range e.Plan.Classes {
-		if c.Shape != workload.Service {
-			r.addClass(e.Plan, class, &o.Waits[class])
+		if w := &e.Outcome.Waits[class]; c.Shape != workload.Service {
+			r.addClass(e.Plan, class, w)
+			r.addNodeFaults(e.Plan.Events, &w.Route)
 		}
 	}
-	return r
+}
+
+// addNodeFaults takes one class's route waits into the figures of each node fault, and of the calm between them.
+func (r *Report) addNodeFaults(events []workload.Event, route *waits.Timeline) {
+	// What a period leaves behind, such as the results of a hold, comes just after it.
+	const wake = time.Second
+	eventful := func(from, to time.Duration) bool {
+		return slices.ContainsFunc(events, func(e workload.Event) bool {
+			return e.Kind != workload.Readers && e.Kind != workload.Replay && e.Overlaps(from-wake, to)
+		})
+	}
+	for i := range r.NodeFaults {
+		f := &r.NodeFaults[i]
+		f.RouteP99MS = max(f.RouteP99MS, ms(route.During(f.Overlaps)))
+		f.Events = eventful(f.Start().Truncate(time.Second), (f.End() + time.Second - 1).Truncate(time.Second))
+	}
+	r.CalmRouteP99MS = max(r.CalmRouteP99MS, ms(route.During(func(from, to time.Duration) bool {
+		return !eventful(from, to) && !slices.ContainsFunc(r.NodeFaults, func(f NodeFaultReport) bool { return f.Overlaps(from-wake, to) })
+	})))
 }
 
 func (r *Report) addClass(plan *traffic.Plan, class int, w *load.Waits) {
@@ -154,15 +199,17 @@ func (r *Report) addClass(plan *traffic.Plan, class int, w *load.Waits) {
 	}
 }
 
-// WriteText writes the report for a person.
-func (r *Report) WriteText(out io.Writer) error {
-	wait := func(value float64) string {
-		if value >= ms(waits.Infinite) {
-			return "infinite"
-		}
-		return fmt.Sprintf("%.1f", value)
+func wait(value float64) string {
+	if value >= ms(waits.Infinite) {
+		return "infinite"
 	}
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	return fmt.Sprintf("%.1f", value)
+}
+
+func newTable(out io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }
+
+// writeMeasured writes what is known as soon as the load has ended.
+func (r *Report) writeMeasured(w io.Writer) {
 	fmt.Fprintln(w, "WAITS (ms)\tSAMPLES\tFIRST P99\tROUTE P50\tROUTE P99\tWORST 5 S\tLONGEST\tOUTSIDE SCOPE\tSUBMIT P99")
 	for _, c := range r.Classes {
 		fmt.Fprintf(w, "%s\t%d", c.Name, c.Route.Samples)
@@ -173,19 +220,30 @@ func (r *Report) WriteText(out io.Writer) error {
 		}
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintf(w, "\nload\t%.0f messages/s (%.0f offered), %.0f inputs/s, %.0f telemetry records/s\n",
-		r.MessagesPerS, r.OfferedMessagesPerS, r.InputsPerS, r.TelemetryPerS)
+	fmt.Fprintf(w, "\ncalm\troute p99 %s ms\n", wait(r.CalmRouteP99MS))
+	for _, f := range r.NodeFaults {
+		fmt.Fprintf(w, "node fault\troute p99 %s ms in the %s", wait(f.RouteP99MS), &f)
+		if f.Events {
+			fmt.Fprint(w, ", beside an event")
+		}
+		fmt.Fprintln(w)
+	}
 	fmt.Fprintf(w, "system\t%.2f cores (%.2f in journal nodes), %.0f MB at peak\n", r.SystemCores, r.JournalCores, r.PeakMemoryMB)
 	fmt.Fprintf(w, "generator\t%.2f cores, %.0f MB at peak\n", r.GeneratorCores, r.GeneratorMemoryMB)
-	fmt.Fprintf(w, "journal\t%.1f MB/s (%.1f carried), %.1f%% of messages stamped\n", r.JournalBytesPerS/1e6, r.CarriedBytesPerS/1e6, 100*r.StampedShare)
 	fmt.Fprintf(w, "devices\t%.2f%% idle\n", 100*r.DeviceIdleShare)
 	fmt.Fprintf(w, "telemetry\t%.0f ms behind at the end\n", r.TelemetryLagMS)
+}
+
+// WriteText writes the report for a person.
+func (r *Report) WriteText(out io.Writer) error {
+	w := newTable(out)
+	r.writeMeasured(w)
+	fmt.Fprintf(w, "load\t%.0f messages/s (%.0f offered), %.0f inputs/s, %.0f telemetry records/s\n",
+		r.MessagesPerS, r.OfferedMessagesPerS, r.InputsPerS, r.TelemetryPerS)
+	fmt.Fprintf(w, "journal\t%.1f MB/s (%.1f carried), %.1f%% of messages stamped\n", r.JournalBytesPerS/1e6, r.CarriedBytesPerS/1e6, 100*r.StampedShare)
 	fmt.Fprintf(w, "replay\t%.1f times real time on %d workers; slowest job %.0f ms\n", r.ReplaySpeedup, r.Covered.ReplayWorkers, r.JobReplayMS)
 	if r.MissingReplies > 0 {
 		fmt.Fprintf(w, "replies\t%d never came\n", r.MissingReplies)
-	}
-	for _, fault := range r.NodeFaults {
-		fmt.Fprintf(w, "node fault\t%s\n", fault)
 	}
 	c := r.Covered
 	fmt.Fprintf(w, "checked\t%d inputs of %d jobs, %d messages one by one, %d faults, %d windows, %d epochs\n\n",

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,35 +17,35 @@ import (
 // usageWait is how long a node has to report its usage.
 const usageWait = 500 * time.Millisecond
 
-// ListNodeUsage asks every journal node, and every worker that runs a shard, what it has used.
+// ListNodeUsage asks every journal node and worker what it has used.
 func (g *Gateway) ListNodeUsage(ctx context.Context, _ *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error) {
 	if err := operatorOnly(ctx, "list the nodes' usage"); err != nil {
 		return nil, err
 	}
-	status, err := g.GetCluster(ctx, connect.NewRequest(&reprisev1.GetClusterRequest{}))
+	status, err := g.GetCluster(ctx, connect.NewRequest(&reprisev1.GetClusterRequest{WithNodes: true}))
 	if err != nil {
 		return nil, err
 	}
-	known := map[model.NodeID]bool{}
-	for _, journal := range g.uplink.Topology().Nodes {
-		known[model.NodeID(journal.Id)] = true
-	}
-	for _, lane := range status.Msg.Lanes {
-		for _, shard := range lane.Shards {
-			for _, name := range shard.Workers {
-				if worker, err := model.ParseNode(name); err == nil {
-					known[worker] = true
-				}
-			}
-		}
+	// Workers do not listen, and only the control replicas are sure to have a link to each.
+	relay, err := model.ParseNode(status.Msg.Lanes[model.ControlLane].Leader)
+	if err != nil {
+		relay = model.NodeID(g.uplink.Topology().Lanes[model.ControlLane].Replicas[0])
 	}
 	ctx, cancel := context.WithTimeout(ctx, usageWait)
 	defer cancel()
-	usages := make([]*reprisev1.NodeUsage, len(known))
+	usages := make([]*reprisev1.NodeUsage, len(status.Msg.Nodes))
 	var asking sync.WaitGroup
-	for i, id := range slices.Sorted(maps.Keys(known)) {
+	for i, node := range status.Msg.Nodes {
+		id, err := model.ParseNode(node.Node)
+		if err != nil || id.Role() == model.Agent {
+			continue
+		}
+		to, question := id, &meshpb.GetUsage{}
+		if id.Role() == model.Worker {
+			to, question.Worker = relay, uint32(id)
+		}
 		asking.Go(func() {
-			answer, _ := g.node.Call(ctx, actor.Addr{Node: id, Port: actor.PortUsage}, &meshpb.GetUsage{})
+			answer, _ := g.node.Call(ctx, actor.Addr{Node: to, Port: actor.PortUsage}, question)
 			usages[i], _ = answer.(*reprisev1.NodeUsage)
 		})
 	}

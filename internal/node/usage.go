@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/model"
 )
 
 var processStart = timestamppb.Now()
@@ -29,16 +30,34 @@ func Usage() *reprisev1.NodeUsage {
 	}
 }
 
-// meter answers for the process's usage.
-type meter struct{ env actor.Env }
+// maxAskers bounds those that are remembered for a worker that does not answer.
+const maxAskers = 8
 
-func newMeter(env actor.Env) actor.Actor { return meter{env} }
+// meter answers for the process's usage, and relays questions to workers.
+type meter struct {
+	env    actor.Env
+	askers map[model.NodeID][]actor.Addr
+}
+
+func newMeter(env actor.Env) actor.Actor { return meter{env, map[model.NodeID][]actor.Addr{}} }
 
 func (m meter) Receive(from actor.Addr, msg any) {
-	if _, asked := msg.(*meshpb.GetUsage); asked {
+	switch msg := msg.(type) {
+	case *meshpb.GetUsage:
+		if worker := model.NodeID(msg.Worker); worker != 0 && from.Node.Role() == model.Journal {
+			askers := append(m.askers[worker], from)
+			m.askers[worker] = askers[max(0, len(askers)-maxAskers):]
+			m.env.Send(actor.Addr{Node: worker, Port: actor.PortUsage}, &meshpb.GetUsage{})
+			return
+		}
 		usage := Usage()
 		usage.Node = m.env.Self().Node.String()
 		m.env.Send(from, usage)
+	case *reprisev1.NodeUsage:
+		for _, asker := range m.askers[from.Node] {
+			m.env.Send(asker, msg)
+		}
+		delete(m.askers, from.Node)
 	}
 }
 

@@ -159,7 +159,7 @@ type RepriseServiceClient interface {
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
 	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
 	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
-	// Reports the processor time and memory of each journal node, and of each worker that runs a shard. Operators only.
+	// Reports the processor time and memory of each journal node and worker. Operators only.
 	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
 	WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error)
@@ -621,7 +621,7 @@ type RepriseServiceHandler interface {
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
 	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
 	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
-	// Reports the processor time and memory of each journal node, and of each worker that runs a shard. Operators only.
+	// Reports the processor time and memory of each journal node and worker. Operators only.
 	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
 	WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error)

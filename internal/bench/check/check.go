@@ -6,8 +6,10 @@ package check
 import (
 	"context"
 	"fmt"
+	"io"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,6 +54,8 @@ type Evidence struct {
 	// Through is a verified epoch that is later than everything the run did.
 	Through uint64
 	Grid    GridReplay
+	// Progress takes a line for each stage.
+	Progress io.Writer
 }
 
 // GridReplay is the result of replaying the whole grid from the checkpoint at From through Evidence.Through.
@@ -126,12 +130,18 @@ func Run(ctx context.Context, e *Evidence) (*Verdict, error) {
 		c.byID[submitted.ID] = &job{Job: submitted}
 		c.jobs = append(c.jobs, c.byID[submitted.ID])
 	}
-	c.checkGrid(ctx)
-	c.each(ctx, c.jobs, c.account)
-	c.each(ctx, c.sample(), c.audit)
+	c.stage("the grid's log", func() { c.checkGrid(ctx) })
+	c.stage("every job's inputs", func() { c.each(ctx, c.jobs, c.account) })
+	c.stage("a sample of jobs", func() { c.each(ctx, c.sample(), c.audit) })
 	c.checkTotals()
 	c.checkReplays()
 	return &c.verdict, ctx.Err()
+}
+
+func (c *checker) stage(what string, check func()) {
+	began := time.Now()
+	check()
+	fmt.Fprintf(c.Progress, "checked %s in %.1f s\n", what, time.Since(began).Seconds())
 }
 
 func (c *checker) each(ctx context.Context, jobs []*job, do func(context.Context, *job)) {

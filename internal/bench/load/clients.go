@@ -59,7 +59,7 @@ func (c *clients) run(ctx context.Context) error {
 			}
 			next = min(next, s.next)
 		}
-		if next == never || !c.clock.until(ctx, max(next, now+tick)) {
+		if next == never || !c.clock.until(ctx, nextTick(now, next)) {
 			c.Lock()
 			defer c.Unlock()
 			c.stopped = true

@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	// tick is the shortest time between two batches of one sender.
+	// Senders wake on whole ticks, so that those of one process share their wake-ups.
 	tick  = time.Millisecond
 	never = time.Duration(math.MaxInt64)
 )
+
+// nextTick returns when to send an input that is due at some time.
+func nextTick(now, due time.Duration) time.Duration { return max(now, due).Truncate(tick) + tick }
 
 // clock is the run's clock. It starts once the first jobs are accepted.
 type clock struct{ zero atomic.Pointer[time.Time] }

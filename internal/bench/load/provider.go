@@ -17,7 +17,7 @@ const (
 	// maxStride bounds how much of a backlog one poll works off, so that the agent can push back.
 	maxStride = 50 * time.Millisecond
 	// startPoll is how often a provider looks whether the clock has started.
-	startPoll = 5 * time.Millisecond
+	startPoll = 20 * time.Millisecond
 )
 
 // provider is the agent.Driver of one provider's free-running devices.
@@ -28,7 +28,9 @@ type provider struct {
 	holds   []workload.Event
 	changes []change
 	// through is the time of the run up to which results have been drawn.
-	through       time.Duration
+	through time.Duration
+	// next is when the next result or change comes, or the run ends.
+	next          time.Duration
 	downs         [][]int
 	results, idle uint64
 	// result and its payload are reused, as the agent copies them.
@@ -113,7 +115,7 @@ func (p *provider) Poll(wallNow model.Time, report agent.Reporter) agent.Progres
 	p.Lock()
 	defer p.Unlock()
 	now, end := p.clock.since(wallNow), p.plan.Duration()
-	target := min(now, p.through+maxStride, end)
+	target := min(now, p.next+maxStride, end)
 	for _, hold := range slices.Backward(p.holds) {
 		if hold.Start() < target && p.released(hold.Start()) > now {
 			target = max(p.through, hold.Start())
@@ -124,10 +126,13 @@ func (p *provider) Poll(wallNow model.Time, report agent.Reporter) agent.Progres
 		p.apply(p.changes[0], report)
 	}
 	p.produce(target, report)
+	if len(p.changes) > 0 {
+		p.next = min(p.next, p.changes[0].at)
+	}
 	if p.through >= end {
 		return agent.Progress{Through: wallNow}
 	}
-	return agent.Progress{Through: min(p.clock.wall(p.through), wallNow), Next: wallNow + model.Time(tick)}
+	return agent.Progress{Through: min(p.clock.wall(p.through), wallNow), Next: p.clock.wall(nextTick(now, p.released(p.next)))}
 }
 
 // released returns when a result that was produced at that time is due.
@@ -143,6 +148,7 @@ func (p *provider) released(at time.Duration) time.Duration {
 // produce reports the results that come before a time.
 func (p *provider) produce(before time.Duration, report agent.Reporter) {
 	warmUp := p.plan.WarmUp()
+	p.next = p.plan.Duration()
 	for index, d := range p.devices {
 		for ; d.next < before; d.advance() {
 			if d.failures > 0 {
@@ -165,6 +171,7 @@ func (p *provider) produce(before time.Duration, report agent.Reporter) {
 			}
 			p.offer(job, d.ledger, in, p.released(d.next))
 		}
+		p.next = min(p.next, d.next)
 	}
 	p.through = max(p.through, before)
 }

@@ -87,6 +87,24 @@ func TestDevicesFollowTheEvents(t *testing.T) {
 	}
 }
 
+func TestAQuietProviderSleepsUntilItsNextResult(t *testing.T) {
+	p := startProvider(t, "other/many-providers.json", func(*workload.Workload) {})
+	var now time.Duration
+	polls, results := 0, 0
+	report := &recorder{results: func(_ int, r *agent.Result) {
+		if results++; now-p.clock.since(r.At) > tick {
+			t.Errorf("the result of %v was reported at %v", p.clock.since(r.At), now)
+		}
+	}}
+	for next := p.clock.wall(0); next != 0; polls++ {
+		now = p.clock.since(next)
+		next = p.Poll(next, report).Next
+	}
+	if results < 40 || polls > results+2 {
+		t.Errorf("%d polls for %d results", polls, results)
+	}
+}
+
 func TestARouteEndsWithItsLastDistinctReply(t *testing.T) {
 	p := startProvider(t, "small.json", func(*workload.Workload) {})
 	const wide = 4

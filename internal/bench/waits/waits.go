@@ -93,6 +93,17 @@ func (t *Timeline) Worst(from, to time.Duration) (worst time.Duration) {
 	return min(worst, t.longest)
 }
 
+// During returns the 99th percentile of the seconds that pass a test, given each one's bounds.
+func (t *Timeline) During(test func(from, to time.Duration) bool) time.Duration {
+	total := histogram{}
+	for i, h := range t.seconds {
+		if from := time.Duration(i) * time.Second; test(from, from+time.Second) {
+			total.add(h)
+		}
+	}
+	return min(total.percentile(0.99), t.longest)
+}
+
 // BySecond returns the 99th percentile of each second.
 func (t *Timeline) BySecond() []time.Duration {
 	p99 := make([]time.Duration, len(t.seconds))

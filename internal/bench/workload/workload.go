@@ -110,6 +110,9 @@ type Period struct {
 	ForS float64 `json:"for_s"`
 }
 
+// Overlaps reports whether the period shares an instant with the time from one moment up to another.
+func (p Period) Overlaps(from, to time.Duration) bool { return p.Start() < to && from < p.End() }
+
 // Event is a change in the offered load.
 type Event struct {
 	Period

@@ -25,7 +25,9 @@ const (
 
 // To the usage port of a journal node or worker, which answers with a reprise.v1.NodeUsage.
 type GetUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, a journal node asks this worker, and passes its answer on.
+	Worker        uint32 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,6 +60,13 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetUsage) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
 }
 
 // To a journal node's monitor, which answers with NodeStatuses.
@@ -209,9 +218,9 @@ var File_reprise_mesh_v1_usage_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/mesh/v1/usage.proto\x12\x0freprise.mesh.v1\x1a\x1dreprise/journal/v1/lane.proto\x1a\x18reprise/v1/cluster.proto\"\n" +
-	"\n" +
-	"\bGetUsage\"\x11\n" +
+	"\x1breprise/mesh/v1/usage.proto\x12\x0freprise.mesh.v1\x1a\x1dreprise/journal/v1/lane.proto\x1a\x18reprise/v1/cluster.proto\"\"\n" +
+	"\bGetUsage\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\"\x11\n" +
 	"\x0fGetNodeStatuses\"h\n" +
 	"\fNodeStatuses\x12(\n" +
 	"\x03own\x18\x01 \x01(\v2\x16.reprise.v1.NodeStatusR\x03own\x12.\n" +

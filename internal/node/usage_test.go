@@ -19,7 +19,7 @@ func TestEveryGatewayReportsEveryNodesUsage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	for _, endpoint := range settings.Endpoints {
 		one := settings
@@ -29,11 +29,11 @@ func TestEveryGatewayReportsEveryNodesUsage(t *testing.T) {
 			t.Fatal(err)
 		}
 		for listed := 0; listed != len(c.Nodes()); time.Sleep(50 * time.Millisecond) {
-			list, err := client.CallSlow(ctx, api.RetryingFor(time.Minute), time.Second, client.API.ListNodeUsage, &reprisev1.ListNodeUsageRequest{})
-			if err != nil {
+			list, err := client.CallSlow(ctx, api, time.Second, client.API.ListNodeUsage, &reprisev1.ListNodeUsageRequest{})
+			if ctx.Err() != nil { // until then, nodes may still be starting
 				t.Fatalf("%s listed %d of %d nodes: %v", endpoint, listed, len(c.Nodes()), err)
 			}
-			listed = len(list.Nodes)
+			listed = len(list.GetNodes())
 		}
 		api.Close()
 	}

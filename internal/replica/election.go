@@ -11,6 +11,9 @@ import (
 const (
 	// baseGrace is how late a leader's heartbeat may be. It doubles while elections are frequent.
 	baseGrace = 150 * time.Millisecond
+	// shortGrace takes its place on machines that have been punctual for latenessMemory.
+	shortGrace     = 60 * time.Millisecond
+	latenessMemory = 30 * time.Second
 	// staggerStep separates the followers' campaigns, so that they rarely split a vote.
 	staggerStep = 25 * time.Millisecond
 	// voteLifetime is how long a candidate counts votes. The guard's safety rests on it.
@@ -48,9 +51,19 @@ type election struct {
 	stalledUntil  time.Duration // silence proves nothing until then
 	deliberate    uint64        // the latest term that began by a handover or takeover
 	recent        backoff
+	lateness      peak // of its own timers and its leaders' heartbeats
 }
 
 func (g *Group) grace() time.Duration { return g.vote.recent.stretch(baseGrace, g.now, electionMemory) }
+
+// leaderGrace is how late the present leader's next heartbeat may be.
+func (g *Group) leaderGrace() time.Duration {
+	if g.now < g.vote.recent.clearAt {
+		return g.grace()
+	}
+	worst := max(g.vote.lateness.value(g.now, latenessMemory), g.peer(g.leader).lateness)
+	return max(shortGrace, 3*min(worst, baseGrace/3))
+}
 
 func (g *Group) noteElection(term uint64) {
 	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince = 0, 0, g.now
@@ -63,13 +76,14 @@ func (g *Group) noteElection(term uint64) {
 func (g *Group) noteLateness(late time.Duration) {
 	if late > stallThreshold {
 		g.vote.stalledUntil = g.now + stallThreshold
-		g.noteNearMiss(late)
 	}
+	g.noteNearMiss(late)
 }
 
 // noteNearMiss counts a delay that used up most of the grace as an election. Otherwise
 // the grace of a starved machine would shrink back until elections began again.
 func (g *Group) noteNearMiss(late time.Duration) {
+	g.vote.lateness.note(g.now, latenessMemory, late)
 	if late > max(g.grace()/3, baseGrace*2/3) {
 		g.vote.recent.note(g.now, electionMemory)
 	}
@@ -104,7 +118,7 @@ func (g *Group) heardLeader(beat time.Duration) {
 		g.noteNearMiss(g.now - g.vote.leaderDue)
 	}
 	g.vote.leaderDue = g.now + min(beat, quietBeat)
-	g.vote.leaderOverdue = g.vote.leaderDue + g.grace()
+	g.vote.leaderOverdue = g.vote.leaderDue + g.leaderGrace()
 	g.vote.at = g.vote.leaderOverdue + g.vote.stagger
 }
 
@@ -121,15 +135,15 @@ func (g *Group) restartElectionTimer() {
 }
 
 func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
-	if g.role == raft.StateFollower && (m.GetFrom() == uint64(g.leader) && m.GetTerm() > g.term || g.now >= g.vote.leaderOverdue) {
-		g.forgetLeader()
-	}
 	deliberate := len(m.GetContext()) > 0 && m.GetTerm() > g.term
 	if deliberate {
 		g.vote.deliberate = m.GetTerm()
 		if takeover {
-			g.speed.recent.note(g.now, takeoverMemory)
+			g.noteTakeover()
 		}
+	}
+	if g.role == raft.StateFollower && (m.GetFrom() == uint64(g.leader) && m.GetTerm() > g.term || g.now >= g.vote.leaderOverdue) {
+		g.forgetLeader()
 	}
 	deposed := m.GetType() == raftpb.MsgVote && m.GetTerm() > g.term && g.role != raft.StateLeader
 	g.step(m)

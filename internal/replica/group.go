@@ -102,6 +102,7 @@ type Group struct {
 	lead   leadership
 	vote   election
 	speed  speed
+	work   work
 	repair repair
 	reads  reads
 }
@@ -156,6 +157,7 @@ func (g *Group) durable(index uint64) position {
 
 // Receive handles a message if it is the Group's, and reports whether it was.
 func (g *Group) Receive(from actor.Addr, msg any) bool {
+	g.beginTurn()
 	switch msg := msg.(type) {
 	case *meshpb.ReplicaMessage:
 		if from.Node.Role() == model.Journal && from.Node != g.self && from.Port == actor.LanePort(g.config.Lane) {
@@ -172,6 +174,7 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 		if msg.run == g.run && msg.at == g.alarm {
 			g.now, g.alarm = g.env.Uptime(), never
 			g.noteLateness(g.now - msg.at)
+			g.noteBacklog(g.now - msg.at)
 		}
 	default:
 		return false
@@ -182,6 +185,7 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 // Flush sends, writes and applies whatever is ready, and does what has fallen due.
 func (g *Group) Flush() {
 	g.now, g.due = g.env.Uptime(), never
+	g.endTurn()
 	if g.delivered < g.applied {
 		g.restore(g.config.Log.Snapshot(g.config.Lane))
 	}

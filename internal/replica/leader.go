@@ -130,6 +130,7 @@ func (g *Group) checkLeadership() {
 	lead.beatAt = g.now.Truncate(interval) + interval
 	g.wakeBy(lead.beatAt)
 	g.command(raftpb.MsgBeat)
+	g.speed.strain.noteCost(g.now, g.ownLeadCost())
 	g.retrySnapshots()
 	g.trimWindows()
 	if g.Leading() {

@@ -27,6 +27,7 @@ type peer struct {
 	heardAt              time.Duration
 	stamp                time.Duration
 	roundTrip, diskDelay time.Duration
+	backlog, lateness    time.Duration
 	full, proven         bool
 	founded              bool
 
@@ -72,6 +73,7 @@ func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) {
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
 	m.Founded = g.guard.founded
+	m.Backlog, m.Lateness = int64(g.work.backlog.value(g.now, backlogMemory)), int64(g.vote.lateness.value(g.now, latenessMemory))
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(max(g.lead.beatAt-g.now, 0))
@@ -110,6 +112,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		g.guard.probeAt = 0
 	}
 	p.heardAt, p.stamp, p.founded = g.now, time.Duration(m.GetStamp()), m.GetFounded()
+	p.backlog, p.lateness = time.Duration(m.GetBacklog()), time.Duration(m.GetLateness())
 	p.diskDelay, p.full, p.proven = time.Duration(m.GetDiskDelay()), m.GetDiskFull(), m.GetProven()
 
 	if g.diverged(m) {

@@ -32,6 +32,7 @@ type speed struct {
 	noBetterAt          time.Duration // when this replica last had no clear advantage
 	takeoverTerm        uint64
 	recent              backoff
+	strain              strain
 }
 
 func (g *Group) writeCost() time.Duration {
@@ -78,7 +79,7 @@ func (g *Group) checkSpeed() {
 	if g.role != raft.StateFollower || g.leader == 0 || !isVoter(g.members, g.self) {
 		return
 	}
-	leaderCost := g.peer(g.leader).ackCost()
+	leaderCost := g.unexplained(g.peer(g.leader))
 	if leaderCost <= slowLeader {
 		s.slow = false
 		return
@@ -108,7 +109,7 @@ func (g *Group) checkSpeed() {
 	patience := max(s.recent.stretch(slowFor, g.now, takeoverMemory), g.vote.recent.stretch(slowFor, g.now, electionMemory))
 	if g.reached(max(s.slowSince+patience+g.vote.stagger, s.noBetterAt+speedup*ownCost)) && g.canCampaign() {
 		g.logger.Warn("taking over from a slow leader", "leader", g.leader, "its_delay", leaderCost, "own_delay", ownCost)
-		s.recent.note(g.now, takeoverMemory)
+		g.noteTakeover()
 		s.takeoverTerm = g.term + 1
 		g.campaignAtOnce()
 	}

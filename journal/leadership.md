@@ -52,6 +52,45 @@ The last rule adds a few milliseconds when followers are healthy. A leader whose
 A handover ends the old leader's proposals for the whole term, even if it fails. Raft would let it resume, but the lane
 removes duplicates at admission, and could then no longer tell which of its proposals were still to come.
 
+## Loaded leaders
+
+At ×15 on separate machines, followers kept taking over from leaders that were slow only from load ([scale.md](scale.md)). An idle
+follower always looks three times as fast as a busy leader. We overloaded one machine to see what such a delay consists of. Timers
+were 20 to 100 ms late and writes took up to 400 ms, so no single measurement would cover it.
+
+| Idea | Verdict |
+|---|---|
+| Judge by the least delay in a window, as sickness is a floor and load is not | A standing queue is a floor too, and the window must be well under 500 ms |
+| Judge a follower by its worst write of the last seconds | One slow sync on a follower would protect a sick leader for as long |
+| Discount the lateness of the leader's timers | A process that is paused again and again would be excused |
+| **Discount that lateness only as far as the actor was working** | Kept. It is exact for a busy lane, and blind to queues in the network or the log |
+| **Remember a takeover that cured nothing** | Kept. It covers any cause, at the price of one trial |
+
+The memory ends once leaders have been fast for 2 s, so a takeover that helped excuses nobody later. Both discounts lapse after a minute,
+since a weak machine looks just like a loaded one. In simulation, with a delay that follows the lead and swings between 60 and 230 ms:
+
+| New leaders in 50 s, 4 seeds | Before | After |
+|---|---|---|
+| The queue is in the lane's mailbox | 32 | 0 |
+| The queue is in the network | 33 to 34 | 2: the trial, and the return to the preferred node |
+
+A leader whose queue is 45 ms long, and which then falls sick, is replaced in at most 186 ms (200 ms added to its sends), 226 ms (paused)
+or 283 ms (slow disk), in 6 seeds each. Once timers are over 100 ms late, the backoff for starved machines applies and it takes longer.
+Our first model of load, one long turn after another, never caused a takeover even under the old rule. It takes a standing queue.
+
+## A shorter wait on punctual machines
+
+Nearly all of a failover was the 150 ms for which a heartbeat may be late. That suits a noisy machine and wastes time on a quiet one.
+The wait is now three times the worst lateness of the last 30 to 60 s, from 60 to 150 ms. The leader states its own lateness too:
+followers that have just replaced a stalling leader never see how late it was, and would replace it again after each return.
+
+| Simulated, 20 seeds: median (longest) | Before | After |
+|---|---|---|
+| Leader crashes, or its sends take 200 ms more | 181 (193) ms | 82 (108) ms |
+
+Two real clusters ran `corvane.json --scale 0.1 --duration 90 --node-faults` side by side, once, on a machine with a load average of 43 to 88.
+Neither held a needless election. The longest route of the loop fell from 413 to 343 ms, and that of `stream` from 333 to 142 ms.
+
 ## Catch-up
 
 Raft reads old entries synchronously, inside the leader's step. It accepts an empty answer, though, so a miss in the cache

@@ -93,7 +93,7 @@ Three runs at ×10 for the full 120 s offered all their load. Each then took 14 
 ended two of them while they were checking logs. The benchmark reports nothing until it has checked everything, so their waits are lost. The third had not finished checking when the machines were released.
 
 At ×15 on the same 8 lanes, followers kept taking over from leaders whose delay had reached 60 to 230 ms. The load moved with the lead, so that helped nothing.
-A takeover rule that can tell a loaded leader from a sick one is worth having.
+The rule now [tells a loaded leader from a sick one](leadership.md#loaded-leaders), which has been tried only in simulation.
 
 The one ×10 run that finished its checks lasted 20 s, on 20 workers. It was twice as slow as trial 10. Other checks were running on its machines, and the network had meanwhile
 grown to 432 of them. Which of these mattered is not known.

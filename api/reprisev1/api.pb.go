@@ -1196,7 +1196,7 @@ func (x *LogsRequest) GetGridOnly() bool {
 	return false
 }
 
-// The records of one part in one epoch. Job 0 is the grid.
+// The records of one part in one epoch, or the next of them if they are many. Job 0 is the grid.
 type Block struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`

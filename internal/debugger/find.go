@@ -95,7 +95,7 @@ func matcherOf(what string, request *reprisev1.WhyRequest) (matcher, error) {
 func (s *Session) scan(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, yield func(spot, *reprisev1.Record) error) error {
 	reached := from - 1
 	request := &reprisev1.LogsRequest{Job: job.Id, FromEpoch: uint64(from), ThroughEpoch: uint64(through)}
-	return s.logs.Stream(ctx, logs.Query{Request: request, Job: job, Binary: true}, func(response *reprisev1.LogsResponse) error {
+	return s.logs.Stream(ctx, logs.Query{Request: request, Job: job, Binary: true, Whole: true}, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
 			at := spot{job: job, cell: cellOf(job, block.Part)}.at(model.Epoch(block.Epoch), 0)
 			// A block can hold a million records, so they are decoded one at a time.

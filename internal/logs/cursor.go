@@ -17,6 +17,8 @@ const (
 	// idleEpochs is how far a query may get without a derivation and keep it.
 	// Starting again costs a replay from the last checkpoint.
 	idleEpochs = 2000
+	// After a block of more than aheadBytes, a derivation waits until the query wants the next.
+	aheadBytes = 256 << 10
 )
 
 type shardID struct {
@@ -48,6 +50,9 @@ func (c *cursor) prepare() error {
 	}
 	r, want := c.reader, c.digests[0]
 	if len(c.blocks) == 0 {
+		if c.err = replay.CheckRoom(r.ctx, int64(c.maxBytes)); c.err != nil {
+			return c.err
+		}
 		if c.blocks, c.err = r.src.Blocks(r.ctx, c.digests, c.maxBytes); c.err != nil {
 			return c.err
 		}
@@ -82,6 +87,8 @@ func (c *cursor) endWindow(through model.Epoch) {
 type derivedBlock struct {
 	digest  model.CellDigest
 	records []byte
+	// resume, if set, must be closed for the derivation to go on.
+	resume chan struct{}
 }
 
 // derivation is a replay that runs just ahead of the query, so that a long gap
@@ -92,6 +99,8 @@ type derivation struct {
 	err  error
 	stop context.CancelFunc
 	at   model.Epoch
+	// resume is that of the last block taken.
+	resume chan struct{}
 }
 
 func (c *cursor) stopDeriving() {
@@ -112,14 +121,39 @@ func (c *cursor) startDeriving(from model.Epoch) {
 	go func() {
 		defer close(d.blocks)
 		d.err = replay.Derive(ctx, r.src, c.id.lane, c.id.shard, cells, from, through, func(digest model.CellDigest, records []byte) error {
-			select {
-			case d.blocks <- derivedBlock{digest, records}:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+			return d.offer(ctx, derivedBlock{digest: digest, records: records})
 		})
 	}()
+}
+
+// offer passes a block to the query. Running ahead of large ones would hold many, and use cores without a slot.
+func (d *derivation) offer(ctx context.Context, block derivedBlock) error {
+	var resume chan struct{}
+	if len(block.records) > aheadBytes {
+		resume = make(chan struct{})
+		block.resume = resume
+	}
+	select {
+	case d.blocks <- block:
+	case <-ctx.Done():
+	}
+	if resume != nil {
+		select {
+		case <-resume:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// take returns the next block, or false if the derivation has ended.
+func (d *derivation) take() (block derivedBlock, ok bool) {
+	if d.resume != nil {
+		close(d.resume)
+	}
+	block, ok = <-d.blocks
+	d.resume = block.resume
+	return block, ok
 }
 
 // derive returns the block with that digest, from replay.
@@ -140,7 +174,7 @@ func (c *cursor) derive(want model.CellDigest) ([]byte, error) {
 		return fmt.Errorf("%w: the records of %s in epoch %d cannot be shown; `reprise replay` names the first difference",
 			ErrDiverged, want.Cell, want.Epoch)
 	}
-	for block := range d.blocks {
+	for block, ok := d.take(); ok; block, ok = d.take() {
 		order := model.CompareDigests(block.digest, want)
 		if order == 0 && sha256.Sum256(block.records) == want.Digest {
 			return block.records, nil

@@ -74,6 +74,8 @@ type Query struct {
 	// Binary leaves records encoded, as unknown fields of their blocks. That is
 	// much cheaper, and the same to a client, if the responses are sent as protobuf.
 	Binary bool
+	// Whole keeps each block in one response, however large it is.
+	Whole bool
 }
 
 // Stream sends the answer to a query. Whatever it has sent when it fails is a

@@ -44,7 +44,7 @@ type reader struct {
 func newReader(ctx context.Context, s *Service, query Query, kinds kindSet, send func(*reprisev1.LogsResponse) error) *reader {
 	r := &reader{Service: s, ctx: ctx, shards: map[shardID]*cursor{}}
 	r.derivations, r.cancelDerivations = context.WithCancel(ctx)
-	r.out = &responder{src: s.src, kinds: kinds, binary: query.Binary, send: func(response *reprisev1.LogsResponse) error {
+	r.out = &responder{src: s.src, kinds: kinds, binary: query.Binary, whole: query.Whole, send: func(response *reprisev1.LogsResponse) error {
 		// A derivation holds a whole shard in memory, which a stalled reader must not keep.
 		stalled := time.AfterFunc(stalledAfter, r.cancelDerivations)
 		err := send(response)
@@ -145,11 +145,17 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 		c.digests = append(c.digests, d)
 	}
 	var fetching errgroup.Group
+	var held atomic.Int64
 	fetching.SetLimit(parallelFetches)
 	for _, c := range busy {
 		c.maxBytes = windowBytes / max(len(busy), 8)
-		// A failure is met again below, after the blocks that come before it.
-		fetching.Go(c.prepare)
+		fetching.Go(func() error {
+			// One block can be larger than a cursor's part of the window.
+			if held.Load() < windowBytes && c.prepare() == nil {
+				held.Add(int64(len(c.blocks[0])))
+			}
+			return nil // a failure is met again below, after the blocks that come before it
+		})
 	}
 	_ = fetching.Wait()
 

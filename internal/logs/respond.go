@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// responseBytes is the size at which a response is sent. A binary block is never split.
+	// responseBytes is the size at which a response is sent.
 	responseBytes = 512 << 10
 	// blockOverhead is about what a block adds to its records.
 	blockOverhead = 32
@@ -29,6 +29,7 @@ type responder struct {
 	src    Source
 	kinds  kindSet
 	binary bool
+	whole  bool
 	send   func(*reprisev1.LogsResponse) error
 
 	blocks []*reprisev1.Block
@@ -42,22 +43,30 @@ type responder struct {
 func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte, through model.Epoch) error {
 	var encoded []byte
 	if r.kinds == allKinds {
-		encoded = make([]byte, 0, len(records)+len(records)/8+1)
+		encoded = r.newPiece(len(records))
 	}
 	for packed := range record.All(records) {
 		if r.kinds>>uint(packed.Kind())&1 == 0 {
 			continue
 		}
-		// Decoded, and then as JSON, a block takes many times its size. In pieces, the client reads while we write.
-		if !r.binary && len(encoded) >= responseBytes {
+		// A response is copied on its way out, and decoded it takes many times its size. In pieces, the client reads while we write.
+		if !r.whole && len(encoded) >= responseBytes {
 			if err := r.addEncoded(ctx, d, encoded, through); err != nil {
 				return err
 			}
-			encoded = encoded[:0]
+			encoded = r.newPiece(len(records))
 		}
 		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, recordsField, protowire.BytesType), packed)
 	}
 	return r.addEncoded(ctx, d, encoded, through)
+}
+
+// newPiece returns room for as much of a block of that size as goes into one response.
+func (r *responder) newPiece(size int) []byte {
+	if !r.whole {
+		size = min(size, responseBytes)
+	}
+	return make([]byte, 0, size+size/8+1)
 }
 
 // addEncoded appends records, encoded as the field of a Block.

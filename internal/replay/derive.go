@@ -32,7 +32,10 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 		if b.digest.Epoch < from {
 			return nil
 		}
-		return yield(b.digest, slices.Clone(b.records))
+		if len(b.records) <= cell.ReusedBlockBytes {
+			b.records = slices.Clone(b.records)
+		}
+		return yield(b.digest, b.records)
 	}
 	if lane == model.ControlLane {
 		return deriveGrid(ctx, src, checkpoint.GetState(), start+1, through, emit)
@@ -103,7 +106,7 @@ func checkCarried(in *model.Input) error {
 type player struct {
 	set    *shard.Set
 	wanted func(model.CellID) bool
-	// emit takes the blocks of each epoch in order. They are valid during the call.
+	// emit takes the blocks of each epoch in order. They are valid as a shard.Sink's are.
 	emit func(block) error
 	// epoch is that of the latest marker.
 	epoch  model.Epoch
@@ -114,8 +117,11 @@ type player struct {
 func newPlayer(state []byte, programs *cell.Programs, wanted func(model.CellID) bool, emit func(block) error) (p *player, err error) {
 	p = &player{wanted: wanted, emit: emit}
 	p.set, err = loadSet(state, programs, sink{block: func(digest model.CellDigest, records []byte) {
-		p.bytes = append(p.bytes, records...)
-		p.blocks = append(p.blocks, block{digest, p.bytes[len(p.bytes)-len(records):]})
+		if len(records) <= cell.ReusedBlockBytes {
+			p.bytes = append(p.bytes, records...)
+			records = p.bytes[len(p.bytes)-len(records):]
+		}
+		p.blocks = append(p.blocks, block{digest, records})
 	}})
 	return p, err
 }
@@ -145,7 +151,8 @@ func (p *player) endEpoch(ctx context.Context) error {
 		return err
 	}
 	slices.SortFunc(p.blocks, func(a, b block) int { return model.CompareDigests(a.digest, b.digest) })
-	for _, b := range p.blocks {
+	for i, b := range p.blocks {
+		p.blocks[i] = block{} // emit may wait for long
 		if err := p.emit(b); err != nil {
 			return err
 		}

@@ -24,3 +24,6 @@ func checkFor(ctx context.Context) func(allocating int64) error {
 		return ctx.Err()
 	}
 }
+
+// CheckRoom asks the context's check for room, on behalf of a reader of the past that is not a replay.
+func CheckRoom(ctx context.Context, allocating int64) error { return checkFor(ctx)(allocating) }

@@ -189,7 +189,7 @@ func (r *Reader) read(ctx context.Context, span epochs, maxBytes int, visit func
 	}
 	request := &reprisev1.LogsRequest{Job: r.job.Id, FromEpoch: uint64(span.first), ThroughEpoch: uint64(span.last)}
 	bytes := 0
-	return r.logs.Stream(ctx, logs.Query{Request: request, Job: r.job, Binary: true}, func(response *reprisev1.LogsResponse) error {
+	return r.logs.Stream(ctx, logs.Query{Request: request, Job: r.job, Binary: true, Whole: true}, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
 			if err := visit(block); err != nil {
 				return err

@@ -114,6 +114,7 @@ func (h *Host) tick() {
 	if h.follower.Restored() {
 		h.upload()
 		h.reportSilentAgents()
+		h.env.Send(actor.Addr{Node: h.env.Self().Node, Port: actor.LanePort(model.ControlLane)}, lane.Congested(h.markers.congested()))
 	}
 }
 

@@ -16,12 +16,19 @@ const (
 	markersAhead = 512
 	// markersBytes closes one message.
 	markersBytes = 1 << 20
+	// The host is congested when it holds congestedBytes, and they go back more than congestedEpochs.
+	// A burst of starts alone is gone again in a moment.
+	congestedBytes  = 128 << 20
+	congestedEpochs = 1000
+	// heldOverhead is about what an epoch or a decision takes in memory besides its body.
+	heldOverhead = 128
 )
 
 // markers keeps each epoch's decisions until every lane has them.
 type markers struct {
 	first    model.Epoch
 	epochs   []decided
+	bytes    int
 	watchers []*markerWatcher
 }
 
@@ -40,10 +47,24 @@ type markerWatcher struct {
 func (m *markers) add(seal model.Seal, decisions []model.Input) {
 	marker := seal.Input(model.KindMarker)
 	m.epochs = append(m.epochs, decided{marker.Append(nil), decisions})
+	m.bytes += m.epochs[len(m.epochs)-1].size()
 	for m.first <= seal.Chained {
+		m.bytes -= m.epochs[0].size()
 		m.epochs[0] = decided{}
 		m.first, m.epochs = m.first+1, m.epochs[1:]
 	}
+}
+
+func (m *markers) congested() bool {
+	return m.bytes > congestedBytes && len(m.epochs) > congestedEpochs
+}
+
+func (d *decided) size() int {
+	size := heldOverhead
+	for i := range d.decisions {
+		size += heldOverhead + len(d.decisions[i].Body)
+	}
+	return size
 }
 
 func (m *markers) watch(env actor.Env, from actor.Addr, msg *meshpb.WatchMarkers) {

@@ -60,9 +60,21 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space")
 	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes:
 		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", l.ID))
+	case l.congested && startsJob(offer.Inputs):
+		refuse(meshpb.OfferReply_STATUS_BUSY, "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing")
 	default:
 		l.admitOrHold(heldOffer{from, offer, epoch, l.env.Uptime() + holdFor})
 	}
+}
+
+func startsJob(inputs []byte) bool {
+	for in := range model.Inputs(inputs) {
+		var control journalpb.Control
+		if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetSubmit() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *leader) admitOrHold(h heldOffer) {

@@ -82,7 +82,7 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 func (c *controlDuties) flush() {
 	c.extendChain()
 	now, period := c.env.Uptime(), idleEpoch
-	if c.busy(now) && c.raft.Writable() {
+	if c.busy(now) && c.raft.Writable() && !c.congested {
 		period, c.changed = cmp.Or(c.Epoch, DefaultEpoch), true
 	}
 	if due := c.sealedAt + period; now >= due && c.raft.Pending() < maxUnsealed && c.trySeal() {

@@ -59,6 +59,8 @@ type Lane struct {
 	reports []*laneReport
 	// chainNews says that a report has come since the leader last tried to extend the hash chain.
 	chainNews bool
+	// congested is what the grid host last said; see Congested.
+	congested bool
 }
 
 type (
@@ -167,6 +169,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.feedFromDisk(m)
 	case TellLeadership:
 		l.env.Send(l.local(actor.PortGrid), Leadership{l.knownLeader})
+	case Congested:
+		l.congested = bool(m)
 	case Describe:
 		l.env.Send(from, l.describeReplica())
 	case ReadBarrier:

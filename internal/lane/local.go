@@ -13,6 +13,10 @@ type ReadBarrier struct{ Token uint64 }
 // BarrierPassed answers a ReadBarrier.
 type BarrierPassed struct{ Token, Index uint64 }
 
+// Congested tells the control lane whether its node's grid host holds so many decisions for
+// unsettled epochs that no more jobs should start. It comes several times a second.
+type Congested bool
+
 // Leadership tells the grid host who leads the control lane; 0 if nobody does.
 type Leadership struct{ Leader model.NodeID }
 

@@ -47,7 +47,7 @@ var bulkOperations = map[string]string{
 // bench runs one shard, with or without a governor, and keeps all that comes out of it.
 type bench struct {
 	*shard.Set
-	t        *testing.T
+	t        testing.TB
 	governor *governor
 	epoch    model.Epoch
 	replies  int
@@ -78,16 +78,34 @@ func (b *bench) Run(fuel int64) (more bool) {
 	return more || len(away)+len(b.away) > 0
 }
 
+// finishErrands brings back the cells that are away, and reports whether there were any.
+func (b *bench) finishErrands() bool {
+	away := b.away
+	b.away = nil
+	for _, e := range away {
+		e.work()
+		e.back()
+	}
+	return len(away) > 0
+}
+
+// note keeps an output, unless outputs is nil.
+func (b *bench) note(output []byte, name ...any) {
+	if b.outputs != nil {
+		b.outputs[fmt.Sprint(name...)] = string(output)
+	}
+}
+
 func (b *bench) Crossing(in *model.Input, _ bool) {
-	b.outputs[fmt.Sprint("crossing ", in.Source, in.Cell, in.Seq)] = string(in.Body)
+	b.note(in.Body, "crossing ", in.Source, in.Cell, in.Seq)
 }
 func (b *bench) Output(*meshpb.Output) { b.replies++ }
 func (b *bench) Block(d model.CellDigest, records []byte) {
-	b.outputs[fmt.Sprint("block ", d.Cell, d.Epoch)] = string(records)
+	b.note(records, "block ", d.Cell, d.Epoch)
 }
 
 func (b *bench) Checkpoint(epoch model.Epoch, state shard.State) {
-	if b.sum, b.skipped = state.Sum, state.Pieces == nil; !b.skipped {
+	if b.sum, b.skipped = state.Sum, state.Pieces == nil; !b.skipped && b.outputs != nil {
 		b.outputs[fmt.Sprint("checkpoint ", epoch)] = string(state.Bytes())
 	}
 }
@@ -95,7 +113,7 @@ func (b *bench) Checkpoint(epoch model.Epoch, state shard.State) {
 func cellOf(job int) model.CellID { return model.CellOf(model.JobID(job), 0, 1) }
 
 // newBench starts jobs 1, 2, ... whose main functions have those bodies. With no memory, it has no governor.
-func newBench(t *testing.T, memory int64, bodies ...string) *bench {
+func newBench(t testing.TB, memory int64, bodies ...string) *bench {
 	b := &bench{t: t, outputs: map[string]string{}, keep: math.MaxInt}
 	b.Set = shard.New(new(cell.Programs), b)
 	if memory > 0 {
@@ -195,8 +213,7 @@ func TestClosingUnwindsACellThatIsAwayWhenItComesBack(t *testing.T) {
 	}
 	before := len(idleStacks.list)
 	b.Close()
-	b.away[0].work()
-	if b.away[0].back(); len(idleStacks.list) != before+1 {
+	if b.finishErrands(); len(idleStacks.list) != before+1 {
 		t.Error("the cell's stack was not given back")
 	}
 }

@@ -35,7 +35,7 @@ type Ledger struct {
 	uploads     []*journalpb.CheckpointRef
 	// States holds the digests of each shard's later checkpoints that are agreed. A list is never changed in place.
 	States [][]*journalpb.StateDigest
-	// Divergences are the lane's own; the control lane has those of every lane.
+	// Divergences are a data lane's own, until the control lane has them. That keeps all, as every replay of their epochs needs them.
 	Divergences []*journalpb.Divergence
 
 	Inputs, Crossings, Bytes, CarriedBytes uint64
@@ -146,7 +146,19 @@ func (l *Ledger) applySeal(in *model.Input) error {
 	l.Seal = seal
 	l.Streams.Advance(seal)
 	l.dropChained(seal.Chained)
+	if in.Kind == model.KindMarker {
+		l.forgetDivergences(seal.Chained)
+	}
 	return nil
+}
+
+// forgetDivergences drops those that the control lane has recorded. A report names every divergence
+// along with the digests of later epochs, so that has happened once one of those is chained.
+func (l *Ledger) forgetDivergences(chained model.Epoch) {
+	recorded := func(d *journalpb.Divergence) bool { return model.Epoch(d.ThroughEpoch) < chained }
+	if slices.ContainsFunc(l.Divergences, recorded) {
+		l.Divergences = slices.DeleteFunc(slices.Clone(l.Divergences), recorded) // reports may hold the list
+	}
 }
 
 // Balance returns the marks of the crossings sent from the lane in an unchained

@@ -103,3 +103,18 @@ func TestBalanceAndUploadsSurviveSaving(t *testing.T) {
 		t.Errorf("the balance is %d and the checkpoint %v, or the loaded ledger differs", loaded.Balance(1), loaded.Checkpoints[2])
 	}
 }
+
+func TestADataLaneForgetsADivergenceOnceALaterEpochIsChained(t *testing.T) {
+	l := New(1)
+	mark := func(epoch, chained model.Epoch) {
+		apply(t, l, model.Seal{Epoch: epoch, Lanes: 1, Semantics: 1, Chained: chained}.Input(model.KindMarker))
+	}
+	mark(1, 0)
+	apply(t, l, model.Input{Kind: model.KindEviction, Body: model.Marshal(&journalpb.Divergence{Lane: 1, FromEpoch: 1, ThroughEpoch: 1})})
+	if mark(2, 1); len(l.Divergences) != 1 {
+		t.Fatal("it is forgotten before the control lane must have heard of it")
+	}
+	if mark(3, 2); len(l.Divergences) != 0 {
+		t.Fatal("it is never forgotten")
+	}
+}

@@ -162,3 +162,69 @@ func TestIdleShardsStayPutWhileLoadComesAndGoes(t *testing.T) {
 		}
 	}
 }
+
+// withMemory runs the rig with workers that have that much room each, and shards of those sizes.
+func (r *rig) withMemory(ticks int, room map[model.NodeID]int64, sizes *[model.ShardsPerLane]int64) {
+	for range ticks {
+		for _, node := range r.alive {
+			r.Hello(node, false, nil)
+			r.Memory(node, room[node], sizes)
+		}
+		r.Tick(silenceLimit, &r.shards)
+	}
+}
+
+func TestATakeoverGoesWhereThereIsRoom(t *testing.T) {
+	r := newRig(1, 2, 3, 4)
+	var sizes [model.ShardsPerLane]int64
+	for shard := range sizes {
+		sizes[shard] = 10 << 20
+	}
+	room := map[model.NodeID]int64{1: 1 << 30, 2: 110 << 20, 3: 1 << 30, 4: 1 << 30}
+	r.withMemory(20, room, &sizes)
+	before := len(r.shardsOf(2))
+	r.alive = r.alive[1:]
+	r.withMemory(500, room, &sizes)
+	if r.wantTwoCopies(t); len(r.shardsOf(2)) != before {
+		t.Errorf("the full worker went from %d copies to %d", before, len(r.shardsOf(2)))
+	}
+}
+
+func TestLargeShardsLeaveACrowdedWorkerAndStayAway(t *testing.T) {
+	r := newRig(1, 2, 3, 4)
+	var sizes [model.ShardsPerLane]int64
+	for _, shard := range r.shardsOf(1)[:4] {
+		sizes[shard] = 100 << 20
+	}
+	room := map[model.NodeID]int64{1: 300 << 20, 2: 400 << 20, 3: 400 << 20, 4: 400 << 20}
+	r.withMemory(1000, room, &sizes)
+	settled := r.Workers
+	r.withMemory(1000, room, &sizes)
+	r.wantTwoCopies(t)
+	for _, node := range r.alive {
+		var used int64
+		for _, shard := range r.shardsOf(node) {
+			if used += sizes[shard]; !slices.Contains(settled[shard], node) {
+				t.Errorf("shard %d is still moving", shard)
+			}
+		}
+		if used > room[node]/4*3 {
+			t.Errorf("worker %d holds %d MiB of its %d", node, used>>20, room[node]>>20)
+		}
+	}
+}
+
+func TestAKeeperStaysUntilItsCheckpointIsUploaded(t *testing.T) {
+	r := newRig(1, 2, 3)
+	var sizes [model.ShardsPerLane]int64
+	sizes[0], r.shards[0].Uploading = 1<<20, true
+	r.withMemory(1, nil, &sizes)
+	r.leaving = r.Workers[0][0]
+	if r.run(20); r.Workers[0][0] != r.leaving {
+		t.Fatal("the keeper left in the middle of an upload")
+	}
+	r.shards[0].Uploading = false
+	if r.run(1); slices.Contains(r.Workers[0], r.leaving) {
+		t.Error("the keeper stayed after it")
+	}
+}

@@ -136,6 +136,8 @@ func list[T any](k *codec, field *[]T, walk func(*T)) {
 		if k.loading() {
 			var zero T
 			*field = append(*field, zero)
+		} else {
+			k.encoder.SpillIfFull()
 		}
 		walk(&(*field)[i])
 	}

@@ -60,6 +60,7 @@ func (c *Cell) advanceDrain() bool {
 		c.phase = told
 		for p := range c.processes.all {
 			c.post(p.pid, c.newMessage(message{kind: kindFinish}))
+			c.pace()
 		}
 		return true
 	case !c.reported:

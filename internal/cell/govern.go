@@ -52,6 +52,14 @@ func (c *Cell) Use(env *Env) {
 	}
 }
 
+// pace follows each round of a loop that may go through all of a cell's processes or reservations.
+func (c *Cell) pace() {
+	if c.m != nil {
+		c.m.Pace(fuelRare)
+		c.growRecords()
+	}
+}
+
 // growRecords makes room in a large block for a slice's records, so that append does not copy it again and again.
 func (c *Cell) growRecords() {
 	if n := len(c.records); n > pooledBytes && c.m != nil && cap(c.records)-n < min(n, recordsHeadroom) {

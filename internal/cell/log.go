@@ -29,6 +29,7 @@ func (c *Cell) write(r *reprisev1.Record) {
 func (c *Cell) log(r *reprisev1.Record) {
 	c.spend(fuelRare)
 	c.write(r)
+	c.pace()
 }
 
 func (c *Cell) logRejection(r *reprisev1.Rejection) {
@@ -39,6 +40,7 @@ func (c *Cell) logEscalation(e *reprisev1.Escalation) {
 	c.spend(fuelRare)
 	c.records = record.AppendEscalation(c.records, e)
 	c.observe()
+	c.pace()
 }
 
 func (c *Cell) logSent(s *reprisev1.Sent) {

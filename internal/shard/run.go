@@ -185,7 +185,15 @@ func (s *Set) apply(sl *slot) {
 	if next.program != nil {
 		sl.cell.Provide(next.program)
 	}
-	sl.cell.Apply(&next.input)
+	if next.input.Kind == model.KindDecision && s.governor != nil {
+		// A fault reaches every process, so the cell may be suspended, and its queue move meanwhile.
+		in := next.input
+		s.running = sl
+		sl.cell.Apply(&in)
+		s.endRunning(sl)
+	} else {
+		sl.cell.Apply(&next.input)
+	}
 	sl.inputs.pop()
 	sl.unsettled = true
 	s.fuel += turnFuel

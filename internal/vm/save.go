@@ -101,14 +101,15 @@ func (e *Encoder) Value(v Value) {
 	e.pending = e.pending[:0]
 }
 
-func (e *Encoder) spillIfFull() {
+// SpillIfFull calls the spill function if much has been written. A host that writes much itself calls it now and then.
+func (e *Encoder) SpillIfFull() {
 	if len(e.buf) >= spillBytes && e.spill != nil {
 		e.spill(e)
 	}
 }
 
 func (e *Encoder) head(v Value) {
-	e.spillIfFull()
+	e.SpillIfFull()
 	kind := v.Kind()
 	tag := byte(kind)
 	if kind <= KindFloat {
@@ -147,13 +148,13 @@ func (e *Encoder) head(v Value) {
 		e.size(v.Len())
 		for piece := range slices.Chunk(bytesIn(v.text()), strideBytes) {
 			e.buf = append(e.buf, piece...)
-			e.spillIfFull()
+			e.SpillIfFull()
 		}
 	case KindInts, KindFloats, KindWords:
 		e.size(v.Len())
 		for piece := range slices.Chunk(v.array(), strideBytes/8) {
 			e.words(piece)
-			e.spillIfFull()
+			e.SpillIfFull()
 		}
 	case KindBuiltin:
 		e.String(v.builtin().name)

@@ -207,6 +207,27 @@ func TestALightCellIsAnsweredWhileAnotherIsAway(t *testing.T) {
 	}
 }
 
+func TestSuspendingAFaultThatReachesManyProcessesChangesNoOutput(t *testing.T) {
+	bodies := []string{"[spawn(lambda: recv()) for _ in range(20000)]", echo}
+	plain, governed := newBench(t, 0, bodies...), newBench(t, 1<<40, bodies...)
+	notice := &journalpb.FaultNotice{Action: reprisev1.Action_ACTION_NOTIFY, Reason: reprisev1.Reason_REASON_LIMIT}
+	for _, b := range []*bench{plain, governed} {
+		b.drain()
+		b.mark(false)
+		b.decide(cellOf(1), &journalpb.Decision{Kind: &journalpb.Decision_Fault{Fault: notice}})
+		b.ping(cellOf(2))
+		b.Run(sliceFuel)
+		for range 300 { // the suspended cell's queue grows
+			b.ping(cellOf(1))
+		}
+		b.mark(false)
+		b.drain()
+	}
+	if !maps.Equal(plain.outputs, governed.outputs) {
+		t.Error("the outputs differ")
+	}
+}
+
 func TestClosingUnwindsACellThatIsAwayWhenItComesBack(t *testing.T) {
 	b := newBench(t, 1<<40, bulkOperations["repeat"])
 	for b.Set.Run(sliceFuel) {

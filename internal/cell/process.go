@@ -45,6 +45,7 @@ type process struct {
 	thread *vm.Thread
 	state  processState
 	wait   waitKind
+	warm   bool // see warmReady
 	filter reprisev1.MessageKind
 	// awaited is the reservation, call ticket or command that it waits for.
 	awaited uint64

@@ -26,7 +26,11 @@ func (c *Cell) runnable() bool { return c.step.process != nil || c.ready.head !=
 func (c *Cell) advance(slice int64) {
 	p := c.step.process
 	if p == nil {
+		if !c.ready.head.warm {
+			c.warmReady()
+		}
 		p = c.ready.pop()
+		p.warm = false
 		c.wake(p)
 		if c.throttled() {
 			return
@@ -50,6 +54,17 @@ func (c *Cell) advance(slice int64) {
 		p.wait = waitNothing
 		c.m.Resume(p.thread, vm.None)
 	}
+}
+
+// warmReady brings the next few processes into the cache together.
+func (c *Cell) warmReady() {
+	var threads [8]*vm.Thread
+	n := 0
+	for p := c.ready.head; p != nil && n < len(threads); p = p.nextReady {
+		threads[n], p.warm = p.thread, true
+		n++
+	}
+	c.m.Warm(threads[:n])
 }
 
 func endlessStep(p *process) *vm.Error {

@@ -41,7 +41,7 @@ const (
 	objectBytes = 48
 	entryBytes  = 56 // a dict entry and its share of the index
 	dictBytes   = 80
-	threadBytes = 112
+	threadBytes = 128
 	frameBytes  = 16
 )
 

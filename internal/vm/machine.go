@@ -61,6 +61,7 @@ type Machine struct {
 	// See overlap.go. The inner loop clears stopsAtMix when it does so.
 	ahead      chain
 	stopsAtMix bool
+	warmed     uint64 // keeps the compiler from dropping the reads of Warm
 	*Scratch
 }
 

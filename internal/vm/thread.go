@@ -16,9 +16,6 @@ func (s Status) String() string { return [...]string{"paused", "blocked", "done"
 
 // Thread is one process: a stack of calls and a random stream.
 type Thread struct {
-	// Owner is for the host's use. It is not saved.
-	Owner any
-
 	// stack holds the registers of all frames, and ends with those of the last.
 	// Its spare capacity is always zero, so that it need not be saved.
 	stack  []Value
@@ -27,7 +24,8 @@ type Thread struct {
 	random uint64
 	peak   int32 // the longest that stack has been: the memory paid for
 	status Status
-	top    bool // it runs the top level
+	top    bool     // it runs the top level
+	_      [48]byte // fills a size class that is aligned to cache lines, so that all above random share one
 }
 
 type frame struct {
@@ -100,7 +98,7 @@ func (m *Machine) begin(t *Thread, fn Value, a arguments) {
 
 // Stop ends t and frees its stack.
 func (t *Thread) Stop() {
-	*t = Thread{Owner: t.Owner, random: t.random, status: Done}
+	*t = Thread{random: t.random, status: Done}
 }
 
 // Resume makes v the result of the host call in which t is blocked. It does
@@ -149,4 +147,21 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 		result.Value = m.interpret(t, start+min(fuel, 1<<60))
 	}
 	return result
+}
+
+// warmRegisters is the most that Warm looks at in one thread.
+const warmRegisters = 48
+
+// Warm reads the start of what the threads will use when they next run, and changes
+// nothing. Running them would wait for one cache miss after another; these overlap.
+func (m *Machine) Warm(threads []*Thread) {
+	var sum uint64
+	for _, t := range threads {
+		sum += uint64(t.status) // on its second cache line
+		regs := t.stack[max(0, len(t.stack)-warmRegisters):]
+		for i := 0; i < len(regs); i += 4 {
+			sum += regs[i].n
+		}
+	}
+	m.warmed = sum
 }

@@ -63,6 +63,8 @@ type Cell struct {
 
 	input model.Input // its Body is the part not yet taken
 
+	stopsAtMix, atMix bool
+
 	observation
 	job
 }
@@ -155,7 +157,7 @@ func (c *Cell) Apply(in *model.Input) {
 // it has taken all of its input, and no process can run before a later marker.
 func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 	c.growRecords()
-	for used < fuel {
+	for c.atMix = false; used < fuel && !c.atMix; {
 		before := c.spent()
 		switch {
 		case c.ending != nil:

@@ -37,7 +37,12 @@ func (c *Cell) advance(slice int64) {
 		}
 	}
 	c.cause, c.m.Postmortem = c.step.cause, c.env.Observer != nil
-	result := c.m.Run(p.thread, min(slice, c.allowance-c.spent(), MaxStepFuel-c.step.fuel))
+	var result vm.Result
+	if fuel := min(slice, c.allowance-c.spent(), MaxStepFuel-c.step.fuel); c.stopsAtMix {
+		result, c.atMix = c.m.RunToMix(p.thread, fuel)
+	} else {
+		result = c.m.Run(p.thread, fuel)
+	}
 	c.step.fuel += result.Fuel
 	switch {
 	case result.Status == vm.Failed:

@@ -31,8 +31,9 @@ type slot struct {
 	at         *marker
 	entered    bool
 	unsettled  bool  // the cell has not finished with what it was last given
-	queued     bool  // in Set.light or Set.heavy
+	queued     bool  // in Set.light, Set.heavy or Set.group
 	spent      int64 // fuel, since the cell last had nothing to do
+	turnFuel   int64 // what is left of its turn
 	listedOpen bool  // in Set.open
 
 	wake      model.Time // 0 if not in Set.timers
@@ -68,17 +69,17 @@ func (s *Set) Run(fuel int64) (more bool) {
 func (s *Set) takeTurns(fuel int64) {
 	defer s.endTurns()
 	start, st := s.fuel, s.stack
-	sliceEnd := func() int64 { return s.fuel + min(sliceFuel, fuel-(s.fuel-start)) }
+	limit := func(slice int64) int64 { return s.fuel + min(slice, fuel-(s.fuel-start)) }
 	for s.fuel-start < fuel && s.busy() {
 		switch sl := s.nextTurn(); {
 		case sl == nil:
-			s.saveSome(sliceEnd())
+			s.saveSome(limit(sliceFuel))
 		case sl.away:
 			sl.queued = false // it gets a turn when it is back
 		case sl.resume != nil:
 			s.continueTurn(sl)
 		default:
-			if s.runTurn(sl, sliceEnd()); st != nil && st.owner != nil {
+			if s.runTurn(sl, limit(sl.turnFuel)); st != nil && st.owner != nil {
 				sl.resume = nil
 				return
 			}
@@ -86,20 +87,29 @@ func (s *Set) takeTurns(fuel int64) {
 	}
 }
 
-func (s *Set) busy() bool { return s.light.len() > 0 || s.heavy.len() > 0 || s.canSave() }
+func (s *Set) busy() bool {
+	return len(s.group.paused) > 0 || s.light.len() > 0 || s.heavy.len() > 0 || s.canSave()
+}
 
 // nextTurn picks a cell, or with nil, the checkpoints. A cell is heavy from when it has
 // used up a slice until it has caught up. Light cells go first, so they wait for one slice
 // however many heavy ones there are. Heavy cells and checkpoints share the other turns.
 func (s *Set) nextTurn() *slot {
-	if s.light.len() > 0 && (s.lightSpent < lightFuel || s.heavy.len() == 0 && !s.canSave()) {
-		return s.light.pop()
+	if sl := s.nextInGroup(); sl != nil {
+		return sl
+	}
+	if s.lightIsNext() {
+		return s.beginGroup(false)
 	}
 	s.lightSpent = 0
 	if s.savedLast = s.canSave() && (!s.savedLast || s.heavy.len() == 0); s.savedLast {
 		return nil
 	}
-	return s.heavy.pop()
+	return s.beginGroup(true)
+}
+
+func (s *Set) lightIsNext() bool {
+	return s.light.len() > 0 && (s.lightSpent < lightFuel || s.heavy.len() == 0 && !s.canSave())
 }
 
 func (s *Set) runTurn(sl *slot, limit int64) {
@@ -118,10 +128,14 @@ func (s *Set) runTurn(sl *slot, limit int64) {
 	if sl.spent < sliceFuel {
 		s.lightSpent += s.fuel - start
 	}
-	if sl.spent += s.fuel - start; more {
-		s.enqueue(sl)
-	} else {
+	sl.spent += s.fuel - start
+	switch sl.turnFuel -= s.fuel - start; {
+	case !more:
 		sl.spent = 0
+	case sl.turnFuel > 0 && !sl.queued && (sl.cell.AtMix() || len(s.group.paused) > 0):
+		s.pause(sl)
+	default:
+		s.enqueue(sl)
 	}
 }
 
@@ -138,10 +152,13 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 				return false
 			}
 			s.running = sl
+			sl.cell.StopAtMix(len(s.group.paused) > 0 || s.mayGrow())
 			used, settled := sl.cell.Run(limit - s.fuel)
 			s.endRunning(sl)
 			s.fuel += used
-			sl.unsettled = !settled
+			if sl.unsettled = !settled; sl.cell.AtMix() {
+				return true
+			}
 		case !sl.entered:
 			if s.save(sl, sl.at.epoch, limit) {
 				s.enter(sl)

@@ -37,6 +37,7 @@ type Set struct {
 	light, heavy queue[*slot] // cells with work; see nextTurn
 	lightSpent   int64        // fuel, since the last turn of another kind
 	savedLast    bool
+	group        group
 
 	epoch    model.Epoch // of the latest marker
 	markers  []*marker   // from the earliest epoch that is not complete

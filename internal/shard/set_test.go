@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -99,6 +100,28 @@ func TestALightCellWaitsForOneSliceAmongManyHeavyOnes(t *testing.T) {
 		r.push(ping(first))
 		r.Run(sliceFuel + sliceFuel/10)
 		r.expect(0, replies+1)
+	}
+}
+
+// A cell that pauses at every mix must not lose its share to one that never does, nor the reverse.
+func TestCellsThatOverlapKeepFairShares(t *testing.T) {
+	const (
+		mixing   = "def main(args):\n    while True:\n        mix(1, %d)"
+		counting = "def main(args):\n    while True:\n        pass"
+	)
+	r := newRig(t, fmt.Sprintf(mixing, 100), counting, fmt.Sprintf(mixing, 1000), fmt.Sprintf(mixing, 5000), counting, fmt.Sprintf(mixing, 100))
+	most := 0
+	for range 2000 {
+		r.Run(sliceFuel / 3)
+		most = max(most, len(r.group.paused))
+	}
+	if most < 2 {
+		t.Errorf("at most %d cells were paused together", most)
+	}
+	for _, id := range r.Cells() {
+		if share := float64(r.Inspect(id).Fuel) / float64(r.Fuel()); share < 0.5/6 || share > 2.0/6 {
+			t.Errorf("%v had %.2f of the fuel", id, share)
+		}
 	}
 }
 

@@ -51,6 +51,7 @@ def worker(team):
             return
         if m and m.kind == "call" and roll(10):
             reply(m.origin, m.value)
+        emit("mixed", mix(roll(3), 50 * roll(6)))
         state.append(m)
         if len(state) > 20:
             state.pop(1)
@@ -66,6 +67,7 @@ def relay():
             return
         if m.kind == "message" and m.tag == 1:
             total = word.add(total, m.value.sum())
+        total = mix(total, 40 * roll(8))  # long enough to overlap with those of other cells
         emit_each("relayed", word.stream(roll(4), total))
         send(me() if roll(2) else someone(), word.stream(roll(4), total), 1)
 

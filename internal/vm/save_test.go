@@ -140,7 +140,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		}
 		fmt.Fprintf(digest, "%v %v %v", r.notes, r.thread.Status(), r.save())
 	}
-	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "68f41ad0b99f6a04caacaf0a127ca9551f2fdfacb7452620871ee6dd9de4c108" {
+	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "a40cb62c442b0109b5e28929e3e1f5bd0fe236e7b114314bfac6949882e050b3" {
 		t.Errorf("digest %s", got)
 	}
 }

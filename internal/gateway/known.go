@@ -14,8 +14,9 @@ import (
 // knownJobs remembers what is needed to route to a job and to allow access. None of it
 // can go stale: a job's lanes never change, and sharing only grows.
 type knownJobs struct {
-	mu   sync.Mutex
-	jobs *uplink.Recent[uint64, *outline]
+	mu sync.Mutex
+	// Few ended jobs are kept, or they would go on filling the node's memory for hours.
+	live, ended *uplink.Recent[uint64, *outline]
 }
 
 // outline is a job without its arguments and result, which can be large.
@@ -27,7 +28,9 @@ type outline struct {
 	refused      bool
 }
 
-func newKnownJobs() *knownJobs { return &knownJobs{jobs: uplink.NewRecent[uint64, *outline](1 << 16)} }
+func newKnownJobs() *knownJobs {
+	return &knownJobs{live: uplink.NewRecent[uint64, *outline](1 << 16), ended: uplink.NewRecent[uint64, *outline](1 << 12)}
+}
 
 func (k *knownJobs) note(job *reprisev1.Job) *outline {
 	o := &outline{
@@ -36,14 +39,22 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.jobs.Put(job.Id, o)
+	if job.State >= reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		k.live.Delete(job.Id)
+		k.ended.Put(job.Id, o)
+	} else {
+		k.live.Put(job.Id, o)
+	}
 	return o
 }
 
 // get returns a job that is known to be the caller's to use, or nil.
 func (k *knownJobs) get(caller access.Caller, id uint64) *outline {
 	k.mu.Lock()
-	o, ok := k.jobs.Get(id)
+	o, ok := k.live.Get(id)
+	if !ok {
+		o, ok = k.ended.Get(id)
+	}
 	k.mu.Unlock()
 	if !ok || !grid.Visible(&reprisev1.Job{Owner: o.owner, Spec: &reprisev1.JobSpec{SharedWith: o.sharedWith}}, caller.Viewer()) {
 		return nil

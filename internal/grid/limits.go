@@ -39,9 +39,10 @@ const (
 
 	// retention is how long ended jobs, their request ids, faults and programs are kept.
 	retention = model.Time(10 * time.Minute)
-	// Past maxEndedBytes, ended jobs are kept only for minRetention.
+	// Past maxEndedBytes, ended jobs are kept only for minRetention. The catalog has the rest,
+	// and each one here is in two grids on every control replica, and in every checkpoint.
 	minRetention    = model.Time(10 * time.Second)
-	maxEndedBytes   = 32 << 20
+	maxEndedBytes   = 4 << 20
 	maxProgramBytes = 32 << 20
 	sweepInterval   = model.Time(time.Minute)
 )

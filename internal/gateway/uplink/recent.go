@@ -30,3 +30,9 @@ func (r *Recent[K, V]) Put(key K, value V) {
 	}
 	r.young[key] = value
 }
+
+// Delete forgets a key.
+func (r *Recent[K, V]) Delete(key K) {
+	delete(r.young, key)
+	delete(r.old, key)
+}

@@ -90,7 +90,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 		g.conclude(j, reprisev1.JobState_JOB_STATE_REFUSED)
 		return
 	}
-	j.makeParts()
+	g.makeParts(j)
 	for _, link := range start.Links {
 		j.links = append(j.links, model.JobID(link.Job))
 	}

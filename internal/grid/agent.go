@@ -20,7 +20,13 @@ type agent struct {
 	// What the agent has yet to hear of this epoch.
 	changed bool
 	added   []*reservation
-	removed []*journalpb.Window
+	removed []windowName
+}
+
+// windowName is all that an agent needs to know of a window that is taken back.
+type windowName struct {
+	cell model.CellID
+	id   uint64
 }
 
 // Agent is a device agent as the grid knows it.
@@ -68,7 +74,11 @@ func (a *agent) schedule(reservations []*reservation) *journalpb.Schedule {
 
 func (a *agent) takeChanges() *journalpb.Schedule {
 	s := a.schedule(a.added)
-	s.Removed = a.removed
+	removed := make([]journalpb.Window, len(a.removed))
+	for i, name := range a.removed {
+		removed[i].Cell, removed[i].Id = uint64(name.cell), name.id
+		s.Removed = append(s.Removed, &removed[i])
+	}
 	a.changed, a.added, a.removed = false, nil, nil
 	return s
 }
@@ -142,7 +152,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		d, known := g.devices.Get(offered.Name)
 		if !known {
 			d = newDevice(offered.Name)
-			g.devices.Set(d.name, d)
+			g.addDevice(d)
 		}
 		d.agent, d.domain, d.size, d.retired = a, offered.Domain, offered.Size, false
 		a.devices = append(a.devices, d)

@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"container/heap"
 	"math"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ type device struct {
 	retired bool
 	// index is the device's place in the state being saved.
 	index int
+	// slot is its place in the expiry heap.
+	slot int
 
 	// calendar is the time that can be booked, and spare the time that can be claimed.
 	calendar, spare ledger.Ledger
@@ -39,6 +42,8 @@ type device struct {
 	withheld btree.Map[model.Time, *reservation]
 	// voided labels forfeited time with the fault behind it.
 	voided ledger.Ledger
+	// exposedTo is the last fault that found the device among its exposed ones, which saves looking again.
+	exposedTo *fault
 }
 
 func newDevice(name string) *device {
@@ -47,9 +52,15 @@ func newDevice(name string) *device {
 	return d
 }
 
+func (g *Grid) addDevice(d *device) {
+	g.devices.Set(d.name, d)
+	g.deviceByName[d.name] = d
+	heap.Push(&g.expiries, d)
+}
+
 // device returns a device that is on offer, or nil.
 func (g *Grid) device(name string) *device {
-	if d, known := g.devices.Get(name); known && !d.retired {
+	if d := g.deviceByName[name]; d != nil && !d.retired {
 		return d
 	}
 	return nil

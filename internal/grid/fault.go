@@ -13,10 +13,13 @@ import (
 
 // hit is what a fault does to one job.
 type hit struct {
-	job    *job
+	job *job
+	// id is the job's, for sorting.
+	id     model.JobID
 	action reprisev1.Action
 	// lost are the job's holdings that the fault voids, device by device.
 	lost []*reservation
+	few  [8]*reservation // room for lost
 	// through is the job whose policy reached this one, which holds nothing that failed.
 	through model.JobID
 	// own says that the fault arose in this job.
@@ -36,22 +39,27 @@ func shorten(text string, limit int) string {
 // depends on another's.
 func (g *Grid) revoke(f *fault, lost []*reservation) {
 	f.info.Revoked = uint32(len(lost))
+	// Finding a holder waits for memory twice. In a loop of their own, those waits overlap.
+	holders := make([]*job, len(lost))
+	for i, r := range lost {
+		holders[i] = r.part.job
+	}
 	var hits []*hit
-	byJob := map[*job]*hit{}
-	for _, r := range lost {
-		j := r.part.job
-		h := byJob[j]
+	for i, r := range lost {
+		j := holders[i]
+		h := j.hit
 		if h == nil {
-			h = &hit{job: j, action: reprisev1.Action_ACTION_TERMINATE}
-			if j.info.Spec.OnFault == reprisev1.OnFault_ON_FAULT_RETRY {
+			h = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE}
+			h.lost = h.few[:0]
+			if j.policy == reprisev1.OnFault_ON_FAULT_RETRY {
 				h.action = reprisev1.Action_ACTION_NOTIFY
 			}
-			byJob[j] = h
+			j.hit = h
 			hits = append(hits, h)
 		}
 		h.lost = append(h.lost, r)
 	}
-	slices.SortFunc(hits, func(a, b *hit) int { return cmp.Compare(a.job.id, b.job.id) })
+	slices.SortFunc(hits, func(a, b *hit) int { return cmp.Compare(a.id, b.id) })
 	g.strike(f, g.reachGroups(hits))
 }
 
@@ -95,41 +103,48 @@ func (g *Grid) divergence(id uint64, d *journalpb.Divergence) {
 		f.info.Affected = []*reprisev1.Affected{{Job: j.info.Id}}
 		g.enterScope(f, j)
 	}
-	g.recordFault(f)
+	g.record(f.record())
 }
 
 // strike logs a fault's scope, and then acts on every job in it.
 func (g *Grid) strike(f *fault, hits []*hit) {
-	for _, h := range hits {
-		f.info.Affected = append(f.info.Affected, &reprisev1.Affected{
-			Job: h.job.info.Id, Action: h.action, Revoked: uint32(len(h.lost)), ThroughJob: uint64(h.through),
-		})
-		g.enterScope(f, h.job)
+	affected := make([]reprisev1.Affected, len(hits))
+	f.info.Affected, f.scope = make([]*reprisev1.Affected, len(hits)), make(map[uint64]bool, len(hits))
+	for i, h := range hits {
+		affected[i] = reprisev1.Affected{Job: uint64(h.job.id), Action: h.action, Revoked: uint32(len(h.lost)), ThroughJob: uint64(h.through)}
+		f.info.Affected[i], h.job.hit = &affected[i], nil
 	}
-	g.recordFault(f)
+	// The fault's record comes first in the block, though only the loop completes it. With one
+	// pass over the jobs, each is fetched from memory once.
+	g.record(nil)
+	place := len(g.out.otherRecords) - 1
 	for _, h := range hits {
+		g.enterScope(f, h.job)
 		g.notify(f, h)
 		if h.action == reprisev1.Action_ACTION_TERMINATE {
 			g.terminate(f, h)
 		}
 	}
+	g.out.otherRecords[place].record = f.record()
 }
 
 // reachGroups extends hits by the groups of the jobs whose policy is abort_owner.
 func (g *Grid) reachGroups(hits []*hit) []*hit {
-	byJob := make(map[*job]*hit, len(hits))
 	for _, h := range hits {
-		byJob[h.job] = h
+		h.job.hit = h
 	}
 	reached := map[groupKey]bool{}
 	for _, origin := range hits {
+		if origin.job.policy != reprisev1.OnFault_ON_FAULT_ABORT_OWNER {
+			continue
+		}
 		key := origin.job.groupKey()
-		if origin.job.info.Spec.OnFault != reprisev1.OnFault_ON_FAULT_ABORT_OWNER || reached[key] || g.groups[key] == nil {
+		if reached[key] || g.groups[key] == nil {
 			continue
 		}
 		reached[key] = true
 		for _, member := range g.groups[key].Values() {
-			if h := byJob[member]; h != nil {
+			if h := member.hit; h != nil {
 				h.action = reprisev1.Action_ACTION_TERMINATE
 			} else {
 				hits = append(hits, &hit{job: member, action: reprisev1.Action_ACTION_TERMINATE, through: origin.job.id})
@@ -143,9 +158,9 @@ func (g *Grid) reachGroups(hits []*hit) []*hit {
 // supervised and the job goes on, the parts that hold none hear nothing.
 func (g *Grid) notify(f *fault, h *hit) {
 	wholeJob := h.action == reprisev1.Action_ACTION_TERMINATE
-	revoked := make([][]uint64, len(h.job.parts))
-	holds := make([]bool, len(h.job.parts))
-	var devices []string
+	notice := &g.out.notice
+	revoked, devices := g.out.revoked[:len(h.job.parts)], notice.Devices[:0]
+	var holds [model.MaxParts]bool
 	for _, r := range h.lost {
 		part := r.part.cell.Part()
 		holds[part], wholeJob = true, wholeJob || !r.supervised
@@ -166,11 +181,13 @@ func (g *Grid) notify(f *fault, h *hit) {
 	}
 	for i, p := range h.job.parts {
 		if wholeJob || holds[i] {
-			g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Fault{Fault: &journalpb.FaultNotice{
+			*notice = journalpb.FaultNotice{
 				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
 				Devices: devices[:min(len(devices), maxAgentDevices)], Revoked: revoked[i], WholeJob: wholeJob,
-			}}}, p)
+			}
+			g.send(p, g.encode(faultField, notice), h.action == reprisev1.Action_ACTION_TERMINATE)
 		}
+		revoked[i] = revoked[i][:0]
 	}
 }
 

@@ -36,6 +36,10 @@ type Grid struct {
 	faults  btree.Map[uint64, *fault] // overlay
 	omitted uint64
 
+	// These maps only shorten lookups. Whatever is listed or saved comes from the trees.
+	parts        map[model.CellID]*part
+	deviceByName map[string]*device
+
 	inputs []input
 	out    output
 	// backlogged are the parts with deferred decisions.
@@ -56,9 +60,11 @@ type input struct {
 // New returns the grid of epoch 0.
 func New() *Grid {
 	return &Grid{
-		requests: map[requestKey]model.JobID{},
-		services: map[string]*job{},
-		groups:   map[groupKey]*btree.Map[model.JobID, *job]{},
+		requests:     map[requestKey]model.JobID{},
+		services:     map[string]*job{},
+		parts:        map[model.CellID]*part{},
+		deviceByName: map[string]*device{},
+		groups:       map[groupKey]*btree.Map[model.JobID, *job]{},
 	}
 }
 
@@ -100,8 +106,15 @@ func decode(in *model.Input) input {
 	return decoded
 }
 
-// Seal ends an epoch: the buffered inputs take effect in order, at the seal's time.
+// Seal is Decide and Report in one.
 func (g *Grid) Seal(seal model.Seal) *Outcome {
+	g.Decide(seal)
+	return g.Report()
+}
+
+// Decide ends an epoch: the buffered inputs take effect in order, at the seal's time. It returns
+// Outcome.Decisions, which every lane waits for, and leaves all else to Report. That must be called next.
+func (g *Grid) Decide(seal model.Seal) []model.Input {
 	before := g.now()
 	seal.Time = max(seal.Time, before)
 	g.seal = seal
@@ -124,7 +137,7 @@ func (g *Grid) Seal(seal model.Seal) *Outcome {
 	if seal.Checkpoint {
 		g.recallPrograms()
 	}
-	return g.flush()
+	return g.collectDecisions()
 }
 
 func (g *Grid) execute(in *input) {
@@ -198,7 +211,7 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 }
 
 func (g *Grid) executeRequests(in *input) {
-	p := g.part(model.CellID(in.source))
+	p := g.parts[model.CellID(in.source)]
 	for _, request := range in.requests.Requests {
 		if p == nil || p.ended {
 			g.reject(in, reprisev1.Reason_REASON_JOB_ENDED)

@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -14,12 +15,18 @@ import (
 type job struct {
 	id model.JobID
 	// info is what clients see. Its state, reason, error and faults are overlay.
-	info        *reprisev1.Job
+	info *reprisev1.Job
+	// encodedInfo is kept from the last Save until the job changes.
 	encodedInfo []byte
 	changed     bool
 
 	// parts is nil once all of them have ended.
-	parts   []*part
+	parts []*part
+	// policy and project repeat the spec, which is two cache misses away.
+	policy  reprisev1.OnFault
+	project string
+	// hit is set while a fault is finding its scope.
+	hit     *hit
 	links   []model.JobID
 	callers btree.Map[model.JobID, *job]
 	// serving says that new links to its service name lead to this job.
@@ -78,24 +85,18 @@ func (j *job) live() bool { return j.parts != nil }
 
 func (j *job) groupKey() groupKey { return groupKey{j.info.Owner, j.info.Spec.Group} }
 
-func (j *job) makeParts() {
+func (g *Grid) makeParts(j *job) {
+	j.policy, j.project = j.info.Spec.OnFault, cmp.Or(j.info.Spec.Project, j.info.Owner)
 	j.parts = make([]*part, partCount(j.info.Spec))
 	for i := range j.parts {
-		j.parts[i] = &part{job: j, cell: model.CellOf(j.id, i, int(j.info.Lanes))}
+		p := &part{job: j, cell: model.CellOf(j.id, i, int(j.info.Lanes))}
+		j.parts[i], g.parts[p.cell] = p, p
 	}
 }
 
 func (g *Grid) job(id model.JobID) *job {
 	j, _ := g.jobs.Get(id)
 	return j
-}
-
-func (g *Grid) part(cell model.CellID) *part {
-	j := g.job(cell.Job())
-	if j == nil || cell.Part() >= len(j.parts) || j.parts[cell.Part()].cell != cell {
-		return nil
-	}
-	return j.parts[cell.Part()]
 }
 
 // enrol enters a live job in the indexes of services, callers and groups.
@@ -142,6 +143,16 @@ func (g *Grid) withdraw(j *job) {
 	}
 }
 
+// snapshot returns the job as it is now. It shares the spec, the result and the times, which never change.
+func (j *job) snapshot() *reprisev1.Job {
+	i := j.info
+	return &reprisev1.Job{
+		Id: i.Id, Owner: i.Owner, Spec: i.Spec, State: i.State, Result: i.Result, Reason: i.Reason, Error: i.Error,
+		ProgramHash: i.ProgramHash, StartEpoch: i.StartEpoch, EndEpoch: i.EndEpoch, SubmittedAt: i.SubmittedAt, EndedAt: i.EndedAt,
+		Lanes: i.Lanes, RequestId: i.RequestId, Faults: slices.Clip(i.Faults),
+	}
+}
+
 func (g *Grid) touchJob(j *job) {
 	if !j.changed {
 		j.changed = true
@@ -153,7 +164,7 @@ func (g *Grid) setState(j *job, state reprisev1.JobState, fault uint64) {
 	j.info.State = state
 	g.touchJob(j)
 	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Job{Job: &reprisev1.JobEvent{
-		Job: j.info.Id, State: state, Reason: j.info.Reason, Result: j.info.Result, Fault: fault,
+		Job: uint64(j.id), State: state, Reason: j.info.Reason, Result: j.info.Result, Fault: fault,
 	}}})
 }
 
@@ -268,6 +279,9 @@ func (j *job) finalState() reprisev1.JobState {
 func (g *Grid) conclude(j *job, state reprisev1.JobState) {
 	if state == reprisev1.JobState_JOB_STATE_SUCCEEDED {
 		j.info.Reason, j.info.Error = accepted, ""
+	}
+	for _, p := range j.parts {
+		delete(g.parts, p.cell)
 	}
 	j.parts, j.links = nil, nil
 	j.info.EndEpoch, j.info.EndedAt = uint64(g.Epoch()), timestamp(g.now())

@@ -1,8 +1,11 @@
 package grid_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -123,5 +126,31 @@ func TestRequestIDOutlivesALargeJob(t *testing.T) {
 func TestLoadNamesANewerFormat(t *testing.T) {
 	if _, err := grid.Load(model.Marshal(&journalpb.GridState{Format: 2})); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Error(err)
+	}
+}
+
+func TestOutcomeDescribesAllOfAJob(t *testing.T) {
+	d, agent, cell := newDriver(), agentSource(1, 0), model.CellOf(1, 0, lanes)
+	d.apply(agentStart(agent, "p", 1), submit("ada", "r", program, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT}),
+		requests(cell, book(1, "p/0", ms)), devicesDown(agent, "p/0"), requests(cell, ended(reprisev1.JobState_JOB_STATE_TERMINATED, nil)))
+	job := d.seal(ms).Jobs[0].ProtoReflect()
+	for i := range job.Descriptor().Fields().Len() {
+		if field := job.Descriptor().Fields().Get(i); !job.Has(field) && field.Name() != "waiting_for" {
+			t.Errorf("it lacks %s", field.Name())
+		}
+	}
+}
+
+func TestSaveStepsMayRunAtOnce(t *testing.T) {
+	c := newCrowd(1)
+	atOnce := c.SaveWith(func(steps []func()) {
+		var running sync.WaitGroup
+		for _, step := range slices.Backward(steps) {
+			running.Go(step)
+		}
+		running.Wait()
+	})
+	if c.reload(t); !bytes.Equal(atOnce, c.Save()) {
+		t.Error("the bytes differ")
 	}
 }

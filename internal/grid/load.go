@@ -95,7 +95,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 			calendar: unpackLedger(saved.Calendar), spare: unpackLedger(saved.Spare), voided: unpackLedger(saved.Voided),
 			lookAt: model.Time(saved.LookAt), left: ledger.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
 		}
-		g.devices.Set(d.name, d)
+		g.addDevice(d)
 		if !d.retired {
 			a.devices = append(a.devices, d)
 		}
@@ -146,7 +146,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	for _, id := range saved.Links {
 		j.links = append(j.links, model.JobID(id))
 	}
-	j.makeParts()
+	g.makeParts(j)
 	g.enrol(j, saved.Serving)
 	g.rememberRequest(j)
 	for i, p := range j.parts {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -27,10 +28,14 @@ type Outcome struct {
 	Records []byte
 }
 
-// output gathers an Outcome while an epoch is executed.
+// output gathers an Outcome while an epoch is executed. Its lists are used again for the next.
 type output struct {
-	records       []byte
-	told          []*part
+	// windowRecords are the reservation events, which are most of the block. The other records are
+	// encoded only by Report, and each knows its place among them.
+	windowRecords []byte
+	otherRecords  []placedRecord
+	told          []toldPart
+	decisions     []model.Input
 	agents        []*agent
 	jobs          []*job
 	faults        []*fault
@@ -38,10 +43,28 @@ type output struct {
 	tokensChanged bool
 	// What the epoch has used of its budgets.
 	startBytes, answerBytes int
+
+	// Room for the decision that is being made.
+	granted        journalpb.Granted
+	notice         journalpb.FaultNotice
+	revoked        [model.MaxParts][]uint64
+	inner, encoded []byte
 }
 
+type placedRecord struct {
+	at     int
+	record *reprisev1.Record
+}
+
+type toldPart struct {
+	cell model.CellID
+	*part
+	hashed []byte
+}
+
+// record logs a record, which must not change afterwards.
 func (g *Grid) record(r *reprisev1.Record) {
-	g.out.records = record.Append(g.out.records, r)
+	g.out.otherRecords = append(g.out.otherRecords, placedRecord{len(g.out.windowRecords), r})
 }
 
 // reject logs an input that was not carried out. The tag is its ordinal.
@@ -53,20 +76,50 @@ func (g *Grid) reject(in *input, reason reprisev1.Reason) {
 	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Rejection{Rejection: rejection}})
 }
 
-// tell sends a decision to parts of a job, leaving out those that have ended.
+// tell sends a decision to parts of a job.
 func (g *Grid) tell(d *journalpb.Decision, parts ...*part) {
-	// Encoded lists can be joined by appending them.
-	encoded := model.Marshal(&journalpb.Decisions{Decisions: []*journalpb.Decision{d}})
-	stops := d.GetStop() != 0 || d.GetFault().GetAction() == reprisev1.Action_ACTION_TERMINATE
+	encoded := g.list(appendMessage(g.out.inner[:0], d))
 	for _, p := range parts {
-		switch {
-		case p.ended:
-		// The first order to stop must not wait.
-		case stops && !p.job.stopped:
-			g.deliver(p, encoded)
-		default:
-			g.answer(p, encoded)
-		}
+		g.send(p, encoded, d.GetStop() != 0)
+	}
+}
+
+// The fields of a Decision that are sent by the thousand.
+const (
+	grantedField protowire.Number = 2
+	faultField   protowire.Number = 5
+)
+
+// encode returns a list of one decision, which is valid until the next is made. It
+// spares protobuf the oneof, which it can encode only by reflection.
+func (g *Grid) encode(field protowire.Number, kind proto.Message) []byte {
+	g.out.encoded = appendMessage(g.out.encoded[:0], kind)
+	return g.list(protowire.AppendBytes(protowire.AppendTag(g.out.inner[:0], field, protowire.BytesType), g.out.encoded))
+}
+
+// list makes an encoded Decision into Decisions. Such lists can be joined by appending them.
+func (g *Grid) list(decision []byte) []byte {
+	g.out.inner = decision
+	g.out.encoded = protowire.AppendBytes(protowire.AppendTag(g.out.encoded[:0], 1, protowire.BytesType), decision)
+	return g.out.encoded
+}
+
+func appendMessage(buf []byte, msg proto.Message) []byte {
+	buf, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(buf, msg)
+	if err != nil {
+		panic(err) // all text came from a message that was decoded
+	}
+	return buf
+}
+
+// send gives a part an encoded decision, unless it has ended. The first order to stop does not wait.
+func (g *Grid) send(p *part, encoded []byte, stops bool) {
+	switch {
+	case p.ended:
+	case stops && !p.job.stopped:
+		g.deliver(p, encoded)
+	default:
+		g.answer(p, encoded)
 	}
 }
 
@@ -82,14 +135,12 @@ func (g *Grid) answer(p *part, encoded []byte) {
 	if len(p.deferred) == 0 {
 		g.backlogged = append(g.backlogged, p)
 	}
-	p.deferred = append(p.deferred, encoded)
+	p.deferred = append(p.deferred, slices.Clone(encoded))
 }
 
 func (g *Grid) deliver(p *part, encoded []byte) {
 	if p.decisions == nil {
-		p.decisions = slices.Clip(encoded)
-		g.out.told = append(g.out.told, p)
-		return
+		g.out.told = append(g.out.told, toldPart{cell: p.cell, part: p})
 	}
 	p.decisions = append(p.decisions, encoded...)
 }
@@ -109,33 +160,57 @@ func (g *Grid) resumeDeferred() {
 	}
 }
 
-func (g *Grid) flush() *Outcome {
-	outcome := &Outcome{TokensChanged: g.out.tokensChanged}
-	slices.SortFunc(g.out.told, byCell)
-	for _, p := range g.out.told {
+func (g *Grid) collectDecisions() []model.Input {
+	slices.SortFunc(g.out.told, func(a, b toldPart) int { return cmp.Compare(a.cell, b.cell) })
+	g.out.decisions = slices.Grow(g.out.decisions, len(g.out.told))
+	for i, p := range g.out.told {
 		body := p.decisions
 		if p.start != nil {
 			body = append(p.start, body[p.bareBytes:]...)
 		}
-		outcome.Decisions = append(outcome.Decisions, model.Input{Kind: model.KindDecision, Cell: p.cell, Epoch: g.Epoch(), Body: body})
-		// This record ties the decisions into the epoch's hash.
-		g.record(&reprisev1.Record{Kind: &reprisev1.Record_Sent{Sent: &reprisev1.Sent{
-			To: &reprisev1.Sent_Cell{Cell: uint64(p.cell)}, Fingerprint: model.Checksum(p.decisions),
-		}}})
-		p.decisions, p.start, p.answerBytes = nil, nil, 0
+		g.out.told[i].hashed, p.decisions, p.start, p.answerBytes = p.decisions, nil, nil, 0
+		g.out.decisions = append(g.out.decisions, model.Input{Kind: model.KindDecision, Cell: p.cell, Epoch: g.Epoch(), Body: body})
 	}
-	for _, a := range g.out.agents {
+	return g.out.decisions
+}
+
+// Report returns all that came of the epoch that Decide has just ended.
+func (g *Grid) Report() *Outcome {
+	out := &g.out
+	outcome := &Outcome{Decisions: out.decisions, Records: out.block(), TokensChanged: out.tokensChanged}
+	for _, a := range out.agents {
 		outcome.Schedules = append(outcome.Schedules, a.takeChanges())
 	}
-	for _, j := range g.out.jobs {
-		j.changed, j.encodedInfo = false, model.Marshal(j.info)
-		outcome.Jobs = append(outcome.Jobs, proto.CloneOf(j.info))
+	for _, j := range out.jobs {
+		j.changed, j.encodedInfo = false, nil
+		outcome.Jobs = append(outcome.Jobs, j.snapshot())
 	}
-	for _, f := range g.out.faults {
+	for _, f := range out.faults {
 		f.changed = false
 		outcome.Faults = append(outcome.Faults, f.snapshot())
 	}
-	outcome.Records = g.out.records
-	g.out = output{}
+	out.windowRecords, out.otherRecords, out.told = out.windowRecords[:0], emptied(out.otherRecords), emptied(out.told)
+	out.agents, out.jobs, out.faults, out.draining = emptied(out.agents), emptied(out.jobs), emptied(out.faults), emptied(out.draining)
+	out.decisions, out.tokensChanged, out.startBytes, out.answerBytes = nil, false, 0, 0
 	return outcome
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
+
+func (out *output) block() (block []byte) {
+	const typicalRecordBytes = 24
+	block = slices.Grow(block, len(out.windowRecords)+typicalRecordBytes*(len(out.otherRecords)+len(out.told)))
+	copied := 0
+	for _, other := range out.otherRecords {
+		block, copied = record.Append(append(block, out.windowRecords[copied:other.at]...), other.record), other.at
+	}
+	block = append(block, out.windowRecords[copied:]...)
+	for _, p := range out.told {
+		// This record ties the decisions into the epoch's hash.
+		block = record.AppendSent(block, &reprisev1.Sent{To: &reprisev1.Sent_Cell{Cell: uint64(p.cell)}, Fingerprint: model.Checksum(p.hashed)})
+	}
+	return block
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/grid/ledger"
@@ -84,7 +82,7 @@ func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) (jobs []*re
 }
 
 func (g *Grid) describe(j *job) *reprisev1.Job {
-	info := proto.CloneOf(j.info)
+	info := j.snapshot()
 	if info.State == reprisev1.JobState_JOB_STATE_RUNNING {
 		info.WaitingFor = g.waitingFor(j)
 	}

@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -35,7 +34,7 @@ func (g *Grid) mayCharge(researcher, name string) bool {
 
 // projectOf returns the project that pays for a job, or nil if no quota applies.
 func (g *Grid) projectOf(j *job) *journalpb.GridProject {
-	project, _ := g.projects.Get(cmp.Or(j.info.Spec.Project, j.info.Owner))
+	project, _ := g.projects.Get(j.project)
 	return project
 }
 

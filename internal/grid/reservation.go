@@ -2,7 +2,6 @@ package grid
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/grid/ledger"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/record"
 )
 
 // status is what a reservation's holder has been told. The numbers are stored.
@@ -31,8 +31,6 @@ type reservation struct {
 	movable, spread      bool
 	// charged is what the project paid, in the period that began at chargedSince.
 	charged, chargedSince int64
-	// slot is the reservation's place in the expiry heap while the ledger holds it.
-	slot int
 
 	// The rest is overlay.
 	status status
@@ -190,35 +188,17 @@ func (g *Grid) candidates(book *journalpb.Book) []*device {
 	})
 }
 
-func (g *Grid) hold(r *reservation) {
-	r.part.held.Set(r.id, r)
-	r.device.held.Set(r.Start, r)
-	heap.Push(&g.expiries, r)
-}
-
-func (g *Grid) unhold(r *reservation) {
-	r.part.held.Delete(r.id)
-	r.device.held.Delete(r.Start)
-	heap.Remove(&g.expiries, r.slot)
-}
-
-// expireReservations needs no records: cells and agents know when a window ends.
-func (g *Grid) expireReservations() {
-	for len(g.expiries) > 0 && g.expiries[0].End <= g.now() {
-		g.unhold(g.expiries[0])
-	}
-}
-
 func (g *Grid) grant(r *reservation) {
 	d := r.device
 	r.status, r.epoch, r.fault = granted, g.Epoch(), 0
 	d.agent.added = append(d.agent.added, r)
 	g.touchAgent(d.agent)
 	g.recordReservation(reprisev1.ReservationEvent_KIND_GRANTED, r, accepted)
-	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Granted{Granted: &journalpb.Granted{
+	g.out.granted = journalpb.Granted{
 		Id: r.id, Device: d.name, Domain: d.domain, Agent: uint32(d.agent.node),
 		Start: int64(r.Start), End: int64(r.End), Borrowed: r.borrowed,
-	}}}, r.part)
+	}
+	g.send(r.part, g.encode(grantedField, &g.out.granted), false)
 	if r.spread {
 		g.tellSharers(r, &journalpb.Shared{End: int64(r.End)})
 	}
@@ -251,7 +231,7 @@ func (g *Grid) unshare(r *reservation, revoked bool) {
 // takeBack ends the holder's right to a window, and tells the agent if it knew of it.
 func (g *Grid) takeBack(r *reservation) {
 	if a := r.device.agent; r.status == granted && r.epoch != g.Epoch() {
-		a.removed = append(a.removed, r.window())
+		a.removed = append(a.removed, windowName{r.part.cell, r.id})
 		g.touchAgent(a)
 	}
 	r.void()
@@ -318,30 +298,5 @@ func (r *reservation) event(kind reprisev1.ReservationEvent_Kind, reason reprise
 
 func (g *Grid) recordReservationEvent(p *part, event *reprisev1.ReservationEvent) {
 	event.Job, event.Part = uint64(p.cell.Job()), uint32(p.cell.Part())
-	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Reservation{Reservation: event}})
-}
-
-// expiryHeap orders held reservations by their end. Nothing depends on the order of ties.
-type expiryHeap []*reservation
-
-func (h expiryHeap) Len() int           { return len(h) }
-func (h expiryHeap) Less(i, j int) bool { return h[i].End < h[j].End }
-
-func (h expiryHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].slot, h[j].slot = i, j
-}
-
-func (h *expiryHeap) Push(x any) {
-	r := x.(*reservation)
-	r.slot = len(*h)
-	*h = append(*h, r)
-}
-
-func (h *expiryHeap) Pop() any {
-	last := len(*h) - 1
-	r := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
-	return r
+	g.out.windowRecords = record.AppendReservation(g.out.windowRecords, event)
 }

@@ -1,7 +1,9 @@
 package grid
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/grid/ledger"
@@ -14,28 +16,57 @@ const stateFormat = 1
 // Save returns the state at the latest seal. Equal histories give equal bytes,
 // whatever was saved and loaded on the way. Buffered inputs are not included.
 func (g *Grid) Save() []byte {
+	return g.SaveWith(func(steps []func()) {
+		for _, step := range steps {
+			step()
+		}
+	})
+}
+
+// jobsPerStep makes a step of SaveWith a few milliseconds.
+const jobsPerStep = 1024
+
+// SaveWith is Save for a caller with several cores. run must call each step once, in any order or all at once.
+func (g *Grid) SaveWith(run func(steps []func())) []byte {
+	for i, d := range g.devices.Values() {
+		d.index = i
+	}
+	// Messages that are joined end to end read as one.
+	chunks := slices.Collect(slices.Chunk(g.jobs.Values(), jobsPerStep))
+	pieces := make([][]byte, 1+len(chunks))
+	steps := []func(){func() { pieces[0] = g.saveAllButJobs() }}
+	for i, jobs := range chunks {
+		steps = append(steps, func() { pieces[1+i] = saveJobs(jobs, g.now()) })
+	}
+	run(steps)
+	return bytes.Join(pieces, nil)
+}
+
+func saveJobs(jobs []*job, now model.Time) []byte {
+	state, packer := new(journalpb.GridState), reservationPacker{now: now}
+	for _, j := range jobs {
+		state.Jobs = append(state.Jobs, j.save(&packer))
+	}
+	return model.Marshal(state)
+}
+
+func (g *Grid) saveAllButJobs() []byte {
 	state := &journalpb.GridState{
 		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
 		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
-		Admissions: g.admissions, Jobs: make([]*journalpb.GridJob, 0, g.jobs.Len()),
+		Admissions: g.admissions,
 	}
 	for _, a := range g.agents.Values() {
 		state.Agents = append(state.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
 		})
 	}
-	for i, d := range g.devices.Values() {
-		d.index = i
+	for _, d := range g.devices.Values() {
 		state.Devices = append(state.Devices, &journalpb.GridDevice{
 			Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
 			Calendar: packLedger(d.calendar), Spare: packLedger(d.spare), Voided: packLedger(d.voided), Maintenance: d.maintenance,
 			LookAt: int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End),
 		})
-	}
-	const typicalReservationBytes = 24
-	packer := reservationPacker{now: g.now(), buf: make([]byte, 0, typicalReservationBytes*len(g.expiries))}
-	for _, j := range g.jobs.Values() {
-		state.Jobs = append(state.Jobs, j.save(&packer))
 	}
 	for _, j := range g.ended {
 		state.Ended = append(state.Ended, uint64(j.id))
@@ -55,6 +86,9 @@ func (g *Grid) Save() []byte {
 const spentRequestBytes = len(requestKey{}) + 8 + 8
 
 func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
+	if j.encodedInfo == nil {
+		j.encodedInfo = model.Marshal(j.info)
+	}
 	saved := &journalpb.GridJob{
 		Info: j.encodedInfo, Serving: j.serving,
 		Finishing: j.finishing, Drained: j.drained, Stopped: j.stopped, Failed: j.failed, Verdict: j.verdict,

@@ -56,8 +56,8 @@ func (g *Grid) touchFault(f *fault) {
 	}
 }
 
-func (g *Grid) recordFault(f *fault) {
-	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Fault{Fault: f.info}})
+func (f *fault) record() *reprisev1.Record {
+	return &reprisev1.Record{Kind: &reprisev1.Record_Fault{Fault: f.snapshot()}}
 }
 
 // snapshot returns the fault as it is now, in time that does not follow its size.
@@ -73,7 +73,7 @@ func (f *fault) snapshot() *reprisev1.Fault {
 // enterScope puts a job in a fault's scope, and adds the devices that it holds
 // and the jobs that it is linked with to the exposure.
 func (g *Grid) enterScope(f *fault, j *job) {
-	f.scope[j.info.Id] = true
+	f.scope[uint64(j.id)] = true
 	g.touchFault(f)
 	j.info.Faults = append(j.info.Faults[max(len(j.info.Faults)+1-maxJobFaults, 0):], f.info.Id)
 	g.touchJob(j)
@@ -84,16 +84,21 @@ func (g *Grid) enterScope(f *fault, j *job) {
 			return true
 		})
 	}
-	for _, linked := range slices.Concat(j.links, j.callers.Keys()) {
-		if id := uint64(linked); !f.exposedJobs[id] {
-			f.exposedJobs[id] = true
-			f.info.ExposedJobs = append(f.info.ExposedJobs, id)
+	for _, linked := range [...][]model.JobID{j.links, j.callers.Keys()} {
+		for _, id := range linked {
+			if id := uint64(id); !f.exposedJobs[id] {
+				f.exposedJobs[id] = true
+				f.info.ExposedJobs = append(f.info.ExposedJobs, id)
+			}
 		}
 	}
 }
 
 func (g *Grid) exposeDevice(f *fault, d *device) {
-	if !f.exposedDevices[d.name] {
+	if d.exposedTo == f {
+		return
+	}
+	if d.exposedTo = f; !f.exposedDevices[d.name] {
 		f.exposedDevices[d.name] = true
 		f.info.ExposedDevices = append(f.info.ExposedDevices, d.name)
 		g.touchFault(f)
@@ -108,12 +113,12 @@ func (g *Grid) widenScope(id uint64, j *job, d *device, heir bool) bool {
 	if !known {
 		return false
 	}
-	change := &reprisev1.ScopeChange{Fault: id, Job: j.info.Id, Heir: heir}
+	var met string
 	if d != nil {
-		change.Device = d.name
+		met = d.name
 		g.exposeDevice(f, d)
 	}
-	if f.scope[j.info.Id] {
+	if f.scope[uint64(j.id)] {
 		return true
 	}
 	if heir {
@@ -122,7 +127,7 @@ func (g *Grid) widenScope(id uint64, j *job, d *device, heir bool) bool {
 		f.info.Joined = append(f.info.Joined, j.info.Id)
 	}
 	g.enterScope(f, j)
-	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Scope{Scope: change}})
+	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Scope{Scope: &reprisev1.ScopeChange{Fault: id, Job: j.info.Id, Heir: heir, Device: met}}})
 	return true
 }
 

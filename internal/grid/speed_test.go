@@ -3,10 +3,13 @@ package grid_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -84,7 +87,9 @@ func (c *crowd) book(i, windows int) {
 	var list []*journalpb.Request
 	for range windows {
 		s.booked++
-		list = append(list, book(s.booked, s.device, crowdWindow))
+		request := book(s.booked, s.device, crowdWindow)
+		request.GetBook().Movable = true
+		list = append(list, request)
 	}
 	c.inputs = append(c.inputs, requests(model.CellOf(s.job, 0, lanes), list...))
 }
@@ -108,17 +113,30 @@ func (c *crowd) ordinary() {
 	}
 }
 
-// costs are the times that an epoch's steps took. Markers wait only for decide.
+// costs are the processor times that an epoch's steps took. Markers wait only for decide.
 type costs struct{ apply, decide, report time.Duration }
 
 func (c *crowd) epoch() (*grid.Outcome, costs) {
-	began := time.Now()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := threadTime()
 	c.apply(c.inputs...)
 	c.inputs = c.inputs[:0]
-	applied := time.Now()
-	outcome := c.seal(10 * ms)
-	decided := time.Now()
-	return outcome, costs{applied.Sub(began), decided.Sub(applied), time.Since(decided)}
+	applied := threadTime()
+	c.now += 10 * ms
+	c.Decide(model.Seal{Epoch: c.Epoch() + 1, Time: c.now, Lanes: lanes, Semantics: model.Semantics})
+	decided := threadTime()
+	outcome := c.Report()
+	return outcome, costs{applied - began, decided - applied, threadTime() - decided}
+}
+
+// threadTime leaves out the time in which a busy machine runs something else.
+func threadTime() time.Duration {
+	var used unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
+		panic(err)
+	}
+	return time.Duration(used.Nano())
 }
 
 func reportMedians(b *testing.B, all []costs) {

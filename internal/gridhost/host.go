@@ -5,6 +5,7 @@ package gridhost
 
 import (
 	"crypto/sha256"
+	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/actor"
@@ -81,7 +82,7 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 	case *meshpb.WatchMarkers:
 		h.markers.watch(h.env, from, m)
 	case *meshpb.WatchGrid:
-		h.jobs.watch(h.env, from, model.Epoch(m.Epoch), h.seal.Epoch)
+		h.jobs.watch(h.env, from, model.Epoch(m.Epoch), h.seal)
 	case *meshpb.GridQuery:
 		h.queries.add(h.env, from, m.Query)
 	}
@@ -135,10 +136,10 @@ func (h *Host) Push(in *model.Input) error {
 
 // Advance implements follower.Machine.
 func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
-	outcome := h.grid.Seal(seal)
 	h.seal, h.unsealed = seal, false
-	h.markers.add(seal, outcome.Decisions)
+	h.markers.add(seal, h.grid.Decide(seal))
 	h.markers.push(h.env)
+	outcome := h.grid.Report()
 	h.pushSchedules(outcome.Schedules)
 	h.jobs.add(h.env, seal, outcome)
 	if len(outcome.Records) > 0 {
@@ -147,9 +148,18 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 		h.telemetry.Add(h.env, digest, outcome.Records)
 	}
 	if seal.Checkpoint {
-		h.follower.AddCheckpoint(&journalpb.ShardCheckpoint{State: h.grid.Save()})
+		h.follower.AddCheckpoint(&journalpb.ShardCheckpoint{State: h.grid.SaveWith(sideBySide)})
 	}
 	return nil
+}
+
+// sideBySide runs steps on every core, since the next marker waits for them.
+func sideBySide(steps []func()) {
+	var running sync.WaitGroup
+	for _, step := range steps {
+		running.Go(step)
+	}
+	running.Wait()
 }
 
 // Backlog implements follower.Machine. The grid works through its inputs as they come.

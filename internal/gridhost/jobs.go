@@ -41,6 +41,7 @@ func (j *jobUpdates) add(env actor.Env, seal model.Seal, outcome *grid.Outcome) 
 	}
 	msg := &meshpb.GridUpdate{
 		Since: uint64(j.since), Epoch: uint64(seal.Epoch), Jobs: outcome.Jobs, TokensChanged: outcome.TokensChanged,
+		Time: int64(seal.Time),
 	}
 	j.since, j.recent = seal.Epoch, append(j.recent, jobUpdate{seal.Time, msg})
 	j.watchers = slices.DeleteFunc(j.watchers, func(w jobWatcher) bool { return env.Uptime() > w.expires })
@@ -49,16 +50,13 @@ func (j *jobUpdates) add(env actor.Env, seal model.Seal, outcome *grid.Outcome) 
 	}
 }
 
-func (j *jobUpdates) watch(env actor.Env, from actor.Addr, have, now model.Epoch) {
+func (j *jobUpdates) watch(env actor.Env, from actor.Addr, have model.Epoch, now model.Seal) {
 	j.watchers = slices.DeleteFunc(j.watchers, func(w jobWatcher) bool { return w.addr == from })
 	j.watchers = append(j.watchers, jobWatcher{from, env.Uptime() + watchLease})
-	if have > now {
-		return
-	}
 	for _, update := range j.recent {
 		if have > 0 && update.msg.Epoch > uint64(have) {
 			env.Send(from, update.msg)
 		}
 	}
-	env.Send(from, &meshpb.GridUpdate{Since: uint64(j.since), Epoch: uint64(now)})
+	env.Send(from, &meshpb.GridUpdate{Since: uint64(j.since), Epoch: uint64(now.Epoch), Time: int64(now.Time)})
 }

@@ -54,6 +54,21 @@ func AppendEscalation(block []byte, e *reprisev1.Escalation) []byte {
 	return append(append(open(block, KindEscalation, len(head)+len(e.Error)), head...), e.Error...)
 }
 
+// AppendReservation adds a ReservationEvent record to a block. An outage writes one for each window that it revokes.
+func AppendReservation(block []byte, e *reprisev1.ReservationEvent) []byte {
+	fields := make([]byte, 0, 128)
+	for i, v := range [...]uint64{uint64(e.Kind), e.Job, uint64(e.Part), e.Id} {
+		fields = appendVarint(fields, protowire.Number(i+1), v)
+	}
+	if e.Device != "" {
+		fields = append(appendLength(fields, 5, len(e.Device)), e.Device...)
+	}
+	for i, v := range [...]uint64{uint64(e.Start), uint64(e.End), protowire.EncodeBool(e.Borrowed), uint64(e.Reason), e.Fault} {
+		fields = appendVarint(fields, protowire.Number(i+6), v)
+	}
+	return append(open(block, KindReservation, len(fields)), fields...)
+}
+
 // AppendInts adds a Telemetry record of ints, given as their bits.
 func AppendInts(block []byte, process uint64, name string, bits []uint64) []byte {
 	return appendNumbers(block, process, name, 3, bits)

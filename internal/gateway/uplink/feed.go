@@ -72,11 +72,11 @@ func (f *Feed) Stalled() error {
 	return nil
 }
 
-// behind reports whether the feed has missed an update, or has heard nothing of late.
-func (f *Feed) behind() bool {
+// missing reports whether the feed has missed an update, or has heard nothing yet.
+func (f *Feed) missing() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.epoch == 0 || !f.gapSince.IsZero() || time.Since(f.advanced) > 2*renewEvery
+	return f.epoch == 0 || !f.gapSince.IsZero()
 }
 
 // add reports whether the update was taken.

@@ -10,14 +10,14 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
-// Every gateway hears of every changed job. If the grid hosts told each one, an outage would fill
-// their links and hold up the markers. So they tell only the first few, which pass it down a tree.
+// Every gateway hears of every changed job. A grid host that encoded those for other nodes would hold up its
+// markers in an outage. So it tells only the gateway beside it, and those pass the news down a tree.
 const (
-	directGateways = 5
-	// The tree hangs from the last of those, since the first usually hold the control lane.
-	treeRoots  = 2
 	treeFanout = 2
 	childLease = 4 * renewEvery
+	// staleAfter is the age of its latest seal at which a source is taken to have stopped. An idle cluster
+	// seals twice a second. A wrong clock only makes a gateway listen to more sources than it needs.
+	staleAfter = 1600 * time.Millisecond
 )
 
 type child struct {
@@ -25,27 +25,34 @@ type child struct {
 	expires time.Duration
 }
 
-// parentOf returns the gateway that passes updates to a node's, or 0 if the grid hosts do.
-func parentOf(topology *journalpb.Topology, node model.NodeID) model.NodeID {
-	at := slices.IndexFunc(topology.Nodes, func(n *journalpb.JournalNode) bool { return model.NodeID(n.Id) == node })
-	if at < directGateways || slices.Contains(topology.Lanes[model.ControlLane].Replicas, uint32(node)) {
-		return 0
+// sourceOf returns who passes updates to a node's gateway.
+func sourceOf(topology *journalpb.Topology, node model.NodeID) actor.Addr {
+	hosts := topology.Lanes[model.ControlLane].Replicas
+	if slices.Contains(hosts, uint32(node)) {
+		return actor.Addr{Node: node, Port: actor.PortGrid}
 	}
-	return model.NodeID(topology.Nodes[directGateways-treeRoots+(at-directGateways)/treeFanout].Id)
+	others := slices.DeleteFunc(slices.Clone(topology.Nodes), func(n *journalpb.JournalNode) bool { return slices.Contains(hosts, n.Id) })
+	at := max(0, slices.IndexFunc(others, func(n *journalpb.JournalNode) bool { return model.NodeID(n.Id) == node }))
+	if at < treeFanout {
+		// The first replica usually leads, and has enough to do.
+		return actor.Addr{Node: model.NodeID(hosts[(at+1)%len(hosts)]), Port: actor.PortGateway}
+	}
+	return actor.Addr{Node: model.NodeID(others[at/treeFanout-1].Id), Port: actor.PortGateway}
 }
 
-// watchJobs renews the subscription. A parent resends nothing and may fail, so a
-// gateway that is behind watches every grid host too, and the fastest sets the pace.
+// watchJobs renews the subscription. The source may fail or lag, and a gateway resends nothing.
+// The gateway then watches every grid host too, and the fastest sets the pace.
 func (c *carrier) watchJobs() {
 	watch := &meshpb.WatchGrid{Epoch: c.uplink.Jobs.Epoch()}
-	if parent := parentOf(c.router.Topology(), c.env.Self().Node); parent != 0 {
-		c.env.Send(actor.Addr{Node: parent, Port: actor.PortGateway}, watch)
-		if !c.uplink.Jobs.behind() {
-			return
-		}
+	c.source = sourceOf(c.router.Topology(), c.env.Self().Node)
+	c.env.Send(c.source, watch)
+	if time.Duration(c.env.Now()-c.sourceTime) < staleAfter && !c.uplink.Jobs.missing() {
+		return
 	}
 	for _, replica := range c.router.Replicas(model.ControlLane) {
-		c.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, watch)
+		if host := (actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}); host != c.source {
+			c.env.Send(host, watch)
+		}
 	}
 }
 
@@ -55,7 +62,10 @@ func (c *carrier) adoptChild(addr actor.Addr) {
 	c.children = append(c.children, child{addr, now + childLease})
 }
 
-func (c *carrier) takeUpdate(update *meshpb.GridUpdate) {
+func (c *carrier) takeUpdate(from actor.Addr, update *meshpb.GridUpdate) {
+	if from == c.source {
+		c.sourceTime = max(c.sourceTime, model.Time(update.Time))
+	}
 	if !c.uplink.Jobs.add(update) {
 		return
 	}

@@ -3,7 +3,6 @@ package uplink
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/actortest"
@@ -23,15 +22,14 @@ func journalNodes(count int) *journalpb.Topology {
 }
 
 func TestNobodyFeedsMoreThanAFewGateways(t *testing.T) {
-	topology, children := journalNodes(1000), map[model.NodeID]int{}
-	for _, node := range topology.Nodes {
-		parent := parentOf(topology, model.NodeID(node.Id))
-		if children[parent]++; parent != 0 && (uint32(parent) >= node.Id || children[parent] > treeFanout) {
-			t.Fatalf("%s is child %d of %s", model.NodeID(node.Id), children[parent], parent)
+	topology, children := journalNodes(1000), map[actor.Addr]int{}
+	for i, node := range topology.Nodes {
+		id := model.NodeID(node.Id)
+		source := sourceOf(topology, id)
+		children[source]++
+		if host := i < 3; host != (source.Port == actor.PortGrid) || host != (source.Node == id) || source.Node > id || children[source] > treeFanout {
+			t.Fatalf("%s is child %d of %v", id, children[source], source)
 		}
-	}
-	if children[0] != directGateways {
-		t.Errorf("the grid hosts feed %d gateways", children[0])
 	}
 }
 
@@ -47,9 +45,10 @@ func TestAGatewayThatIsBehindAsksTheGridHosts(t *testing.T) {
 				t.Errorf("%s, it watches %d nodes, want %d", when, got, want)
 			}
 		}
+		from := sourceOf(journalNodes(20), env.Self().Node)
 		passes := func(since, epoch uint64, want int) {
 			t.Helper()
-			c.takeUpdate(&meshpb.GridUpdate{Since: since, Epoch: epoch})
+			c.takeUpdate(from, &meshpb.GridUpdate{Since: since, Epoch: epoch, Time: int64(env.Now())})
 			if got := len(actortest.Take[*meshpb.GridUpdate](env)); got != want {
 				t.Errorf("the update from %d to %d was passed on %d times, want %d", since, epoch, got, want)
 			}
@@ -63,7 +62,10 @@ func TestAGatewayThatIsBehindAsksTheGridHosts(t *testing.T) {
 		watches("after a gap", hostsToo)
 		passes(5, 9, 1)
 		watches("once the gap is filled", parentOnly)
-		time.Sleep(3 * renewEvery)
+		env.Clock += staleAfter
 		watches("after a silence", hostsToo)
+		from = actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.PortGrid}
+		passes(9, 10, 1)
+		watches("while only a grid host has news", hostsToo)
 	})
 }

@@ -87,6 +87,9 @@ type carrier struct {
 	offers   *offers
 	replies  *replies
 	children []child
+	// source passes on changed jobs, and sourceTime is that of the latest seal that it has told of.
+	source     actor.Addr
+	sourceTime model.Time
 }
 
 type renew struct{}
@@ -109,7 +112,7 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	case *meshpb.OfferReply:
 		c.offers.answer(m)
 	case *meshpb.GridUpdate:
-		c.takeUpdate(m)
+		c.takeUpdate(from, m)
 	case *meshpb.WatchGrid:
 		c.adoptChild(from)
 	case *Listener:

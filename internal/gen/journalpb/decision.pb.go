@@ -1647,6 +1647,7 @@ type Schedule struct {
 	// Every device of the agent that the grid holds to be down.
 	Down []string `protobuf:"bytes,4,rep,name=down,proto3" json:"down,omitempty"`
 	// Removed first; then added, which replaces a window with the same cell and id.
+	// A removed window has only those two.
 	Removed       []*Window `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
 	Added         []*Window `protobuf:"bytes,6,rep,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -837,6 +837,8 @@ type GridUpdate struct {
 	Jobs  []*reprisev1.Job       `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// A token was granted or revoked.
 	TokensChanged bool `protobuf:"varint,4,opt,name=tokens_changed,json=tokensChanged,proto3" json:"tokens_changed,omitempty"`
+	// The time of the epoch's seal.
+	Time          int64 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +899,13 @@ func (x *GridUpdate) GetTokensChanged() bool {
 		return x.TokensChanged
 	}
 	return false
+}
+
+func (x *GridUpdate) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // To a lane. Its leader answers with a reprise.v1.LaneStatus, and other replicas with a Leader.
@@ -1270,13 +1279,14 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"GridAnswer\x122\n" +
 	"\x06answer\x18\x01 \x01(\v2\x1a.reprise.journal.v1.AnswerR\x06answer\"!\n" +
 	"\tWatchGrid\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x84\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x98\x01\n" +
 	"\n" +
 	"GridUpdate\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x0f.reprise.v1.JobR\x04jobs\x12%\n" +
-	"\x0etokens_changed\x18\x04 \x01(\bR\rtokensChanged\"\x0f\n" +
+	"\x0etokens_changed\x18\x04 \x01(\bR\rtokensChanged\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
 	"\tGetSealed\"\x99\x01\n" +

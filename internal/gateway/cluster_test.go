@@ -107,7 +107,7 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 	mesh, credentials := c.startNode(pki.Identity{Node: id}, meshPort)
 	mesh.Spawn(actor.PortMain, journal.Start)
 	history := must(keeper.Start(keeper.Config{
-		Self: id, Dir: c.t.TempDir(), Journal: journal, Mesh: mesh,
+		Self: id, Dir: c.t.TempDir(), Journal: journal, Changes: journal.Changes(), Mesh: mesh,
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	}))
 	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source()})

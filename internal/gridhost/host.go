@@ -1,5 +1,5 @@
 // Package gridhost runs the grid on a control replica, and hands out what it
-// decides: markers to data lanes, schedules to agents, and jobs to gateways.
+// decides: markers to data lanes, schedules to agents, and jobs to the gateway and the catalog.
 // Every control replica runs one, so each receiver can listen to several.
 package gridhost
 
@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/lane"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/telemetry"
@@ -26,6 +27,7 @@ type Host struct {
 	env       actor.Env
 	follower  *follower.Follower
 	telemetry *telemetry.Writer
+	changes   *history.Changes
 	leader    model.NodeID
 
 	grid *grid.Grid
@@ -42,8 +44,8 @@ type Host struct {
 type tick struct{}
 
 // New starts the grid from the latest checkpoint in the node's replica of the control lane.
-func New(env actor.Env, store *telemetry.Store) *Host {
-	h := &Host{env: env, telemetry: store.Writer()}
+func New(env actor.Env, store *telemetry.Store, changes *history.Changes) *Host {
+	h := &Host{env: env, telemetry: store.Writer(), changes: changes}
 	h.follower = follower.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
 	actor.OnBeat(env, follower.TickEvery, tick{})
 	return h
@@ -123,6 +125,7 @@ func (h *Host) tick() {
 func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint) (err error) {
 	h.seal, h.unsealed = model.Seal{Epoch: epoch}, false
 	h.markers, h.schedules, h.jobs = markers{first: epoch + 1}, schedules{}, jobUpdates{since: epoch}
+	h.changes.Restart(epoch)
 	h.grid, err = grid.Load(checkpoint.State)
 	return err
 }
@@ -141,6 +144,7 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	h.markers.push(h.env)
 	outcome := h.grid.Report()
 	h.pushSchedules(outcome.Schedules)
+	h.changes.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
 	h.jobs.add(h.env, seal, outcome)
 	if len(outcome.Records) > 0 {
 		digest := model.CellDigest{Epoch: seal.Epoch, Cell: model.Grid, Digest: sha256.Sum256(outcome.Records)}

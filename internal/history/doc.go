@@ -1,6 +1,6 @@
 // Package history reads the journal's past: by lane, by cell and by checkpoint.
 //
-// This package holds only the interfaces, so that replay can depend on it. Below it:
+// This package holds only the interfaces and what their users share, so that replay can depend on it. Below it:
 //
 //   - index follows one replica of a lane, and answers from its log or the archive.
 //   - catalog remembers every job and fault.

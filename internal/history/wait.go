@@ -33,3 +33,8 @@ func Sleep(ctx context.Context, d time.Duration) {
 	case <-ctx.Done():
 	}
 }
+
+// UntilBeat returns the time to the clock's next multiple of period. Those who wait for it share a wake-up.
+func UntilBeat(period time.Duration) time.Duration {
+	return period - time.Duration(time.Now().UnixNano())%period
+}

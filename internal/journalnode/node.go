@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/lane"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/wal"
@@ -32,8 +33,9 @@ type Config struct {
 
 // Node is a journal node, as the rest of its process sees it. It implements history.Journal.
 type Node struct {
-	cfg Config
-	log *wal.Log
+	cfg     Config
+	log     *wal.Log
+	changes history.Changes
 
 	mu       sync.Mutex
 	topology *journalpb.Topology
@@ -63,6 +65,9 @@ func (n *Node) Close() error { return n.log.Close() }
 
 // Log returns the node's log, for reading.
 func (n *Node) Log() *wal.Log { return n.log }
+
+// Changes returns what the node's grid passes to the catalog.
+func (n *Node) Changes() *history.Changes { return &n.changes }
 
 // Topology returns the latest topology that the node knows.
 func (n *Node) Topology() *journalpb.Topology {

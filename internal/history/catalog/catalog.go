@@ -1,6 +1,6 @@
 // Package catalog remembers every job and fault, long after the grid has
-// forgotten them. It runs a grid of its own behind the control lane and stores
-// what changes, so a lost or damaged catalog is simply built again.
+// forgotten them. It stores what the node's grid changes. Where that does not reach
+// back far enough, it runs a grid of its own, so a lost or damaged catalog is built again.
 package catalog
 
 import (
@@ -24,12 +24,15 @@ const (
 	maxUnsaved = 4096
 	saveEvery  = 30 * time.Second
 	retryAfter = time.Second
+	// takeEvery is how often the live grid's changes are fetched while nobody asks.
+	takeEvery = time.Second
 )
 
 // Catalog is one node's catalog. It is safe for concurrent use.
 type Catalog struct {
 	path string
 	src  history.Source
+	live *history.Changes
 	log  *slog.Logger
 
 	mu sync.RWMutex
@@ -37,6 +40,8 @@ type Catalog struct {
 	store   *store
 	seal    model.Seal
 	savedAt time.Time
+	// deriving says that the catalog's own grid is running.
+	deriving bool
 	// changed is closed and replaced at each seal.
 	changed chan struct{}
 	// abandon ends the use of the present file.
@@ -44,8 +49,8 @@ type Catalog struct {
 }
 
 // New returns a catalog that is kept in the file at path. It answers nothing until Run is called.
-func New(path string, src history.Source, log *slog.Logger) *Catalog {
-	return &Catalog{path: path, src: src, log: log, changed: make(chan struct{})}
+func New(path string, src history.Source, live *history.Changes, log *slog.Logger) *Catalog {
+	return &Catalog{path: path, src: src, live: live, log: log, changed: make(chan struct{})}
 }
 
 // Run follows the control lane until the context ends, and retries after any failure.
@@ -72,10 +77,17 @@ func (c *Catalog) follow(ctx context.Context) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	c.mu.Lock()
-	c.store, c.seal, c.savedAt, c.abandon = s, model.Seal{}, time.Now(), abandon
+	c.store, c.seal, c.savedAt, c.abandon, c.deriving = s, model.Seal{}, time.Now(), abandon, true
 	c.mu.Unlock()
 
-	abandon(rederive.Grid(ctx, c.src, s.opened.Epoch, ^model.Epoch(0)>>1, c.note))
+	// The file's own epoch is always derived again, to check it.
+	err = c.derive(ctx, s.opened.Epoch, max(s.opened.Epoch, c.live.Since()))
+	for err == nil && ctx.Err() == nil {
+		if err = c.keepUp(ctx); err == nil {
+			history.Sleep(ctx, history.UntilBeat(takeEvery))
+		}
+	}
+	abandon(err)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -86,27 +98,76 @@ func (c *Catalog) follow(ctx context.Context) error {
 	return errors.Join(err, s.save(c.seal), s.close())
 }
 
-func (c *Catalog) note(seal model.Seal, outcome *grid.Outcome) error {
+// keepUp takes the live grid's changes, or derives those that it no longer holds.
+func (c *Catalog) keepUp(ctx context.Context) error {
+	c.mu.Lock()
+	c.takeLive()
+	reached, since := c.seal.Epoch, c.live.Since()
+	c.deriving = reached < since
+	err := c.saveIfDue()
+	c.mu.Unlock()
+	if err != nil || reached >= since {
+		return err
+	}
+	return c.derive(ctx, reached+1, since)
+}
+
+func (c *Catalog) derive(ctx context.Context, from, through model.Epoch) error {
+	if through > 0 {
+		if err := rederive.Grid(ctx, c.src, from, through, c.derived); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deriving = false
+	c.wake()
+	return nil
+}
+
+func (c *Catalog) derived(seal model.Seal, outcome *grid.Outcome) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The file may come from a history that this one has replaced, as after an accepted loss.
 	if opened := c.store.opened; seal.Epoch == opened.Epoch && seal.Time != opened.Time {
 		return errDamaged
 	}
-	for _, job := range outcome.Jobs {
+	c.note(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
+	return c.saveIfDue()
+}
+
+// takeLive is called with the lock held, like the three methods after it.
+func (c *Catalog) takeLive() {
+	if c.store == nil || c.deriving {
+		return
+	}
+	if batch, ok := c.live.Take(c.seal.Epoch); ok {
+		c.note(batch)
+	}
+}
+
+func (c *Catalog) note(batch history.Batch) {
+	for _, job := range batch.Jobs {
 		c.store.jobs[job.Id] = job
 	}
-	for _, fault := range outcome.Faults {
+	for _, fault := range batch.Faults {
 		c.store.faults[fault.Id] = fault
 	}
-	c.seal = seal
+	c.seal = batch.Seal
+	c.wake()
+}
+
+func (c *Catalog) wake() {
 	close(c.changed)
 	c.changed = make(chan struct{})
-	if len(c.store.jobs)+len(c.store.faults) < maxUnsaved && time.Since(c.savedAt) < saveEvery {
+}
+
+func (c *Catalog) saveIfDue() error {
+	if c.seal.Epoch == 0 || len(c.store.jobs)+len(c.store.faults) < maxUnsaved && time.Since(c.savedAt) < saveEvery {
 		return nil
 	}
 	c.savedAt = time.Now()
-	return c.store.save(seal)
+	return c.store.save(c.seal)
 }
 
 // Query answers a query for a job, jobs or faults as the grid would if it forgot
@@ -114,6 +175,10 @@ func (c *Catalog) note(seal model.Seal, outcome *grid.Outcome) error {
 func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {
 	var giveUp <-chan time.Time
 	for {
+		grown := c.live.Grown()
+		c.mu.Lock()
+		c.takeLive()
+		c.mu.Unlock()
 		c.mu.RLock()
 		if c.store != nil && c.seal.Epoch >= max(atLeast, 1) {
 			defer c.mu.RUnlock()
@@ -126,6 +191,7 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 		}
 		select {
 		case <-changed:
+		case <-grown:
 		case <-giveUp:
 			return nil, history.ErrBehind
 		case <-ctx.Done():

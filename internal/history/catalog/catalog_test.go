@@ -11,14 +11,17 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/history/rederive"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
@@ -38,8 +41,15 @@ func (l *lane) Tape(ctx context.Context, cell model.CellID, from, _ model.Epoch,
 	return ctx.Err()
 }
 
+// run starts a catalog whose live grid is far ahead, so that it derives everything.
 func run(t *testing.T, path string, src history.Source) (*Catalog, func()) {
-	c := New(path, src, slog.New(slog.DiscardHandler))
+	live := new(history.Changes)
+	live.Restart(1 << 40)
+	return runBeside(t, path, src, live)
+}
+
+func runBeside(t *testing.T, path string, src history.Source, live *history.Changes) (*Catalog, func()) {
+	c := New(path, src, live, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(ctx) })
@@ -139,6 +149,41 @@ func TestAnswersAsTheGridDoesAcrossRestarts(t *testing.T) {
 	}
 	c, _ = run(t, path, rest)
 	wantGridsAnswers(t, c, j)
+}
+
+// counted notes how many epochs the catalog's own grid has read.
+type counted struct {
+	*journaltest.Journal
+	epochs atomic.Uint64
+}
+
+func (c *counted) Tape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func([]byte) error) error {
+	c.epochs.Add(uint64(through - from + 1))
+	return c.Journal.Tape(ctx, cell, from, through, yield)
+}
+
+func TestDerivesOnlyWhatTheLiveGridDoesNotPassOn(t *testing.T) {
+	j, live := busyJournal(t), new(history.Changes)
+	src := &counted{Journal: j}
+	c, _ := runBeside(t, filepath.Join(t.TempDir(), "catalog"), src, live)
+	pass := func(from, through model.Epoch) {
+		err := rederive.Grid(t.Context(), j, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
+			live.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ask(t, c, nil, through)
+	}
+	pass(1, 40)
+	live.Restart(60) // a gap
+	pass(61, 90)
+	live.Restart(80) // an overlap
+	pass(81, j.Epoch())
+	if wantGridsAnswers(t, c, j); src.epochs.Load() != 20 {
+		t.Errorf("it derived %d epochs, where 20 were missing", src.epochs.Load())
+	}
 }
 
 func TestRemembersWhatTheGridForgets(t *testing.T) {

@@ -23,9 +23,10 @@ import (
 const (
 	// readBytes is how much of the log is read at once.
 	readBytes = 1 << 20
-	// pace is the indexer's rest once it has caught up, so that it wakes for many
-	// entries at a time on a busy lane.
-	pace = 20 * time.Millisecond
+	// Once it has caught up, the indexer rests for longestRest, so that it wakes for many
+	// entries at a time. A reader cuts that short, but not below pace.
+	pace        = 20 * time.Millisecond
+	longestRest = time.Second
 	// retryAfter is its rest after a failure.
 	retryAfter = time.Second
 
@@ -74,6 +75,10 @@ type Lane struct {
 	interrupt   context.CancelFunc
 	// failure is why the indexer last stopped, until it gets on again.
 	failure error
+	// caughtUpAt is when the indexer last had every committed entry, or zero if it has yet to.
+	caughtUpAt time.Time
+	// wanted ends its rest.
+	wanted chan struct{}
 }
 
 const none = ^uint64(0)
@@ -82,7 +87,7 @@ const none = ^uint64(0)
 func New(config Config) *Lane {
 	l := &Lane{
 		Config: config, open: newBuilder(0, ledger.New(config.Lane), nil),
-		changed: make(chan struct{}), rebuildFrom: none, interrupt: func() {},
+		changed: make(chan struct{}), wanted: make(chan struct{}, 1), rebuildFrom: none, interrupt: func() {},
 	}
 	// The only error is for a size that is not positive.
 	l.timelines, _ = lru.New[uint64, *historypb.Timeline](cachedSegments)
@@ -97,7 +102,7 @@ func (l *Lane) Run(ctx context.Context) {
 		attempt, interrupt := context.WithCancel(ctx)
 		l.mu.Lock()
 		keep := l.rebuildFrom
-		l.rebuildFrom, l.interrupt = none, interrupt
+		l.rebuildFrom, l.interrupt, l.caughtUpAt = none, interrupt, time.Time{}
 		l.mu.Unlock()
 		err := l.resume(attempt, keep)
 		for err == nil {
@@ -265,12 +270,55 @@ func (l *Lane) advance(ctx context.Context) error {
 		}
 	}
 	if caughtUp {
-		l.mu.Lock()
-		l.failure = nil
-		l.mu.Unlock()
-		history.Sleep(ctx, pace)
+		l.rest(ctx)
 	}
 	return ctx.Err()
+}
+
+func (l *Lane) rest(ctx context.Context) {
+	began := time.Now()
+	l.mu.Lock()
+	l.failure, l.caughtUpAt = nil, began
+	l.mu.Unlock()
+	select {
+	case <-l.wanted:
+		history.Sleep(ctx, pace-time.Since(began))
+	case <-time.After(pace + history.UntilBeat(longestRest)):
+	case <-ctx.Done():
+	}
+}
+
+// rouse ends the indexer's rest.
+func (l *Lane) rouse() {
+	select {
+	case l.wanted <- struct{}{}:
+	default:
+	}
+}
+
+// freshen gives a resting indexer the time to take in what has been committed, so
+// that no answer is older than pace merely because nobody has asked for a while.
+func (l *Lane) freshen(ctx context.Context) {
+	l.mu.RLock()
+	since, index, changed := l.caughtUpAt, l.open.books.Index, l.changed
+	l.mu.RUnlock()
+	if since.IsZero() || time.Since(since) < pace {
+		return
+	}
+	committed, err := l.Journal.Await(ctx, l.Lane, 0)
+	for giveUp := time.After(longestRest); err == nil && index < committed; {
+		l.rouse()
+		select {
+		case <-changed:
+		case <-giveUp:
+			return
+		case <-ctx.Done():
+			return
+		}
+		l.mu.RLock()
+		index, changed, err = l.open.books.Index, l.changed, l.failure
+		l.mu.RUnlock()
+	}
 }
 
 func (l *Lane) closeSegment() error {
@@ -355,11 +403,12 @@ func (l *Lane) status() (*historypb.Status, <-chan struct{}) {
 // that takes too long.
 func (l *Lane) Await(ctx context.Context, reach Measure, want uint64) (*historypb.Status, error) {
 	var giveUp <-chan time.Time
-	for {
+	for l.freshen(ctx); ; {
 		status, changed := l.status()
 		if reach(status.Position) >= want {
 			return status, nil
 		}
+		l.rouse()
 		if giveUp == nil {
 			giveUp = time.After(history.Patience(model.Time(status.Position.Time)))
 		}

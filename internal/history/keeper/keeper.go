@@ -30,7 +30,8 @@ import (
 )
 
 // watchLanesEvery is how often the keeper looks for lanes that the node has gained or lost.
-const watchLanesEvery = 100 * time.Millisecond
+// A question about a lane that it lacks makes it look at once.
+const watchLanesEvery = time.Second
 
 // Config connects a keeper to its node.
 type Config struct {
@@ -38,6 +39,8 @@ type Config struct {
 	// Dir is a folder of the keeper's own. All in it can be built again.
 	Dir     string
 	Journal history.Journal
+	// Changes come from the node's grid. Without them, the catalog is not kept.
+	Changes *history.Changes
 	Mesh    Mesh
 	// Client reaches the API ports of the other journal nodes, as this node.
 	Client connect.HTTPClient
@@ -57,10 +60,10 @@ type Keeper struct {
 	source *cluster.Source
 	caches caches
 	// archive is nil if the cluster has none.
-	archive  *archive.Archive
-	carriers *rederive.Carriers
-	stop     context.CancelFunc
-	done     chan struct{}
+	archive      *archive.Archive
+	carriers     *rederive.Carriers
+	stop         context.CancelFunc
+	done, missed chan struct{}
 
 	mu       sync.RWMutex
 	replicas map[model.LaneID]*replica
@@ -97,7 +100,7 @@ func start(config Config, end model.Epoch) (*Keeper, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	k := &Keeper{
-		config: config, end: end, dir: dir, archive: kept, stop: stop, done: make(chan struct{}),
+		config: config, end: end, dir: dir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
 		caches:   caches{mesh: config.Mesh, silent: map[actor.Addr]time.Time{}},
 		replicas: map[model.LaneID]*replica{},
 	}
@@ -106,10 +109,16 @@ func start(config Config, end model.Epoch) (*Keeper, error) {
 	k.follow(ctx, config.Journal.Lanes())
 	go func() {
 		defer close(k.done)
-		for history.Sleep(ctx, watchLanesEvery); ctx.Err() == nil; history.Sleep(ctx, watchLanesEvery) {
+		for {
+			select {
+			case <-k.missed:
+			case <-time.After(history.UntilBeat(watchLanesEvery)):
+			case <-ctx.Done():
+				k.follow(ctx, nil)
+				return
+			}
 			k.follow(ctx, config.Journal.Lanes())
 		}
-		k.follow(ctx, nil)
 	}()
 	return k, nil
 }
@@ -212,8 +221,8 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	if k.end != 0 {
 		return r
 	}
-	if id == model.ControlLane {
-		r.catalog = catalog.New(k.catalogPath(), k.source, k.config.Log)
+	if id == model.ControlLane && k.config.Changes != nil {
+		r.catalog = catalog.New(k.catalogPath(), k.source, k.config.Changes, k.config.Log)
 		r.running.Go(func() { r.catalog.Run(ctx) })
 	}
 	if k.archive != nil {

@@ -21,6 +21,10 @@ func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit 
 	lane := model.LaneID(request.Lane)
 	r := k.replica(lane)
 	if r == nil {
+		select {
+		case k.missed <- struct{}{}:
+		default:
+		}
 		return fmt.Errorf("%s does not replicate lane %d", k.config.Self, lane)
 	}
 	var (

@@ -1,0 +1,80 @@
+package history
+
+import (
+	"sync"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// maxChanges bounds what waits for a catalog that is not keeping up. It then derives them itself.
+const maxChanges = 1 << 17
+
+// Changes carries changed jobs and faults from a node's live grid to its catalog. The grid never
+// waits for the catalog, and wakes only a reader who waits. The zero value is ready.
+type Changes struct {
+	mu sync.Mutex
+	// held has every change after since.
+	since model.Epoch
+	held  Batch
+	// grown exists while somebody waits, and is closed at the next seal.
+	grown chan struct{}
+}
+
+// Batch is the changes through a seal, oldest first.
+type Batch struct {
+	Seal   model.Seal
+	Jobs   []*reprisev1.Job
+	Faults []*reprisev1.Fault
+}
+
+// Restart says that the grid goes on from a checkpoint.
+func (c *Changes) Restart(epoch model.Epoch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.since, c.held = epoch, Batch{}
+}
+
+// Add takes the changes of the next epoch.
+func (c *Changes) Add(b Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.held.Jobs)+len(c.held.Faults) > maxChanges {
+		c.since, c.held = c.held.Seal.Epoch, Batch{}
+	}
+	c.held = Batch{b.Seal, append(c.held.Jobs, b.Jobs...), append(c.held.Faults, b.Faults...)}
+	if c.grown != nil {
+		close(c.grown)
+		c.grown = nil
+	}
+}
+
+// Since returns the epoch that a reader must have reached for Take to serve it.
+func (c *Changes) Since() model.Epoch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.since
+}
+
+// Take returns the changes after an epoch, and perhaps some before it. It reports
+// false if there are none, or if they do not reach that far back. There is one reader.
+func (c *Changes) Take(after model.Epoch) (Batch, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b := c.held
+	if after < c.since || after >= b.Seal.Epoch {
+		return Batch{}, false
+	}
+	c.since, c.held = b.Seal.Epoch, Batch{}
+	return b, true
+}
+
+// Grown returns a channel that is closed at the next Add.
+func (c *Changes) Grown() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.grown == nil {
+		c.grown = make(chan struct{})
+	}
+	return c.grown
+}

@@ -15,8 +15,10 @@ import (
 
 const (
 	// minHedge keeps a healthy cluster from seeing most requests twice.
-	minHedge   = 30 * time.Millisecond
-	maxHedge   = time.Second
+	minHedge = 30 * time.Millisecond
+	maxHedge = time.Second
+	// One call in probeOneIn does not go by the usual latency, which a slow node's own answers raise.
+	probeOneIn = 16
 	minBackoff = 5 * time.Millisecond
 	maxBackoff = 250 * time.Millisecond
 )
@@ -35,6 +37,10 @@ func Call[Req, Res any](ctx context.Context, c *Client, method Method[Req, Res],
 
 // CallSlow is Call for a request that a healthy node may take that long to answer.
 func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
+	return callAny(ctx, c, c.apis(), expected, method, req)
+}
+
+func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
 	type answer struct {
 		endpoint int
 		took     time.Duration
@@ -44,17 +50,20 @@ func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Durati
 	attempts, cancel := context.WithTimeout(ctx, c.retryFor+expected)
 	defer cancel()
 	var (
-		apis     = c.apis()
 		n        = len(apis)
 		answers  = make(chan answer, n)
 		busy     = make([]bool, n)
-		next     = int(c.preferred.Load())
+		first    = int(c.preferred.Load())
+		next     = first
 		retries  = retries{client: c}
 		hedge    = expected + min(max(3*time.Duration(c.latency.Load()), minHedge), maxHedge)
 		launch   = time.NewTimer(0)
 		lastSeen = errors.New("no node answered")
 	)
 	defer launch.Stop()
+	if rand.N(probeOneIn) == 0 {
+		hedge = expected + minHedge
+	}
 	for {
 		select {
 		case <-launch.C:
@@ -77,7 +86,10 @@ func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Durati
 		case a := <-answers:
 			busy[a.endpoint] = false
 			if a.err == nil {
-				c.preferred.Store(int32(a.endpoint))
+				// A late answer from a node that other calls have since left must not bring them back.
+				if a.endpoint != first%n {
+					c.preferred.Store(int32(a.endpoint))
+				}
 				if expected <= minHedge {
 					c.latency.Add((int64(a.took) - c.latency.Load()) / 16)
 				}

@@ -24,6 +24,8 @@ const (
 
 	defaultRetryFor  = 20 * time.Second
 	maxResponseBytes = 256 << 20
+	// idleConnections to each node are kept for sessions' messages.
+	idleConnections = 256
 )
 
 // API is the generated client of one endpoint. Its method expressions, such as
@@ -42,7 +44,9 @@ type Client struct {
 type cluster struct {
 	config    Config
 	transport *http.Transport
-	endpoints atomic.Pointer[endpoints]
+	// plainTransport speaks HTTP/1.1, which costs both ends a fraction of what HTTP/2 does for each small call.
+	plainTransport *http.Transport
+	endpoints      atomic.Pointer[endpoints]
 	// preferred is the endpoint that last answered first.
 	preferred atomic.Int32
 	// latency is a moving average of the time to an answer, in nanoseconds.
@@ -59,27 +63,32 @@ func New(config Config) (*Client, error) {
 	if !roots.AppendCertsFromPEM([]byte(config.CA)) {
 		return nil, errors.New(`"ca" in the client configuration holds no PEM certificate; copy it from the cluster's client.json`)
 	}
-	shared := &cluster{config: config, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
-		TLSHandshakeTimeout: 5 * time.Second,
-		ForceAttemptHTTP2:   true,
-		DisableCompression:  true,
-		// Pings are how a stream learns that its node is paused or cut off.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
-	}}
+	shared := &cluster{config: config, transport: newTransport(roots), plainTransport: newTransport(roots)}
+	shared.transport.ForceAttemptHTTP2 = true
+	// Pings are how a stream learns that its node is paused or cut off.
+	shared.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
+	shared.plainTransport.MaxIdleConnsPerHost, shared.plainTransport.IdleConnTimeout = idleConnections, time.Minute
 	c := &Client{cluster: shared, retryFor: defaultRetryFor}
-	c.http = &http.Client{Transport: authorizer{shared, ""}}
+	c.http = &http.Client{Transport: authorizer{shared, shared.transport, ""}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
 	shared.preferred.Store(rand.Int32N(int32(len(config.Endpoints))))
 	return c, nil
+}
+
+func newTransport(roots *x509.CertPool) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: 5 * time.Second,
+		DisableCompression:  true,
+	}
 }
 
 // As returns a client with which an operator acts for a researcher. It shares c's connections.
 func (c *Client) As(user string) *Client {
 	derived := *c
 	derived.user = user
-	derived.http = &http.Client{Transport: authorizer{c.cluster, user}}
+	derived.http = &http.Client{Transport: authorizer{c.cluster, c.transport, user}}
 	return &derived
 }
 
@@ -115,7 +124,10 @@ func (c *Client) API() API {
 }
 
 // Close drops the idle connections of this client and of those that share them.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+	c.plainTransport.CloseIdleConnections()
+}
 
 func request[T any](c *Client, message *T) *connect.Request[T] {
 	r := connect.NewRequest(message)
@@ -128,6 +140,7 @@ func request[T any](c *Client, message *T) *connect.Request[T] {
 // authorizer adds the credentials to every request.
 type authorizer struct {
 	*cluster
+	next *http.Transport
 	user string
 }
 
@@ -137,7 +150,7 @@ func (a authorizer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if a.user != "" {
 		r.Header.Set(UserHeader, a.user)
 	}
-	response, err := a.transport.RoundTrip(r)
+	response, err := a.next.RoundTrip(r)
 	if err == nil {
 		a.reached.Store(true)
 		a.learn(response.Header.Get(endpointsHeader))

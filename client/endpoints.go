@@ -18,16 +18,20 @@ const endpointsHeader = "Reprise-Endpoints"
 type endpoints struct {
 	version uint64
 	urls    []string
-	apis    []API
+	// apis share one connection to each node. plain ones take a connection for each call under way.
+	apis, plain []API
 }
 
 func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
-	e, operator := &endpoints{version: version, urls: urls}, &http.Client{Transport: authorizer{c, ""}}
-	for _, url := range urls {
-		e.apis = append(e.apis, reprisev1connect.NewRepriseServiceClient(operator, strings.TrimRight(url, "/"),
-			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil)))
+	over := func(transport *http.Transport) (apis []API) {
+		operator := &http.Client{Transport: authorizer{c, transport, ""}}
+		for _, url := range urls {
+			apis = append(apis, reprisev1connect.NewRepriseServiceClient(operator, strings.TrimRight(url, "/"),
+				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil)))
+		}
+		return apis
 	}
-	return e
+	return &endpoints{version: version, urls: urls, apis: over(c.transport), plain: over(c.plainTransport)}
 }
 
 func (c *cluster) apis() []API { return c.endpoints.Load().apis }

@@ -30,11 +30,11 @@ type Actor interface {
 	Flush()
 }
 
-// Brief marks an actor that never waits for a disk and handles its messages
-// quickly. A runtime may run it on the thread that brings it a message.
+// Brief is an actor that a runtime may run on the thread that brings it a message.
 type Brief interface {
 	Actor
-	Brief()
+	// Brief is asked after each Flush. True promises that the next turn will be quick, and wait for no disk.
+	Brief() bool
 }
 
 // Env is an actor's view of its node. Only that actor may use it.
@@ -46,6 +46,9 @@ type Env interface {
 	Uptime() time.Duration
 	// Send never blocks. A message for another node must be a proto.Message.
 	Send(to Addr, msg any)
+	// SendWithin is Send for a message that no route waits for. It shares the next packet to that
+	// node, or leaves at the next multiple of d in the node's uptime. It is not overtaken for that.
+	SendWithin(d time.Duration, to Addr, msg any)
 	// After sends msg to the actor itself, no sooner than d from now.
 	After(d time.Duration, msg any)
 	// Spawn starts an actor on this node, in place of any at that port. Messages

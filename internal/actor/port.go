@@ -23,6 +23,8 @@ const (
 	PortUsage
 	// PortMonitor sends a node's status to journal nodes, and on those, collects it.
 	PortMonitor
+	// PortLogSpare prepares the next segment of a journal node's log.
+	PortLogSpare
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31

@@ -133,7 +133,7 @@ func (a *Agent) Flush() {
 }
 
 // Brief implements actor.Brief: drivers do not block.
-func (*Agent) Brief() {}
+func (*Agent) Brief() bool { return true }
 
 // refreshInterval spaces out requests for the topology. No other answer tells an agent that the grid has moved.
 const refreshInterval = time.Second

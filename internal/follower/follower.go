@@ -45,6 +45,7 @@ type Follower struct {
 	leader func(msg any)
 
 	replica model.NodeID
+	standby bool
 	session uint64
 	restore *restore // until the machine has its checkpoint
 
@@ -108,6 +109,14 @@ func (f *Follower) SetReplica(replica model.NodeID) {
 	}
 }
 
+// SetStandby says whether the feed may come in larger, later batches.
+func (f *Follower) SetStandby(standby bool) {
+	changed := standby != f.standby
+	if f.standby = standby; changed && f.Restored() {
+		f.subscribe()
+	}
+}
+
 // Receive handles msg and returns true if it is the follower's.
 func (f *Follower) Receive(from actor.Addr, msg any) bool {
 	if from.Node.Role() != model.Journal {
@@ -164,6 +173,7 @@ func (f *Follower) subscribe() {
 	f.limit, f.renewAt = max(f.limit, f.allowed()), f.env.Uptime()+renewEvery
 	f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)}, &meshpb.Subscribe{
 		Shard: uint32(f.shard), Session: f.session, Attempt: f.attempt, Next: f.next, Limit: f.limit, Received: f.received,
+		Standby: f.standby,
 	})
 }
 

@@ -14,6 +14,8 @@ const (
 	listenLease = 5 * time.Second
 	// outputsBytes closes one message to a listener.
 	outputsBytes = 1 << 20
+	// standbyWithin is how long the outputs of standbys wait for company.
+	standbyWithin = 5 * time.Millisecond
 )
 
 // relay passes cells' commands and replies to the agents and gateways that
@@ -32,6 +34,8 @@ type outgoing struct {
 	to    actor.Addr
 	msg   *meshpb.Outputs
 	bytes int
+	// hurried says that it holds more than standbys' outputs.
+	hurried bool
 }
 
 func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
@@ -57,8 +61,8 @@ func (r *relay) expire(now time.Duration) {
 	maps.DeleteFunc(r.listeners, func(_ uint64, listeners []listener) bool { return len(listeners) == 0 })
 }
 
-func (r *relay) forward(outputs []*meshpb.Output) {
-	for _, output := range outputs {
+func (r *relay) forward(outputs *meshpb.Outputs) {
+	for _, output := range outputs.Outputs {
 		for _, l := range r.listeners[output.Address] {
 			at := slices.IndexFunc(r.outgoing, func(o outgoing) bool { return o.to == l.addr && o.bytes < outputsBytes })
 			if at < 0 {
@@ -66,6 +70,7 @@ func (r *relay) forward(outputs []*meshpb.Output) {
 			}
 			o := &r.outgoing[at]
 			o.msg.Outputs = append(o.msg.Outputs, output)
+			o.hurried = o.hurried || !outputs.Standby
 			o.bytes += len(output.Payload.GetRaw()) + len(output.Payload.GetJson())
 		}
 	}
@@ -73,11 +78,15 @@ func (r *relay) forward(outputs []*meshpb.Output) {
 
 func (r *relay) flush(env actor.Env) {
 	for _, o := range r.outgoing {
-		env.Send(o.to, o.msg)
+		if o.hurried {
+			env.Send(o.to, o.msg)
+		} else {
+			env.SendWithin(standbyWithin, o.to, o.msg)
+		}
 	}
 	clear(r.outgoing)
 	r.outgoing = r.outgoing[:0]
 }
 
 // Brief implements actor.Brief. Only a change of topology touches the disk.
-func (*supervisor) Brief() {}
+func (*supervisor) Brief() bool { return true }

@@ -50,7 +50,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Outputs:
 		if from.Node.Role() == model.Worker {
-			s.relay.forward(m.Outputs)
+			s.relay.forward(m)
 		}
 	case *meshpb.Listen:
 		s.relay.listen(s.env, from, m.Addresses)

@@ -20,6 +20,8 @@ const (
 	deadTicks = 20
 	// A copy within caughtUpEpochs of the lane can take over from another.
 	caughtUpEpochs = 30
+	// A first copy that reports trailingEpochs behind another no longer lets that one stand by.
+	trailingEpochs = 8
 	// Reports to the control lane are between reportGap and reportTicks apart.
 	reportGap   = 20 * time.Millisecond
 	reportTicks = 5
@@ -159,6 +161,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		}
 		// The copies are fed by different replicas, so that one slow or dead node delays only one.
 		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
+		a.Standby = at > 0 && d.keepsUp(shard, workers[0], from.Node)
 		if at > 0 && len(followers) > 0 {
 			a.Replica = uint32(followers[(from.Node.Number()+at)%len(followers)])
 		}
@@ -168,6 +171,13 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		reply.Shards = append(reply.Shards, a)
 	}
 	d.env.Send(from, reply)
+}
+
+// keepsUp reports whether one worker's copy of a shard is about as far as another's.
+func (d *dataDuties) keepsUp(shard int, node, other model.NodeID) bool {
+	agreed := d.verifier.shards[shard]
+	run, rival := agreed.Find(node), agreed.Find(other)
+	return run != nil && rival != nil && run.Reported && run.Have+trailingEpochs >= rival.Have
 }
 
 func (l *leader) healthyFollowers() (nodes []model.NodeID) {

@@ -19,6 +19,13 @@ const (
 	nearEntries = 256
 )
 
+// A copy on standby is fed once in each standbyGap, which saves wake-ups and cache misses. The
+// shards take turns in standbyGroups, so that their batches leave threads free for the first copies.
+const (
+	standbyGap    = 10 * time.Millisecond
+	standbyGroups = 2
+)
+
 // feeds are the copies that this replica feeds.
 type feeds struct {
 	subscribers []*subscriber
@@ -26,6 +33,8 @@ type feeds struct {
 	live fanout
 	// unsent says that some subscriber may need attention.
 	unsent bool
+	// dueAt is the earliest turn of a standby that has inputs waiting, or 0.
+	dueAt time.Duration
 }
 
 type subscriber struct {
@@ -42,6 +51,9 @@ type subscriber struct {
 	stateEpoch uint64
 	// owed says that a renewal awaits its answer.
 	live, reading, owed bool
+	standby             bool
+	// dueAt is when a standby's next turn comes.
+	dueAt time.Duration
 }
 
 // fanout splits entries among the shards' feeds.
@@ -135,7 +147,7 @@ func (l *Lane) subscribe(from actor.Addr, m *meshpb.Subscribe) {
 	}
 	if s := f.subscribers[at]; s.attempt == m.Attempt {
 		s.limit, s.expires, s.owed = max(s.limit, m.Limit), l.env.Uptime()+feedLease, true
-		f.unsent = true
+		s.standby, f.unsent = m.Standby, true
 	}
 }
 
@@ -153,17 +165,31 @@ func (l *Lane) feedEntry(index uint64, entry []byte) {
 }
 
 func (l *Lane) sendFeeds() {
-	if !l.feeds.unsent {
-		return
+	f, now := &l.feeds, l.env.Uptime()
+	if f.unsent || f.dueAt != 0 && now >= f.dueAt {
+		l.sendDueFeeds(now)
 	}
-	l.feeds.unsent = false
-	for _, s := range l.feeds.subscribers {
+	if f.dueAt != 0 {
+		l.wakeBy(f.dueAt)
+	}
+}
+
+func (l *Lane) sendDueFeeds(now time.Duration) {
+	f := &l.feeds
+	f.unsent, f.dueAt = false, 0
+	for _, s := range f.subscribers {
 		if !s.live && !s.reading && s.sent < s.limit {
 			l.catchUp(s)
 		}
 		// The grid host must see every index, to know when a read barrier is behind it.
-		if len(s.out.Inputs) > 0 || s.owed || l.ID == model.ControlLane && s.out.Next > s.out.From {
+		news := len(s.out.Inputs) > 0 || l.ID == model.ControlLane && s.out.Next > s.out.From
+		switch {
+		case s.owed || news && (!s.standby || !s.live || now >= s.dueAt):
 			l.sendFeed(s)
+			phase := standbyGap * time.Duration(s.shard%standbyGroups) / standbyGroups
+			s.dueAt = now + standbyGap - (now+phase)%standbyGap
+		case news && (f.dueAt == 0 || s.dueAt < f.dueAt):
+			f.dueAt = s.dueAt
 		}
 	}
 }

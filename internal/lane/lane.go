@@ -50,9 +50,10 @@ type Lane struct {
 	leader      *leader
 	knownLeader model.NodeID
 
-	published    uint64
-	publishAt    time.Duration
-	publishTimer bool
+	published uint64
+	publishAt time.Duration
+	// wakeAt is the earliest wakeUp that is set, or 0.
+	wakeAt time.Duration
 
 	// What the control lane's replicas hear from others, so that any can take over at once.
 	clocks  clocks
@@ -66,7 +67,7 @@ type Lane struct {
 type (
 	slowTick struct{}
 	// wakeUp only makes Flush look at the time.
-	wakeUp struct{}
+	wakeUp struct{ at time.Duration }
 )
 
 const (
@@ -80,7 +81,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	l.ledger = l.loadLedger()
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
-		Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved,
+		Thrifty: cfg.ID != model.ControlLane, Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved,
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()
@@ -163,6 +164,10 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 			l.toControlReplicas(from.Port, &meshpb.ClockSample{Now: int64(l.env.Now())})
 		}
 		actor.OnBeat(l.env, slowTickEvery, slowTick{})
+	case wakeUp:
+		if m.at == l.wakeAt {
+			l.wakeAt = 0
+		}
 	case *journalpb.Topology:
 		l.adopt(m)
 	case *feedRead:
@@ -222,18 +227,25 @@ func (l *Lane) Flush() {
 }
 
 // Brief implements actor.Brief. The lane's reader and the log's writer wait for the disk in its place.
-func (*Lane) Brief() {}
+func (*Lane) Brief() bool { return true }
 
 // publish shows committed entries to the node's history, a batch at a time, since no route waits for that.
 func (l *Lane) publish() {
 	switch now := l.env.Uptime(); {
 	case l.published == l.ledger.Index:
 	case now >= l.publishAt:
-		l.published, l.publishAt, l.publishTimer = l.ledger.Index, now+publishGap, false
+		l.published, l.publishAt = l.ledger.Index, now+publishGap
 		l.View.setApplied(l.published)
-	case !l.publishTimer:
-		l.publishTimer = true
-		l.env.After(l.publishAt-now, wakeUp{})
+	default:
+		l.wakeBy(l.publishAt)
+	}
+}
+
+// wakeBy makes sure of a Flush by that uptime. Whatever still waits at an earlier one must ask again.
+func (l *Lane) wakeBy(at time.Duration) {
+	if l.wakeAt == 0 || at < l.wakeAt {
+		l.wakeAt = at
+		l.env.After(at-l.env.Uptime(), wakeUp{at})
 	}
 }
 

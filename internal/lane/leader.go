@@ -14,13 +14,17 @@ import (
 )
 
 const (
-	// eagerEntries may be uncommitted before inputs start to wait for company.
-	eagerEntries = 2
-	// entryGap bounds that wait, which would otherwise grow with the round trip, while fewer than pacedEntries are.
-	entryGap     = time.Millisecond
+	// Entries are at least a gap apart, so that inputs share them. A control input does nothing
+	// before its seal, so it waits longer.
+	entryGap   = time.Millisecond
+	controlGap = DefaultEpoch
+	// With pacedEntries uncommitted, inputs wait until one commits or they fill an entry.
 	pacedEntries = 16
 	// entryBytes closes an entry.
 	entryBytes = 1 << 20
+
+	// answerWithin lets the answers to agents and workers share packets. They only free buffers.
+	answerWithin = 5 * time.Millisecond
 
 	leaderTickEvery = 100 * time.Millisecond
 	// busyFor after an input, or before a timer, a lane wants seals at the full rate.
@@ -124,8 +128,16 @@ func (l *leader) copyRole() model.Role {
 func (l *leader) flush() {
 	l.journalDigests()
 	l.duties.flush()
-	if pending := l.raft.Pending(); pending < eagerEntries || pending < pacedEntries && l.env.Uptime() >= l.proposedAt+entryGap {
+	gap := entryGap
+	if l.ID == model.ControlLane {
+		gap = controlGap
+	}
+	switch due := l.proposedAt + gap; {
+	case len(l.entry) == 0 || l.raft.Pending() >= pacedEntries:
+	case l.env.Uptime() >= due:
 		l.propose()
+	default:
+		l.wakeBy(due)
 	}
 }
 
@@ -186,7 +198,11 @@ func (l *leader) answerOnCommit(to actor.Addr, msg proto.Message) {
 func (l *leader) committed(index uint64) {
 	n := 0
 	for ; n < len(l.answers)-l.unproposed && l.answers[n].index <= index; n++ {
-		l.env.Send(l.answers[n].to, l.answers[n].msg)
+		if a := l.answers[n]; a.to.Node.Role() == model.Journal {
+			l.env.Send(a.to, a.msg) // a client is waiting
+		} else {
+			l.env.SendWithin(answerWithin, a.to, a.msg)
+		}
 	}
 	if n > 0 {
 		rest := copy(l.answers, l.answers[n:])

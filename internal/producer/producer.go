@@ -15,14 +15,13 @@ import (
 const (
 	// offerBytes closes an offer. One input may take it past this.
 	offerBytes = 256 << 10
-	// eagerOffers may be in flight before inputs start to wait for company, and
-	// maxOffers before even full offers wait.
-	eagerOffers = 3
-	maxOffers   = 32
-	// That wait would grow with the round trip, so it ends after a gap. A cluster with more lanes has
+	// maxOffers may be in flight before even full offers wait.
+	maxOffers = 64
+	// Offers to one lane are a gap apart, so that inputs share packets. A cluster with more lanes has
 	// more producers, and each leader hears from them all, so the gap grows with the lanes.
-	minOfferGap     = time.Millisecond
-	offerGapPerLane = 300 * time.Microsecond
+	offerGapPerLane = 250 * time.Microsecond
+	// unhurriedGap is for inputs that no route waits for, which include all that wait for a seal anyway.
+	unhurriedGap = 5 * time.Millisecond
 
 	tickEvery = 25 * time.Millisecond
 	// After suspectAfter without an answer, the replicas are asked who leads.
@@ -41,15 +40,21 @@ type Producer struct {
 	buffered int
 	lastID   uint64
 	ticking  bool
+	// gapEndsAt is the earliest gapEnded that is set, or 0.
+	gapEndsAt time.Duration
 }
 
-type tick struct{ owner *Producer }
+type (
+	tick     struct{ owner *Producer }
+	gapEnded struct{ owner *Producer }
+)
 
 // stream holds what is not yet saved in one lane.
 type stream struct {
 	offers   []offer
 	inFlight int // offers[:inFlight] have been sent to target
 	open     []byte
+	hurried  bool // some input in open is
 	target   model.NodeID
 
 	added, saved uint64
@@ -72,6 +77,12 @@ func New(env actor.Env, topology *journalpb.Topology) *Producer {
 
 // Add queues an input for the lane of its cell. Tickets count from 1 in each lane.
 func (p *Producer) Add(in *model.Input) (ticket uint64) {
+	p.stream(in.Cell.Lane()).hurried = true
+	return p.AddUnhurried(in)
+}
+
+// AddUnhurried is Add for an input that may wait a few milliseconds for company.
+func (p *Producer) AddUnhurried(in *model.Input) (ticket uint64) {
 	s := p.stream(in.Cell.Lane())
 	before := len(s.open)
 	s.open = in.Append(s.open)
@@ -104,6 +115,11 @@ func (p *Producer) Receive(from actor.Addr, msg any) bool {
 			p.answered(p.stream(lane), m)
 		}
 		return true
+	case gapEnded:
+		if m.owner == p {
+			p.gapEndsAt = 0
+		}
+		return m.owner == p
 	case tick:
 		if m.owner == p {
 			p.ticking = false
@@ -135,28 +151,41 @@ func (p *Producer) stream(lane model.LaneID) *stream {
 		p.streams = append(p.streams, nil)
 	}
 	if p.streams[lane] == nil {
-		p.streams[lane] = &stream{backoff: minResend}
+		p.streams[lane] = &stream{backoff: minResend, closedAt: -time.Hour}
 	}
 	return p.streams[lane]
 }
 
 func (p *Producer) close(s *stream) {
-	if s.closedAt = p.env.Uptime(); len(s.offers) == 0 {
-		s.progressAt = s.closedAt
+	if len(s.offers) == 0 {
+		s.progressAt = p.env.Uptime()
 	}
 	p.lastID++
+	s.hurried = false
 	s.offers = append(s.offers, offer{msg: &meshpb.Offer{Id: p.lastID, Inputs: s.open}, ticket: s.added})
 	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
 }
 
 // due reports whether the open offer has waited long enough for company.
-func (p *Producer) due(s *stream) bool {
-	gap := max(minOfferGap, time.Duration(len(p.routes))*offerGapPerLane)
-	return len(s.offers) < eagerOffers || len(s.offers) < maxOffers/2 && p.env.Uptime() >= s.closedAt+gap
+func (p *Producer) due(lane model.LaneID, s *stream) bool {
+	if len(s.offers) >= maxOffers/2 {
+		return false
+	}
+	gap := time.Duration(len(p.routes)-1) * offerGapPerLane
+	if lane == model.ControlLane || !s.hurried {
+		gap = max(gap, unhurriedGap)
+	}
+	at, now := s.closedAt+gap, p.env.Uptime()
+	if at > now && (p.gapEndsAt == 0 || at < p.gapEndsAt) {
+		p.gapEndsAt = at
+		p.env.After(at-now, gapEnded{p})
+	}
+	return at <= now
 }
 
 func (p *Producer) send(lane model.LaneID, s *stream) {
-	if len(s.open) > 0 && p.due(s) {
+	if len(s.open) > 0 && p.due(lane, s) {
+		s.closedAt = p.env.Uptime()
 		p.close(s)
 	}
 	if len(s.offers) == 0 {

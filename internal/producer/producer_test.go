@@ -175,15 +175,33 @@ func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
 		p.Flush()
 		return len(actortest.Take[*meshpb.Offer](env))
 	}
-	for range eagerOffers {
-		if offersAfter(0) != 1 {
-			t.Fatal("an input waited although few offers were in flight")
+	if offersAfter(time.Second) != 1 {
+		t.Fatal("an input waited although no offer had left lately")
+	}
+	for range 10 {
+		if offersAfter(unhurriedGap/2) != 0 {
+			t.Error("an input did not wait for company")
+		}
+		if offersAfter(unhurriedGap/2) != 1 {
+			t.Error("an input waited past the gap")
 		}
 	}
-	if offersAfter(minOfferGap/2) != 0 {
-		t.Error("an input did not wait for company")
+}
+
+func TestAWaitingInputLeavesThoughNothingElseHappens(t *testing.T) {
+	w := newWorld(1)
+	offers := 0
+	w.Filter = func(_, _ actor.Addr, msg any) bool {
+		if _, ok := msg.(*meshpb.Offer); ok {
+			offers++
+		}
+		return false
 	}
-	if offersAfter(minOfferGap/2) != 1 {
-		t.Error("an input waited past the gap")
+	w.Run(time.Second)
+	w.add(1)
+	w.Run(time.Millisecond)
+	w.add(1)
+	if w.Run(unhurriedGap); offers != 2 {
+		t.Errorf("%d offers left within a gap of the second input", offers)
 	}
 }

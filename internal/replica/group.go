@@ -46,6 +46,8 @@ type Config struct {
 	// Begun says that the lane is known to hold entries. Its founders may have left it and dropped
 	// their logs, so their being empty is then no reason to begin it again.
 	Begun bool
+	// Thrifty lets the followers that a commit does not need, and news of commits, trail by a few milliseconds.
+	Thrifty bool
 	// AcceptLoss is the operator's override. It lets a bare majority of replicas go on
 	// from the best log among them, even though that may lack committed entries.
 	AcceptLoss bool

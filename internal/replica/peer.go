@@ -37,6 +37,12 @@ type peer struct {
 	followedAt time.Duration // when it last sent anything through Raft
 	unfitAt    time.Duration // when it last seemed a poor leader
 	snapshotAt time.Duration
+	// match is the last index that it has confirmed in this term, and prompt says that its entries do not wait.
+	match  uint64
+	prompt bool
+
+	// confirmed is the last index that this replica has confirmed to it.
+	confirmed uint64
 }
 
 func (g *Group) peer(node model.NodeID) *peer {
@@ -61,13 +67,15 @@ func (g *Group) quorum(members *journalpb.Members, test func(*peer) bool) bool {
 func majority(members *journalpb.Members) int { return len(members.GetVoters())/2 + 1 }
 
 // send fills in a message's header and sends it.
-func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) {
+func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) { g.sendWithin(0, p, m) }
+
+func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
 	g.describe(m)
 	m.ToRun = p.run
 	if p.run != 0 {
 		m.Echo = int64(p.stamp + g.now - p.heardAt)
 	}
-	g.env.Send(actor.Addr{Node: p.node, Port: actor.LanePort(g.config.Lane)}, m)
+	g.env.SendWithin(d, actor.Addr{Node: p.node, Port: actor.LanePort(g.config.Lane)}, m)
 }
 
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
@@ -98,7 +106,7 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		}
 	default:
 	}
-	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Raft{Raft: wireMessage(m)}})
+	g.sendWithin(g.slack(p, m), p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Raft{Raft: wireMessage(m)}})
 }
 
 func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
@@ -170,6 +178,9 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		}
 	case raftpb.MsgAppResp:
 		if m.GetTerm() != g.term || m.GetIndex() <= g.last.index {
+			if m.GetTerm() == g.term && !m.GetReject() {
+				p.match = m.GetIndex()
+			}
 			g.step(m)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:

@@ -49,7 +49,11 @@ func readRecord(fs disk.FS, name string, segment uint64) (record, bool) {
 
 // createFile returns a new file that holds data, not yet synced. On an error it leaves none behind.
 func createFile(fs disk.FS, name string, data []byte) (disk.File, error) {
-	file, err := fs.Create(name)
+	return beginFile(fs, fs.Create, name, data)
+}
+
+func beginFile(fs disk.FS, open func(string) (disk.File, error), name string, data []byte) (disk.File, error) {
+	file, err := open(name)
 	if err != nil {
 		return nil, err
 	}

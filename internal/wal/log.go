@@ -90,6 +90,7 @@ type Log struct {
 	size, synced int
 	nextSegment  uint64
 	buffer       []byte
+	spare        spare
 }
 
 // peek returns a lane for reading, empty if the log has never seen it.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
@@ -107,7 +108,7 @@ func records(data []byte, segment uint64) iter.Seq2[int, record] {
 // imitate one, so the result is evidence of damage, never content.
 func salvage(data []byte, from place) iter.Seq[record] {
 	return func(yield func(record) bool) {
-		for at := from; at.offset < len(data); {
+		for at, end := from, len(bytes.TrimRight(data, "\x00")); at.offset < end; {
 			r, size, ok := decodeRecord(data[at.offset:], at)
 			if ok && !yield(r) {
 				return

@@ -71,6 +71,7 @@ func (l *Log) append(batch []record) error {
 		r.synced = uint32(l.synced)
 		l.buffer = r.appendTo(l.buffer, place{l.segment, l.size + len(l.buffer)})
 	}
+	l.spare.usualBatch += (len(l.buffer) - l.spare.usualBatch) / 32
 	_, err := l.file.WriteAt(l.buffer, int64(l.size))
 	if err == nil {
 		err = l.file.Sync()
@@ -150,10 +151,13 @@ func (l *Log) startSegment() error {
 	}
 	first := record{kind: kindDirectory, index: formatVersion, body: model.Marshal(directory)}
 	// From here on the old segment takes no more: a failure below may leave the new one to be found by Open.
+	if l.file != nil && l.size < l.options.SegmentBytes {
+		_ = l.file.Truncate(int64(l.size)) // only zeros go
+	}
 	if err := l.Close(); err != nil {
 		return err
 	}
-	file, err := createFile(l.fs, fileName(segmentPattern, l.nextSegment), first.appendTo(nil, place{segment: l.nextSegment}))
+	file, err := l.createSegment(fileName(segmentPattern, l.nextSegment), first.appendTo(nil, place{segment: l.nextSegment}))
 	if err != nil {
 		return err
 	}

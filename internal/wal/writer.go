@@ -16,6 +16,7 @@ const (
 // Start spawns the actor at PortLog, which takes *Write and *Patch messages from its own node.
 // A write that fails is kept, with all behind it, and tried again until the disk takes it.
 func Start(env actor.Env, log *Log) {
+	env.Spawn(actor.PortLogSpare, func(env actor.Env) actor.Actor { return &filler{env: env, fs: log.fs} })
 	env.Spawn(actor.PortLog, func(env actor.Env) actor.Actor {
 		w := &writer{env: env, log: log, room: log.Writable()}
 		w.watch()
@@ -45,6 +46,8 @@ func (w *writer) Receive(from actor.Addr, msg any) {
 		if err := w.log.patch(msg); err != nil {
 			w.env.Log().Warn("cannot save repaired entries", "lane", msg.Lane, "error", err)
 		}
+	case zeroing:
+		w.log.spare.filled(msg)
 	case recheck:
 		w.timerSet = false
 	}
@@ -60,6 +63,9 @@ func (w *writer) Flush() {
 		w.room, w.checkedAt = w.log.hasRoom(), now
 	}
 	w.watch()
+	if next, due := w.log.nextFill(); due {
+		w.env.Send(actor.Addr{Node: w.env.Self().Node, Port: actor.PortLogSpare}, next)
+	}
 }
 
 func (w *writer) commitBatch() bool {

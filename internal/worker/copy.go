@@ -29,7 +29,7 @@ const (
 // orders tell a copy its part, and are sent again when they change.
 type orders struct {
 	leader, replica model.NodeID
-	keeper          bool
+	keeper, standby bool
 	quarantined     model.CellID
 }
 
@@ -74,6 +74,7 @@ func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed 
 		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
 	})
 	c.startGoverning(pool, errands)
+	c.follower.SetStandby(o.standby)
 	actor.OnBeat(env, follower.TickEvery, copyTick{})
 	return c
 }
@@ -106,6 +107,7 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		}
 		c.orders = msg
 		c.follower.SetReplica(msg.replica)
+		c.follower.SetStandby(msg.standby)
 	case dismiss:
 		c.leaving = true
 		c.closeCells()
@@ -159,13 +161,16 @@ func (c *shardCopy) Flush() {
 	c.follower.Flush()
 }
 
+// Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog needs a thread of its own.
+func (c *shardCopy) Brief() bool { return c.follower.Restored() && !c.running }
+
 func (c *shardCopy) sendOutputs() {
 	for rest := c.ready.outputs; len(rest) > 0; {
 		n := 0
 		for size := 0; n < len(rest) && size < outputsBytes; n++ {
 			size += len(rest[n].Payload.GetRaw()) + len(rest[n].Payload.GetJson())
 		}
-		c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, &meshpb.Outputs{Outputs: rest[:n:n]})
+		c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, &meshpb.Outputs{Outputs: rest[:n:n], Standby: c.orders.standby})
 		rest = rest[n:]
 	}
 	c.ready.outputs = nil
@@ -176,7 +181,7 @@ func (c *shardCopy) handOver(complete model.Epoch) {
 		complete = min(complete, c.held.crossings[0].Epoch-1)
 	}
 	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
-		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete, bytes: max(c.governor.savedBytes, c.governor.liveBytes)})
+		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete, bytes: max(c.governor.savedBytes, c.governor.liveBytes), standby: c.orders.standby})
 	c.ready.crossings = nil
 }
 

@@ -17,8 +17,9 @@ type crossing struct {
 // crossings goes from a copy to the manager, which merges those of all copies
 // into one stream of offers for each lane.
 type crossings struct {
-	of    *placedCopy
-	batch []crossing
+	of      *placedCopy
+	batch   []crossing
+	standby bool
 	// complete is the epoch through which the copy has handed over every crossing.
 	complete model.Epoch
 	// bytes is about how much memory the copy's cells take.
@@ -53,6 +54,8 @@ func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 		if c.last {
 			u.held = &c.Input
 			s.held++
+		} else if msg.standby {
+			u.ticket = p.AddUnhurried(&c.Input)
 		} else {
 			u.ticket = p.Add(&c.Input)
 		}

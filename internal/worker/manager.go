@@ -150,7 +150,7 @@ func (m *Manager) Flush() {
 }
 
 // Brief implements actor.Brief.
-func (*Manager) Brief() {}
+func (*Manager) Brief() bool { return true }
 
 func (m *Manager) lane(id model.LaneID) *servedLane {
 	for _, lane := range m.lanes {
@@ -254,7 +254,9 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		}
 		return
 	}
-	next := orders{leader: leader, replica: model.NodeID(a.Replica), keeper: a.Keeper, quarantined: model.CellID(a.Quarantined)}
+	next := orders{
+		leader: leader, replica: model.NodeID(a.Replica), keeper: a.Keeper, standby: a.Standby, quarantined: model.CellID(a.Quarantined),
+	}
 	switch {
 	case slices.Contains(m.closing, addr.Port):
 		return // the next hello is answered with the same assignment

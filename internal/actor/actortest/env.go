@@ -48,6 +48,9 @@ func (e *Env) Uptime() time.Duration { return e.Clock }
 // Send implements actor.Env.
 func (e *Env) Send(_ actor.Addr, msg any) { e.sent = append(e.sent, msg) }
 
+// SendWithin implements actor.Env.
+func (e *Env) SendWithin(_ time.Duration, to actor.Addr, msg any) { e.Send(to, msg) }
+
 // After implements actor.Env.
 func (*Env) After(time.Duration, any) {}
 

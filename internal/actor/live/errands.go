@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// errandTime is about the longest that a goroutine keeps running other actors before it wakes their own.
-const errandTime = time.Millisecond
+// errandTime is about the longest that one goroutine keeps running other actors before it shares them out.
+const errandTime = 500 * time.Microsecond
 
 // errands are what a goroutine's sends have made ready. It does them itself when
 // its own work pauses, since waking another thread costs more time and CPU than
@@ -29,7 +29,7 @@ func (e *errands) addActor(p *process) {
 }
 
 // mostPeers bounds both the search and how long the last peer waits for the others' writes.
-const mostPeers = 8
+const mostPeers = 16
 
 func (e *errands) addPeer(p *peer) {
 	switch {
@@ -41,25 +41,42 @@ func (e *errands) addPeer(p *peer) {
 	}
 }
 
-// run does the errands, and those that they lead to.
+// run does the errands, and those that they lead to. The actors come first, so that what they send shares writes.
 func (e *errands) run() {
-	var began time.Time
-	for len(e.peers)+len(e.actors) > 0 {
-		for _, p := range e.peers {
-			p.writeNow()
+	if len(e.actors) > 0 {
+		e.share()
+		e.runActors()
+	}
+	for _, p := range e.peers {
+		p.writeNow()
+	}
+	e.peers = e.peers[:0]
+}
+
+// share keeps about an errandTime of the actors' usual work, and starts a goroutine for each further one.
+func (e *errands) share() {
+	var work time.Duration
+	for i := len(e.actors) - 1; i > 0; i-- {
+		p := e.actors[i]
+		if work += time.Duration(p.usualTurn.Load()); work >= errandTime {
+			others := &errands{actors: slices.Clone(e.actors[i:])}
+			if p.node.launch(others.run) {
+				e.actors, work = slices.Delete(e.actors, i, len(e.actors)), 0
+			}
 		}
-		if e.peers = e.peers[:0]; len(e.actors) == 0 {
-			return
-		}
-		p := e.actors[0]
-		e.actors = slices.Delete(e.actors, 0, 1)
-		if began.IsZero() {
-			began = time.Now()
-		}
+	}
+}
+
+func (e *errands) runActors() {
+	began := time.Now()
+	for i := 0; i < len(e.actors); i++ {
+		p := e.actors[i]
+		e.actors[i] = nil
 		switch {
 		case !p.claim():
-		case time.Since(began) > errandTime || p.turn(e):
+		case !p.brief.Load() || time.Since(began) > 2*errandTime || p.turn(e):
 			p.handOver()
 		}
 	}
+	e.actors = e.actors[:0]
 }

@@ -135,7 +135,7 @@ func (l *link) write() error {
 			return nil
 		case <-ticker.C:
 			if !l.spoke.Swap(false) {
-				l.peer.enqueue(wire.Frame{}, nil)
+				l.peer.enqueue(wire.Frame{}, nil, 0)
 			}
 		case <-l.wake:
 			for done := false; !done; done = l.peer.finish(l) {

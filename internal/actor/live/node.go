@@ -65,16 +65,17 @@ type receiver interface {
 
 // Node is one process's actors and connections. It is safe for concurrent use.
 type Node struct {
-	config   Config
-	id       model.NodeID
-	log      *slog.Logger
-	began    time.Time
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	ports    sync.Map // actor.Port to receiver
-	peers    sync.Map // model.NodeID to *peer
-	nextPort atomic.Uint32
-	refusals warning
+	config    Config
+	id        model.NodeID
+	log       *slog.Logger
+	began     time.Time
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	ports     sync.Map // actor.Port to receiver
+	peers     sync.Map // model.NodeID to *peer
+	nextPort  atomic.Uint32
+	refusals  warning
+	unhurried unhurried
 
 	// launching keeps goroutines from starting once Close has begun to wait.
 	launching sync.RWMutex
@@ -93,6 +94,7 @@ func Start(config Config) (*Node, error) {
 		config.Listener = listener
 	}
 	n := &Node{config: config, id: config.TLS.Node, log: cmp.Or(config.Log, slog.Default()), began: time.Now()}
+	n.unhurried.node = n
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	// A late answer to the process before this one must not match a new request.
 	n.nextPort.Store(rand.Uint32())
@@ -119,6 +121,8 @@ func (n *Node) launch(f func()) bool {
 	n.running.Go(f)
 	return true
 }
+
+func (n *Node) uptime() time.Duration { return time.Since(n.began) }
 
 // ID returns the node that the certificate names.
 func (n *Node) ID() model.NodeID { return n.id }
@@ -159,9 +163,10 @@ func (n *Node) Learn(node model.NodeID, address string) {
 }
 
 // Post sends a message from port 0, where no answer can arrive.
-func (n *Node) Post(to actor.Addr, msg any) { n.send(0, to, msg, nil) }
+func (n *Node) Post(to actor.Addr, msg any) { n.send(0, to, msg, nil, 0) }
 
-func (n *Node) send(from actor.Port, to actor.Addr, msg any, later *errands) {
+// send lets a message for another node wait until the uptime due, unless that is 0.
+func (n *Node) send(from actor.Port, to actor.Addr, msg any, later *errands, due time.Duration) {
 	if to.Node == n.id {
 		n.dispatch(to.Port, mail{actor.Addr{Node: n.id, Port: from}, msg}, 0, later)
 		return
@@ -169,7 +174,7 @@ func (n *Node) send(from actor.Port, to actor.Addr, msg any, later *errands) {
 	frame := wire.NewFrame(from, to.Port, msg)
 	if limit := wire.MaxBody(n.id, to.Node); frame.Size > limit {
 		n.log.Error("message too large to send", "to", to.Node.String(), "type", fmt.Sprintf("%T", msg), "bytes", frame.Size, "limit", limit)
-	} else if p, ok := n.peers.Load(to.Node); ok && p.(*peer).enqueue(frame, later) {
+	} else if p, ok := n.peers.Load(to.Node); ok && p.(*peer).enqueue(frame, later, due) {
 		return
 	}
 	n.dropped.Add(1)
@@ -188,7 +193,7 @@ func (n *Node) Call(ctx context.Context, to actor.Addr, request any) (any, error
 	c := &call{node: to.Node, reply: make(chan any, 1)}
 	n.ports.Store(port, c)
 	defer n.ports.Delete(port)
-	n.send(port, to, request, nil)
+	n.send(port, to, request, nil, 0)
 	select {
 	case reply := <-c.reply:
 		return reply, nil

@@ -41,6 +41,12 @@ type peer struct {
 	bytes    int
 	link     *link
 	dialling bool
+	// due is the uptime by which the queue must leave, or 0 if none is set. hurried says that it must leave now.
+	due     time.Duration
+	hurried bool
+
+	// listed belongs to the node's unhurried.
+	listed bool
 }
 
 func (n *Node) peer(id model.NodeID) *peer {
@@ -51,7 +57,7 @@ func (n *Node) peer(id model.NodeID) *peer {
 	return p.(*peer)
 }
 
-func (p *peer) enqueue(f wire.Frame, later *errands) bool {
+func (p *peer) enqueue(f wire.Frame, later *errands, due time.Duration) bool {
 	p.mu.Lock()
 	if p.bytes >= queueBytes || p.link == nil && p.address.Load() == nil {
 		p.mu.Unlock()
@@ -59,11 +65,25 @@ func (p *peer) enqueue(f wire.Frame, later *errands) bool {
 	}
 	p.queue, p.bytes = append(p.queue, f), p.bytes+f.Size+mailOverhead
 	idle := p.link == nil || !p.link.claimed
+	sooner := due != 0 && (p.due == 0 || due < p.due)
+	if p.hurried = p.hurried || due == 0; sooner {
+		p.due = due
+	}
 	p.mu.Unlock()
-	if idle {
+	if sooner {
+		p.node.unhurried.add(p, due)
+	} else if due == 0 && idle {
 		later.addPeer(p)
 	}
 	return true
+}
+
+// dueAt returns when the queue must leave, and marks it as hurried if that has come.
+func (p *peer) dueAt(now time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hurried = p.hurried || p.due != 0 && p.due <= now
+	return p.due
 }
 
 func (p *peer) rouse() {
@@ -91,11 +111,11 @@ func (p *peer) writeNow() {
 	}
 }
 
-// finish gives up the claim on a link and returns true, unless more frames wait for it.
+// finish gives up the claim on a link and returns true, unless more frames are in a hurry.
 func (p *peer) finish(l *link) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l.claimed = p.link == l && len(p.queue) > 0
+	l.claimed = p.link == l && p.hurried
 	return !l.claimed
 }
 
@@ -118,7 +138,7 @@ func (p *peer) kick() {
 // discard empties the queue, since senders retry with fresher messages. The caller holds the lock.
 func (p *peer) discard() {
 	p.node.dropped.Add(uint64(len(p.queue)))
-	p.queue, p.bytes = nil, 0
+	p.queue, p.bytes, p.due, p.hurried = nil, 0, 0, false
 }
 
 // take swaps the queue for an empty slice, if the link is still the one in use.
@@ -129,7 +149,7 @@ func (p *peer) take(l *link, spare []wire.Frame) []wire.Frame {
 		return spare
 	}
 	batch := p.queue
-	p.queue, p.bytes = spare, 0
+	p.queue, p.bytes, p.due, p.hurried = spare, 0, 0, false
 	return batch
 }
 

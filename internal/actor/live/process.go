@@ -40,6 +40,8 @@ type process struct {
 	stopped atomic.Bool
 	// brief says that any goroutine may take the actor's turn.
 	brief atomic.Bool
+	// usualTurn is a running mean of how long its turns take.
+	usualTurn atomic.Int64
 
 	mu      sync.Mutex
 	mailbox []mail
@@ -166,8 +168,6 @@ func (p *process) run(start func(actor.Env) actor.Actor) {
 	}
 	p.actor = start(p)
 	p.actor.Flush()
-	_, brief := p.actor.(actor.Brief)
-	p.brief.Store(brief)
 	var later errands
 	deferred := &later
 	if _, lengthy := p.actor.(actor.Lengthy); lengthy {
@@ -188,12 +188,17 @@ func (p *process) turn(later *errands) (more bool) {
 	p.later, p.batch = later, p.take(p.batch)
 	// Timers come last, so that after a stall an actor hears its peers before it times them out.
 	at, pending := p.timers.Next()
-	for now := p.Uptime(); pending && at <= now; at, pending = p.timers.Next() {
+	now := p.Uptime()
+	for ; pending && at <= now; at, pending = p.timers.Next() {
 		p.batch = append(p.batch, mail{p.self, p.timers.Pop()})
 		p.alarmAt = 0
 	}
 	if len(p.batch) > 0 {
 		p.batch = p.handle(p.actor, p.batch)
+	}
+	if a, ok := p.actor.(actor.Brief); ok && p.alive() {
+		p.brief.Store(a.Brief())
+		p.usualTurn.Store((3*p.usualTurn.Load() + int64(p.Uptime()-now)) / 4)
 	}
 	if at, pending = p.timers.Next(); pending && at != p.alarmAt {
 		p.alarmAt = at
@@ -230,9 +235,17 @@ func (p *process) Self() actor.Addr { return p.self }
 
 func (p *process) Now() model.Time { return model.Time(time.Now().UnixNano()) }
 
-func (p *process) Uptime() time.Duration { return time.Since(p.node.began) }
+func (p *process) Uptime() time.Duration { return p.node.uptime() }
 
-func (p *process) Send(to actor.Addr, msg any) { p.node.send(p.self.Port, to, msg, p.later) }
+func (p *process) Send(to actor.Addr, msg any) { p.node.send(p.self.Port, to, msg, p.later, 0) }
+
+func (p *process) SendWithin(d time.Duration, to actor.Addr, msg any) {
+	var due time.Duration
+	if d > 0 {
+		due = p.Uptime().Truncate(d) + d
+	}
+	p.node.send(p.self.Port, to, msg, p.later, due)
+}
 
 func (p *process) After(d time.Duration, msg any) { p.timers.Add(p.Uptime()+d, msg) }
 

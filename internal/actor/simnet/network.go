@@ -81,12 +81,40 @@ func (s *Sim) Heal() {
 func (n *Node) send(port actor.Port, to actor.Addr, msg any, at time.Duration) {
 	s, from := n.sim, actor.Addr{Node: n.id, Port: port}
 	if to.Node != n.id {
+		n.release(to.Node, at)
 		s.transmit(n, from, to, msg, at)
 	} else if p := n.boot.actors[to.Port]; p != nil && at == s.now && s.running != nil {
 		p.deliver(mail{from, msg})
 	} else if p != nil {
 		s.agenda.Add(at, event{receiver: p, mail: mail{from, msg}})
 	}
+}
+
+// waiting is a message from SendWithin.
+type waiting struct {
+	mail
+	to actor.Addr
+}
+
+// hold keeps a message for another node until that time at the latest.
+func (n *Node) hold(from, to actor.Addr, msg any, until time.Duration) {
+	b := n.boot
+	if b.unhurried == nil {
+		b.unhurried = map[model.NodeID][]waiting{}
+	}
+	b.unhurried[to.Node] = append(b.unhurried[to.Node], waiting{mail{from, msg}, to})
+	n.sim.agenda.Add(until, event{call: func() {
+		if n.boot == b {
+			n.release(to.Node, until)
+		}
+	}})
+}
+
+func (n *Node) release(to model.NodeID, at time.Duration) {
+	for _, w := range n.boot.unhurried[to] {
+		n.sim.transmit(n, w.from, w.to, w.msg, at)
+	}
+	delete(n.boot.unhurried, to)
 }
 
 // transmit encodes a message at once, so that nothing is shared between nodes.

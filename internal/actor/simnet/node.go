@@ -40,9 +40,11 @@ type boot struct {
 	dialled map[model.NodeID]*boot
 	paused  bool
 	// held lists the actors whose turn came during the pause.
-	held     []*process
-	nextPort actor.Port
-	log      *slog.Logger
+	held []*process
+	// unhurried holds the messages that wait for company, by the node that they are for.
+	unhurried map[model.NodeID][]waiting
+	nextPort  actor.Port
+	log       *slog.Logger
 }
 
 // ID returns the node's id.

@@ -107,6 +107,15 @@ func (p *process) Send(to actor.Addr, msg any) {
 	}
 }
 
+// SendWithin holds the message for as long as it may, or until the next Send to that node.
+func (p *process) SendWithin(d time.Duration, to actor.Addr, msg any) {
+	if to.Node == p.self.Node || d <= 0 {
+		p.Send(to, msg)
+	} else if p.node.boot == p.boot {
+		p.node.hold(p.self, to, msg, p.time()+d-p.Uptime()%d)
+	}
+}
+
 func (p *process) After(d time.Duration, msg any) {
 	p.node.sim.agenda.Add(p.time()+max(d, 0), event{receiver: p, mail: mail{p.self, msg}})
 }

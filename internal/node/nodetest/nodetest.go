@@ -5,6 +5,8 @@ package nodetest
 import (
 	"context"
 	"log/slog"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,7 +48,7 @@ func New(t testing.TB, shape local.Shape) *Cluster {
 	return c
 }
 
-// Start starts those nodes.
+// Start starts those nodes, and returns once the journal nodes among them listen.
 func (c *Cluster) Start(ids ...model.NodeID) {
 	for _, id := range ids {
 		ctx, cancel := context.WithCancel(context.Background())
@@ -61,6 +63,23 @@ func (c *Cluster) Start(ids ...model.NodeID) {
 		c.stops[id] = func() {
 			cancel()
 			<-done
+		}
+		c.awaitListening(id, done)
+	}
+}
+
+// awaitListening is for the client, which gives up quickly on a cluster that it has never reached.
+func (c *Cluster) awaitListening(id model.NodeID, stopped <-chan struct{}) {
+	at := slices.IndexFunc(c.Journals, func(j config.Journal) bool { return config.ID(j.Name) == id })
+	for at >= 0 {
+		if conn, err := net.Dial("tcp", c.Journals[at].API); err == nil {
+			conn.Close()
+			return
+		}
+		select {
+		case <-stopped:
+			return
+		case <-time.After(5 * time.Millisecond):
 		}
 	}
 }

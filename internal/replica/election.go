@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/reprise-grid/reprise/internal/model"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	voteLifetime = 2500 * time.Millisecond
 	// stallThreshold is how late a timer must be to show that this process was not running.
 	stallThreshold = 50 * time.Millisecond
+
+	// shunFor is how long a lane goes without a leader before a slow candidate will do.
+	shunFor = time.Second
 
 	electionMemory = 5 * time.Second
 )
@@ -48,6 +53,7 @@ type election struct {
 	leaderOverdue time.Duration // from when it will vote for another
 	invitedUntil  time.Duration // the leader has asked it to take over
 	standingSince time.Duration
+	askedAt       time.Duration // when it last asked for pre-votes
 	stalledUntil  time.Duration // silence proves nothing until then
 	deliberate    uint64        // the latest term that began by a handover or takeover
 	recent        backoff
@@ -135,6 +141,9 @@ func (g *Group) restartElectionTimer() {
 }
 
 func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
+	if m.GetType() == raftpb.MsgPreVote && (g.outranks(m) || g.shuns(g.peer(model.NodeID(m.GetFrom())))) {
+		return
+	}
 	deliberate := len(m.GetContext()) > 0 && m.GetTerm() > g.term
 	if deliberate {
 		g.vote.deliberate = m.GetTerm()
@@ -142,7 +151,9 @@ func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
 			g.noteTakeover()
 		}
 	}
-	if g.role == raft.StateFollower && (m.GetFrom() == uint64(g.leader) && m.GetTerm() > g.term || g.now >= g.vote.leaderOverdue) {
+	// A late message of the leader must not undo a pre-vote: the candidate has left the term, and can no longer follow.
+	backed := m.GetType() == raftpb.MsgVote && g.now < g.peer(model.NodeID(m.GetFrom())).backedUntil
+	if g.role == raft.StateFollower && ((backed || m.GetFrom() == uint64(g.leader)) && m.GetTerm() > g.term || g.now >= g.vote.leaderOverdue) {
 		g.forgetLeader()
 	}
 	deposed := m.GetType() == raftpb.MsgVote && m.GetTerm() > g.term && g.role != raft.StateLeader
@@ -151,6 +162,23 @@ func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
 	if deposed && g.leader == 0 && (position{m.GetLogTerm(), m.GetIndex()}).before(g.last) {
 		g.vote.at = g.now + g.vote.stagger/4
 	}
+}
+
+// outranks settles which of two replicas goes on when their requests for pre-votes cross. If
+// each backed the other they would split the vote. Raft settles it unless their logs are equal.
+func (g *Group) outranks(rival *raftpb.Message) bool {
+	return g.role == raft.StatePreCandidate && g.now < g.vote.askedAt+staggerStep &&
+		g.last == position{rival.GetLogTerm(), rival.GetIndex()} && uint64(g.self) < rival.GetFrom()
+}
+
+// shuns reports whether a candidate is so slow that it would be replaced at once.
+// A leader that was deposed for being slow has the best log, and would otherwise often win.
+func (g *Group) shuns(candidate *peer) bool {
+	cost := candidate.ackCost()
+	if cost <= slowLeader || !g.guard.proven || g.now > g.vote.leaderOverdue+shunFor {
+		return false
+	}
+	return g.commitCost(func(p *peer) bool { return p != candidate && p.proven && g.now-p.heardAt < shunFor }) < cost/speedup
 }
 
 // forgetLeader ends the lease during which Raft ignores candidates, without putting off a campaign.
@@ -170,11 +198,12 @@ func (g *Group) checkElection() {
 	if g.now < g.vote.invitedUntil && g.canCampaign() {
 		g.campaignAtOnce()
 	}
-	if !g.reached(max(g.vote.at, g.vote.stalledUntil)) {
+	if !g.reached(max(g.vote.at, g.vote.stalledUntil+g.vote.stagger)) {
 		return
 	}
 	g.forgetLeader()
 	if g.canCampaign() {
+		g.vote.askedAt = g.now
 		g.command(raftpb.MsgHup)
 		g.restartElectionTimer()
 		g.wakeBy(g.vote.at)

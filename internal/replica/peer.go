@@ -33,6 +33,8 @@ type peer struct {
 
 	report *meshpb.ReplicaMessage // its answer to the latest probe that it answered
 
+	backedUntil time.Duration // it was granted a pre-vote, and may ask for the vote
+
 	// Kept by a leader.
 	followedAt time.Duration // when it last sent anything through Raft
 	unfitAt    time.Duration // when it last seemed a poor leader
@@ -100,6 +102,10 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		}
 	case raftpb.MsgSnap:
 		p.snapshotAt = g.now
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() {
+			p.backedUntil = g.now + g.grace() + p.diskDelay
+		}
 	case raftpb.MsgVoteResp:
 		if !m.GetReject() {
 			g.restartElectionTimer()

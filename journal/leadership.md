@@ -91,6 +91,21 @@ followers that have just replaced a stalling leader never see how late it was, a
 Two real clusters ran `corvane.json --scale 0.1 --duration 90 --node-faults` side by side, once, on a machine with a load average of 43 to 88.
 Neither held a needless election. The longest route of the loop fell from 413 to 343 ms, and that of `stream` from 333 to 142 ms.
 
+## Rivals
+
+An audit on a machine with a load average of 60 showed a gap of 1.2 s between epochs when the control leader was slowed. Two terms
+passed without a leader, and then the slow node itself won. Holding both followers up at the same moment reproduced that in simulation.
+
+| Cause | Change |
+|---|---|
+| After a stall, all followers waited the same 50 ms, and so lost their order | The order is kept |
+| Two that asked at once granted each other's pre-vote, and split the vote | With equal logs, the lower node ignores the other for 25 ms |
+| A follower granted a pre-vote, heard a late message of the slow leader, and ignored the vote that followed | It honours the pre-vote |
+| The slow leader has the longest log, so it won once deposed | A candidate three times as slow as the rest gets no pre-vote for 1 s |
+
+From the end of the hold-up to a new leader, median and longest of 40 seeds: after a crash, 254 and 410 ms became 71 and 78; with a slow leader,
+144 and 247 ms became 121 and 221. With all but the third change, one seed took 980 ms from the fault.
+
 ## Catch-up
 
 Raft reads old entries synchronously, inside the leader's step. It accepts an empty answer, though, so a miss in the cache

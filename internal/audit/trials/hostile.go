@@ -39,7 +39,7 @@ type Program struct {
 	Starved bool
 }
 
-// Programs lists them all. The last two are large, but within the limits.
+// Programs lists them all. The last five are large, but within the limits.
 var Programs = []Program{
 	{Name: "recursion", End: failed},
 	{Name: "huge_repeat", End: failed},
@@ -67,6 +67,9 @@ var Programs = []Program{
 	{Name: "telemetry_step", End: cancelled, Starved: true},
 	{Name: "large_result", End: succeeded},
 	{Name: "many_processes", End: succeeded},
+	{Name: "large_string", End: succeeded},
+	{Name: "large_array", End: succeeded},
+	{Name: "large_census", End: succeeded},
 }
 
 // Hostile runs programs one after another. Each counts as the fault of one node: it may stall no other job.

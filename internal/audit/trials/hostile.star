@@ -120,6 +120,19 @@ def many_processes():
     sleep(0)
     return True
 
+def large_string():
+    half = "x" * 60000000
+    return len("-".join([half, half]))
+
+def large_array():
+    return (word.stream(15000000) * 3).sum()
+
+def large_census():
+    kept = [[i] for i in range(1500000)]
+    for _ in range(6000):  # garbage, until the live data is counted
+        kept[0] = words(10000)
+    return len(kept)
+
 def main(args):
     if part():
         forever()
@@ -127,4 +140,5 @@ def main(args):
         endless_loop, endless_steps, recursion, message_storm, spawn_storm, crossing_storm, booking_storm, telemetry_storm,
         hoard, huge_repeat, huge_join, huge_sort, huge_shift, huge_print, deep_nesting, deep_json, cyclic_value, huge_result,
         oversized_circuit, exploding_circuit, large_result, many_processes, telemetry_step, colliding_keys,
+        large_string, large_array, large_census,
     ]}["<function %s>" % args["try"]]()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -74,9 +75,34 @@ func (s *Set) startCut(epoch model.Epoch) {
 			s.unsaved.push(sl)
 		}
 	}
+	s.spread = spread{cells: s.unsaved.len(), from: s.current.time}
 }
 
-func (s *Set) canSave() bool { return s.unsaved.len() > 0 || len(s.cuts) > 0 && s.cuts[0].missing == 0 }
+// Every shard meets a checkpoint at the same instant. So under a Governor, the cells that have
+// nothing else to do are saved over spreadEach for each, or spreadAtMost. The epoch's hash waits for that.
+const (
+	spreadEach   = model.Time(4 * time.Millisecond)
+	spreadAtMost = model.Time(200 * time.Millisecond)
+)
+
+// spread paces the saving of those cells, in logical time.
+type spread struct {
+	cells int
+	from  model.Time
+}
+
+// spared returns how many of the unsaved cells may still wait.
+func (s *Set) spared() int {
+	span := min(spreadAtMost, model.Time(s.spread.cells)*spreadEach)
+	if s.governor == nil || s.current == nil || s.current.time-s.spread.from >= span {
+		return 0
+	}
+	return int(model.Time(s.spread.cells) * (s.spread.from + span - s.current.time) / span)
+}
+
+func (s *Set) canSave() bool {
+	return len(s.cuts) > 0 && s.cuts[0].missing == 0 || s.unsaved.len() > 0 && s.unsaved.len() > s.spared()
+}
 
 // saveSome works on checkpoints until the fuel count reaches limit. It saves the
 // cells that have nothing else to do, and hands over the checkpoints that are whole.

@@ -52,6 +52,7 @@ type Set struct {
 
 	cuts            []*cut
 	unsaved         queue[*slot]
+	spread          spread
 	skipCheckpoints bool
 	exceptAt        model.Epoch
 

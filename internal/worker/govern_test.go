@@ -239,6 +239,25 @@ func TestClosingUnwindsACellThatIsAwayWhenItComesBack(t *testing.T) {
 	}
 }
 
+func TestIdleCellsAreSavedOverSeveralEpochs(t *testing.T) {
+	b := newBench(t, 1<<40, slices.Repeat([]string{"kept = words(1000)"}, 40)...)
+	b.drain()
+	b.mark(true)
+	b.drain()
+	var total, most int64
+	for b.outputs["checkpoint 2"] == "" {
+		before := b.Fuel()
+		b.mark(false)
+		b.drain()
+		if total, most = total+b.Fuel()-before, max(most, b.Fuel()-before); b.epoch > 25 {
+			t.Fatal("the checkpoint takes over 200 ms")
+		}
+	}
+	if most > total/5 {
+		t.Errorf("one epoch had %d of the %d fuel", most, total)
+	}
+}
+
 func TestACheckpointThatIsNotKeptIsOnlyHashed(t *testing.T) {
 	const stateBytes = 16 << 20
 	allocated := func(b *bench) uint64 {

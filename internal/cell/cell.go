@@ -38,6 +38,7 @@ type Env struct {
 	saving   []byte
 	crossing model.Input
 	messages []*message
+	rares    []*rareEffect
 	blocks   [][]byte
 }
 
@@ -47,6 +48,7 @@ const (
 	pooledBytes    = 256 << 10 // the largest buffer worth keeping
 	// ReusedBlockBytes is the longest block whose memory is used again after Close.
 	ReusedBlockBytes = pooledBytes
+	pooledDataBytes  = 16 << 10 // of an effect
 	pooledSaveBytes  = 4 << 20
 )
 

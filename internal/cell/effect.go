@@ -41,6 +41,24 @@ type rareEffect struct {
 	command *command
 }
 
+// newRare returns a rareEffect that may have an empty buffer for its data. clearStep takes it back.
+func (c *Cell) newRare() *rareEffect {
+	last := len(c.env.rares) - 1
+	if last < 0 {
+		return new(rareEffect)
+	}
+	e := c.env.rares[last]
+	c.env.rares = c.env.rares[:last]
+	return e
+}
+
+func (c *Cell) recycleRare(e *rareEffect) {
+	if len(c.env.rares) < keptEffects && cap(e.data) <= pooledDataBytes {
+		*e = rareEffect{data: e.data[:0]}
+		c.env.rares = append(c.env.rares, e)
+	}
+}
+
 // keptEffects is the largest array of effects that a cell holds on to between steps.
 const keptEffects = 64
 
@@ -123,6 +141,11 @@ func (c *Cell) abandon() {
 
 func (c *Cell) clearStep() {
 	effects := c.step.effects
+	for i := range effects {
+		if e := &effects[i]; e.rareEffect != nil {
+			c.recycleRare(e.rareEffect)
+		}
+	}
 	clear(effects)
 	if cap(effects) > keptEffects {
 		effects = nil

@@ -194,8 +194,8 @@ func hostSend(c *Cell, a *arguments) (vm.Value, error) {
 	var packed vm.Message
 	var err error
 	if part := partOf(pid); part != uint64(c.id.Part()) && part < uint64(c.parts) {
-		e.kind, e.rareEffect = effectSendFar, new(rareEffect)
-		e.data, err = c.encode(a.at(1))
+		e.kind, e.rareEffect = effectSendFar, c.newRare()
+		err = c.encode(e.rareEffect, a.at(1))
 	} else {
 		packed, err = a.call.Pack(1)
 	}
@@ -261,7 +261,7 @@ func hostReply(c *Cell, a *arguments) (vm.Value, error) {
 	if origin == 0 || a.err != nil {
 		return vm.None, a.err
 	}
-	e := effect{kind: effectReply, target: uint64(origin), rareEffect: new(rareEffect)}
+	e := effect{kind: effectReply, target: uint64(origin), rareEffect: c.newRare()}
 	var err error
 	switch {
 	case origin < 0 && int(-origin%model.MaxParts) != c.id.Part():
@@ -269,7 +269,7 @@ func hostReply(c *Cell, a *arguments) (vm.Value, error) {
 		err = a.err
 	case origin < 0:
 		e.kind = effectAnswer
-		e.data, err = c.encode(value)
+		err = c.encode(e.rareEffect, value)
 	case !value.IsNone():
 		e.payload, err = c.payloadOf(value)
 	}
@@ -297,7 +297,8 @@ func (c *Cell) intendCall(a *arguments, kind effectKind, origin int64) error {
 	if a.err != nil {
 		return a.err
 	}
-	data, err := c.encode(a.at(1))
+	rare := c.newRare()
+	err := c.encode(rare, a.at(1))
 	if err == nil {
 		err = c.m.Charge(int64(len(c.links)) * fuelVisit)
 	}
@@ -306,6 +307,6 @@ func (c *Cell) intendCall(a *arguments, kind effectKind, origin int64) error {
 	}
 	return c.intend(effect{
 		kind: kind, target: c.linkNamed(name), message: c.newMessage(message{tag: tag, key: key, origin: origin}),
-		rareEffect: &rareEffect{data: data},
+		rareEffect: rare,
 	})
 }

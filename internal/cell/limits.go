@@ -62,11 +62,11 @@ const (
 	fuelRare     = 400
 	fuelOutput   = 500
 	fuelCrossing = 1000
-	// fuelCrossingByte is high because every replica of a shared lane writes the byte to disk.
-	fuelCrossingByte = 16
-	// fuelSurgeByte is added past steadyEpochBytes in one epoch, so that saved-up fuel cannot flood the lane.
-	fuelSurgeByte    = 48
-	steadyEpochBytes = 512 << 10
+	// fuelCrossingByte, with the one that all content pays, is about what a byte costs one replica of a lane.
+	fuelCrossingByte = 2
+	// fuelSurgeByte is added past steadyEpochBytes in one epoch, so that no part floods the lane.
+	fuelSurgeByte    = 62
+	steadyEpochBytes = 1 << 20
 	// fuelRequest is high because all jobs share the grid.
 	fuelRequest = 20_000
 	// fuelSharer is for each other part that the grid tells of a window.

@@ -100,13 +100,12 @@ func (c *Cell) payloadOf(value vm.Value) (*reprisev1.Payload, error) {
 	return &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: validText(string(text))}}, nil
 }
 
-// encode turns a value into the content of a message to another cell.
-func (c *Cell) encode(value vm.Value) ([]byte, error) {
-	data, err := c.m.AppendValue(nil, cmp.Or(value, vm.None))
-	if err != nil {
-		return nil, err
+// encode turns a value into the data of an effect, the content of a message to another cell.
+func (c *Cell) encode(e *rareEffect, value vm.Value) (err error) {
+	if e.data, err = c.m.AppendValue(e.data, value); err != nil {
+		return err
 	}
-	return data, c.chargeContent(len(data))
+	return c.chargeContent(len(e.data))
 }
 
 // chargeContent pays for bytes that will leave the cell.

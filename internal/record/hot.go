@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/packed"
 )
 
 // The records that every message writes are packed by hand, which needs no allocation.
@@ -86,10 +87,7 @@ func appendNumbers(block []byte, process uint64, name string, field protowire.Nu
 		block = append(appendLength(block, 2, len(name)), name...)
 	}
 	if len(bits) > 0 {
-		block = appendLength(block, field, 8*len(bits))
-	}
-	for _, b := range bits {
-		block = binary.LittleEndian.AppendUint64(block, b)
+		block = packed.AppendWords(appendLength(block, field, 8*len(bits)), bits)
 	}
 	return block
 }
@@ -126,6 +124,9 @@ func appendSentPayload[T string | []byte](block, head []byte, field protowire.Nu
 
 // open starts a record whose fields take size bytes.
 func open(block []byte, kind Kind, size int) []byte {
+	if size < 0x7e { // each length takes one byte
+		return append(block, byte(size+2), tag(protowire.Number(kind), protowire.BytesType), byte(size))
+	}
 	outer := 1 + protowire.SizeBytes(size)
 	block = binary.AppendUvarint(slices.Grow(block, outer+binary.MaxVarintLen32), uint64(outer))
 	return appendLength(block, protowire.Number(kind), size)

@@ -1,11 +1,11 @@
 package vm
 
 import (
-	"encoding/binary"
 	"math"
 	"unsafe"
 
 	"github.com/reprise-grid/reprise/internal/detmath"
+	"github.com/reprise-grid/reprise/internal/packed"
 )
 
 // element turns the bits in an array into a value. A word becomes the int with
@@ -48,10 +48,10 @@ func arrayFromBytes(m *Machine, kind Kind, data []byte) Value {
 }
 
 func fillArray(v Value, data []byte) Value {
-	elems, floats := v.array(), v.Kind() == KindFloats
-	for i := range elems {
-		if elems[i] = binary.LittleEndian.Uint64(data[8*i:]); floats {
-			elems[i] = canonicalBits(elems[i])
+	elems := v.array()
+	if packed.ReadWords(elems, data); v.tag() == KindFloats {
+		for i, bits := range elems {
+			elems[i] = canonicalBits(bits)
 		}
 	}
 	return v

@@ -143,10 +143,9 @@ func (op opcode) isCall() bool { return op >= opCall && op <= opCallMethod }
 // callSite describes the arguments of a call. In the registers they come in
 // this order: positional, named, *args, **kwargs.
 type callSite struct {
-	target         int // a constant for opCallConst, a name for opCallMethod
-	positional     int
-	names          []string
-	star, starStar bool
+	// Set by link, if there are operands. What every plain call reads comes first, to share a cache line.
+	builtin *builtin     // what the target means as a constant
+	methods *methodTable // what it means as a name
 
 	// A plain call of a constant or a method may leave values where they are. Then
 	// operands says where: first the callee or receiver, then each argument.
@@ -154,13 +153,12 @@ type callSite struct {
 	// fresh operands are never an array that anything else refers to, and peeked
 	// ones come from opPeek. The call clears the registers of both.
 	fresh, peeked operandSet
+	private       bool // set by link; see findPrivate
 
-	// Set by link.
-	private bool // see findPrivate
-
-	// Set by link, if there are operands.
-	builtin *builtin     // what the target means as a constant
-	methods *methodTable // what it means as a name
+	star, starStar bool
+	positional     int
+	names          []string
+	target         int // a constant for opCallConst, a name for opCallMethod
 }
 
 const maxOperands = 8

@@ -112,8 +112,17 @@ func (m *Machine) appendTo(list *sequence, elems ...Value) {
 
 // newArray returns an array whose elements the caller must all set.
 func (m *Machine) newArray(kind Kind, n int) Value {
-	m.alloc(arrayBytes(n))
+	m.reserve(arrayBytes(n))
+	m.charge(fuelObject + wordFuel(n, fuelNewWord))
 	return m.blankArray(kind, n)
+}
+
+// wordFuel prices a pass over an array: that much for each element if it stays in the cache, and else by its bytes.
+func wordFuel(n int, cached int64) int64 {
+	if n <= cachedWords {
+		return int64(n) * cached
+	}
+	return product(n, 8/bytesPerFuel)
 }
 
 func (m *Machine) newRecord(shape *Shape) Value {

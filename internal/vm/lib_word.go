@@ -151,5 +151,13 @@ func wordFunctions() []definition {
 }
 
 func counterArgs(m *Machine, c *Call) (blank Value, start, step uint64) {
-	return m.sizedArray(KindWords, c.int(0)), uint64(c.intOr(1, 0)), uint64(c.intOr(2, 1))
+	numbers := [...]int64{0, 0, 1}
+	for i, v := range c.args {
+		if v.isInt() {
+			numbers[i] = v.int()
+		} else if !v.IsAbsent() {
+			panic(c.BadArg(i, "an int"))
+		}
+	}
+	return m.sizedArray(KindWords, numbers[0]), uint64(numbers[1]), uint64(numbers[2])
 }

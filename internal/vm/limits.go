@@ -59,5 +59,7 @@ const (
 	fuelError       = 3000
 	fuelFloatText   = 150
 	bytesPerFuel    = 2 // allocating, copying, comparing or hashing
+	fuelNewWord     = 2 // an element of a new array of up to cachedWords
+	cachedWords     = 8 << 10
 	wordsPerFuel    = 2 // adding up
 )

@@ -16,8 +16,8 @@ import "unsafe"
 // on the Scratch, and changes no result.
 
 const (
-	maxSpareLength = 512      // of an array
-	maxSpareWords  = 32 << 10 // in all the spare arrays
+	maxSpareLength = cachedWords // of an array
+	maxSpareWords  = 32 << 10    // in all the spare arrays
 	maxSpareFields = 10
 	maxSpares      = 64 // of one size
 )
@@ -68,8 +68,8 @@ func (m *Machine) freeArray(v Value) {
 	if n > maxSpareLength {
 		return
 	}
-	if s.spareArrays == nil {
-		s.spareArrays = make([][]unsafe.Pointer, maxSpareLength+1)
+	if n >= len(s.spareArrays) {
+		s.spareArrays = append(s.spareArrays, make([][]unsafe.Pointer, n+1-len(s.spareArrays))...)
 	}
 	if s.spareWords+n > maxSpareWords { // sizes that are no longer wanted must make way
 		clear(s.spareArrays)

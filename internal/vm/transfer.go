@@ -104,13 +104,14 @@ func (m *Machine) shallowCopy(v Value) Value {
 	if kind == KindDict || kind == KindSet {
 		return m.cloneDict(v)
 	}
+	if v.isArray() {
+		c := m.newArray(kind, v.arrayLen())
+		copyBulk(c.array(), v.array())
+		return c
+	}
 	m.alloc(ownBytes(v))
 	var c Value
 	switch kind {
-	case KindInts, KindFloats, KindWords:
-		c = m.blankArray(kind, v.Len())
-		copyBulk(c.array(), v.array())
-		return c
 	case KindStruct:
 		c = recordValue(v.record().shape)
 	case KindFunction:
@@ -147,15 +148,24 @@ type valueEncoder struct {
 func (m *Machine) appendValue(dst []byte, v Value) []byte {
 	e := valueEncoder{writer{dst}, m, len(dst) + MaxEncodedBytes}
 	e.value(v, 0)
-	e.room(0)
+	e.fit(0)
 	return e.buf
 }
 
+// room pays for n more bytes.
 func (e *valueEncoder) room(n int) {
-	if n > e.end-len(e.buf) {
-		panic(Errorf(CodeCost, "the value takes more than %d bytes to encode; send it in parts", MaxEncodedBytes))
-	}
+	e.fit(n)
 	e.m.charge(fuelVisit + int64(n)/bytesPerFuel)
+}
+
+func (e *valueEncoder) fit(n int) {
+	if n > e.end-len(e.buf) {
+		panic(errTooLong())
+	}
+}
+
+func errTooLong() *Error {
+	return Errorf(CodeCost, "the value takes more than %d bytes to encode; send it in parts", MaxEncodedBytes)
 }
 
 func (e *valueEncoder) value(v Value, depth int) {
@@ -172,8 +182,9 @@ func (e *valueEncoder) value(v Value, depth int) {
 		e.room(v.Len())
 		e.String(v.text())
 	case KindInts, KindFloats, KindWords:
-		e.room(8 * v.Len())
-		e.size(v.Len())
+		e.fit(8 * v.arrayLen())
+		e.m.charge(wordFuel(v.arrayLen(), 1))
+		e.size(v.arrayLen())
 		e.words(v.array())
 	case KindList, KindTuple, KindStruct:
 		if kind == KindStruct {

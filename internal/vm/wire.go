@@ -5,7 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+
+	"github.com/reprise-grid/reprise/internal/packed"
 )
 
 // writer appends the primitives of every encoding in this package.
@@ -36,15 +37,7 @@ func (w *writer) byte(b byte)   { w.buf = append(w.buf, b) }
 func (w *writer) size(n int)    { w.Uint(uint64(n)) }
 func (w *writer) word(n uint64) { w.buf = binary.LittleEndian.AppendUint64(w.buf, n) }
 
-func (w *writer) words(words []uint64) {
-	start := len(w.buf)
-	w.buf = slices.Grow(w.buf, 8*len(words))[:start+8*len(words)]
-	out := w.buf[start:]
-	for _, word := range words {
-		binary.LittleEndian.PutUint64(out, word)
-		out = out[8:]
-	}
-}
+func (w *writer) words(words []uint64) { w.buf = packed.AppendWords(w.buf, words) }
 
 func writeList[T any](w *writer, list []T, write func(T)) {
 	w.size(len(list))

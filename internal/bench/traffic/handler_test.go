@@ -234,15 +234,20 @@ func TestHeavyJobsAreSplit(t *testing.T) {
 }
 
 // A part earns a core's worth of fuel at most, so one that needed more would fall behind for good.
-func TestTheHottestLegalProcessGetsEnoughFuel(t *testing.T) {
-	const work = 2000
+func TestAHotProcessGetsEnoughFuel(t *testing.T) {
+	for _, c := range []struct{ work, size int }{{750, 64}, {2000, 256}, {2000, 1024}, {20_000, 8192}} {
+		t.Run(fmt.Sprintf("work=%d/bytes=%d", c.work, c.size), func(t *testing.T) { checkFuelAt60Percent(t, c.work, c.size) })
+	}
+}
+
+func checkFuelAt60Percent(t *testing.T, work, size int) {
 	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Loop: 3, workload.Sweep: 7, workload.Pipeline: 2, workload.Wide: 3} {
 		for _, processes := range []int{2, 6, 40} {
 			if shape == workload.Pipeline && processes <= 2*fanout {
 				continue
 			}
-			c := workload.Class{Shape: shape, Jobs: 1, Processes: processes, Fanout: fanout, Work: work, MessageBytes: 256, StateBytes: 64, Telemetry: 8}
-			c.ClientPerS = 0.6 / (share(&c, 0) * float64(c.RouteMessages()) * work * workload.RoundSeconds)
+			c := workload.Class{Shape: shape, Jobs: 1, Processes: processes, Fanout: fanout, Work: work, MessageBytes: size, StateBytes: 64, Telemetry: 8}
+			c.ClientPerS = 0.6 / (share(&c, 0) * float64(c.RouteMessages()) * float64(work) * workload.RoundSeconds)
 			r := start(t, c, layOut(&workload.Workload{}, &c))
 			var load []model.Input
 			inputs := 100 * processes // enough for each to get near its expected share

@@ -18,7 +18,7 @@ const (
 	messageSeconds      = 1.5e-6
 	wordSeconds         = 4e-9
 	crossingSeconds     = 0.5e-6
-	crossingByteSeconds = 16e-9 // in fuel, which also limits a part
+	crossingByteSeconds = 3e-9 // in fuel, which also limits a part
 	// processBytes estimates a process's memory besides its state.
 	processBytes = 4096
 	// A part has room for the messages of openRoutes, at messageBytes each besides the payload.

@@ -13,8 +13,7 @@ type arguments struct {
 	values     []Value
 }
 
-// callInstruction calls a builtin, or pushes the frame of a function. The new
-// frame starts at the first argument, so plain arguments are never copied.
+// callInstruction makes any call: of a builtin, or by pushing the frame of a function.
 func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []Value) {
 	program := f.fn.proto.program
 	site := &program.sites[in.c]
@@ -47,11 +46,7 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	switch kind := callee.Kind(); {
 	case b != nil:
 	case kind == KindFunction:
-		if fn := callee.function(); fn.proto.arity == site.positional && site.plain() {
-			m.push(t, fn, base, site.positional)
-		} else {
-			m.pushBound(t, fn, base, a)
-		}
+		m.pushBound(t, callee.function(), base, a)
 		return
 	case kind == KindBuiltin:
 		if b = callee.builtin(); b.fn == nil {
@@ -79,6 +74,18 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	m.forgetCall()
 }
 
+// callFunction makes a call if it is one of a function whose arguments need no binding.
+// The new frame starts at the first argument, so none is copied.
+func (m *Machine) callFunction(t *Thread, f *frame, in *instruction, regs []Value) (called bool) {
+	site, callee := &f.fn.proto.program.sites[in.c], regs[in.b]
+	if !callee.is(KindFunction) || callee.function().proto.arity != site.positional || !site.plain() || len(site.operands) > 0 {
+		return false
+	}
+	m.fuel += fuelCall
+	m.push(t, callee.function(), int(f.base+in.b+1), site.positional)
+	return true
+}
+
 // callPlain makes a call if it is one of a builtin with a site's operands, and needs no steps.
 func (m *Machine) callPlain(in *instruction, p *proto, regs []Value) (called bool) {
 	s, site := m.Scratch, &p.program.sites[in.c]
@@ -97,7 +104,7 @@ func (m *Machine) callPlain(in *instruction, p *proto, regs []Value) (called boo
 	operands := site.operands[1:]
 	args := s.operands[:len(operands)]
 	for i, operand := range operands {
-		args[i] = read(regs, p.constants, operand)
+		args[i].set(read(regs, p.constants, operand))
 	}
 	c.callee, c.args, c.fresh = b, args, site.fresh
 	if b.stepwise != nil && b.needsSteps(c) {
@@ -253,12 +260,19 @@ func (m *Machine) push(t *Thread, fn *function, base, args int) {
 		m.alloc(int64(top-int(t.peak))*valueBytes + frameBytes)
 		t.peak = int32(top)
 	}
-	clear(t.stack[base+args:])
+	forget(t.stack[base+args:])
 	t.resize(top)
 	if t.frames == nil {
 		t.frames = t.first[:0]
 	}
 	t.frames = append(t.frames, frame{fn: fn, base: int32(base)})
+}
+
+// forget is clear for a few registers, where that would take longer to call than to run.
+func forget(regs []Value) {
+	for i := range regs {
+		regs[i].set(Value{})
+	}
 }
 
 // resize sets the length of the stack. What it cuts off must already be zero.
@@ -279,7 +293,7 @@ func (m *Machine) leave(t *Thread, result Value) Value {
 		t.Stop()
 		return result.or(None)
 	}
-	clear(t.stack[t.frames[last].base:])
+	forget(t.stack[t.frames[last].base:])
 	t.frames[last] = frame{}
 	t.frames = t.frames[:last]
 	caller := &t.frames[last-1]

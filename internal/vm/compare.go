@@ -24,6 +24,10 @@ func (m *Machine) related(r relation, x, y Value) bool {
 // short strings share memory is not preserved by a restore.
 func (m *Machine) equal(x, y Value, depth int) bool {
 	m.charge(fuelProbe)
+	if x.isShortString() && y.isShortString() { // as most keys are
+		m.charge(int64(x.n&lengthMask) / (4 * bytesPerFuel))
+		return x.text() == y.text()
+	}
 	kind := x.Kind()
 	if kind != y.Kind() {
 		return x.isNumber() && y.isNumber() && orderNumbers(x, y) == 0

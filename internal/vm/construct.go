@@ -12,7 +12,11 @@ import (
 func (m *Machine) String(s string) Value { return m.counted(textValue(KindString, s)) }
 
 // Bytes returns a bytes value holding a copy of b.
-func (m *Machine) Bytes(b []byte) Value { return m.counted(textValue(KindBytes, string(b))) }
+func (m *Machine) Bytes(b []byte) Value {
+	m.used += textBytes(int64(len(b)))
+	m.fuel += fuelObject + wordFuel(len(b)/8, fuelNewWord)
+	return textValue(KindBytes, string(b))
+}
 
 // List returns a new list.
 func (m *Machine) List(elems ...Value) Value { return m.counted(filled(KindList, elems)) }

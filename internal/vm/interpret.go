@@ -2,42 +2,45 @@ package vm
 
 // interpret runs t until it stops or the machine's fuel account reaches end.
 func (m *Machine) interpret(t *Thread, end int64) (result Value) {
-	for t.status == Paused && m.fuel < end {
+	for t.status == Paused {
 		f := &t.frames[len(t.frames)-1]
-		p, regs := f.fn.proto, t.stack[f.base:]
-		in := m.runFrame(t, f, regs, end)
-		switch {
+		regs := t.stack[f.base:]
+		switch in := m.runFrame(t, f, regs, end); {
 		case in == nil:
 			return result
-		case in.op.isCall():
-			m.callInstruction(t, f, in, regs)
 		case in.op == opReturn:
-			if result = m.leave(t, read(regs, p.constants, in.b)); t.status == Done {
+			if result = m.leave(t, read(regs, f.fn.proto.constants, in.b)); t.status == Done {
 				return result
 			}
-		default:
-			m.execute(f, in, regs)
+		case in.op != opCall || !m.callFunction(t, f, in, regs):
+			m.callInstruction(t, f, in, regs)
 		}
 		m.settle()
 	}
 	return result
 }
 
-// runFrame runs the inner loop, and the plain calls of builtins. It returns the first instruction
-// that needs more, already fetched and paid for, or nil when the fuel is spent or the thread has blocked.
+// runFrame runs until a return, or a call that may push a frame. It returns that instruction,
+// already fetched and paid for, or nil when the fuel is spent or the thread has blocked.
 func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instruction {
 	p := f.fn.proto
 	for last := &p.quick[f.pc]; t.status == Paused; m.settle() {
 		fetched, left, stopped := m.runQuick(f.fn, windowOf(regs, p.constants), last, end-m.fuel)
-		last, f.pc, m.fuel = fetched, fetched.next, end-left
-		if !stopped {
+		if last, f.pc, m.fuel = fetched, fetched.next, end-left; !stopped {
 			break
 		}
 		m.opStart = m.fuel
 		m.fuel += fuelSlowPath
-		in := &p.code[f.pc-1]
-		if in.op != opCallConst && in.op != opCallMethod || !m.callPlain(in, p, regs) {
+		switch in := &p.code[f.pc-1]; in.op {
+		case opCall, opReturn:
 			return in
+		case opCallConst, opCallMethod:
+			if !m.callPlain(in, p, regs) {
+				return in
+			}
+		default:
+			m.execute(f, in, regs)
+			last = &p.quick[f.pc]
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 		left -= int64(in.fuel)
 		switch in.op {
 		case quickMove:
-			*w.register(in.a) = w.value(in.b)
+			w.register(in.a).set(w.value(in.b))
 			continue
 		case quickCheck:
 			if !w.register(in.a).IsAbsent() {
@@ -25,12 +25,12 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 			}
 		case quickGetGlobal:
 			if v := m.globals[in.b]; !v.IsAbsent() {
-				*w.register(in.a) = v
+				w.register(in.a).set(v)
 				continue
 			}
 		case quickGetCell:
 			if v := *w.register(in.b); v.is(kindCell) && !v.seq().elems[0].IsAbsent() {
-				*w.register(in.a) = v.seq().elems[0]
+				w.register(in.a).set(v.seq().elems[0])
 				continue
 			}
 		case quickSetCell:
@@ -40,102 +40,102 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 			}
 		case quickGetFree:
 			if v := fn.elems[fn.proto.defaults+int(in.b)]; v.is(kindCell) && !v.seq().elems[0].IsAbsent() {
-				*w.register(in.a) = v.seq().elems[0]
+				w.register(in.a).set(v.seq().elems[0])
 				continue
 			}
 
 		case quickAddK:
 			if x := *w.register(in.b); x.isInt() {
 				if sum, ok := addInts(x.int(), int64(in.k)); ok {
-					*w.register(in.a) = Int(sum)
+					w.register(in.a).set(Int(sum))
 					continue
 				}
 			} else if x.isFloat() {
-				*w.register(in.a) = Float(x.float() + float64(int64(in.k)))
+				w.register(in.a).set(Float(x.float() + float64(int64(in.k))))
 				continue
 			}
 		case quickAdd:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
 				if sum, ok := addInts(x.int(), y.int()); ok {
-					*w.register(in.a) = Int(sum)
+					w.register(in.a).set(Int(sum))
 					continue
 				}
 			} else if x.isNumber() && y.isNumber() {
-				*w.register(in.a) = Float(x.number() + y.number())
+				w.register(in.a).set(Float(x.number() + y.number()))
 				continue
 			}
 		case quickSub:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
 				if difference, ok := subInts(x.int(), y.int()); ok {
-					*w.register(in.a) = Int(difference)
+					w.register(in.a).set(Int(difference))
 					continue
 				}
 			} else if x.isNumber() && y.isNumber() {
-				*w.register(in.a) = Float(x.number() - y.number())
+				w.register(in.a).set(Float(x.number() - y.number()))
 				continue
 			}
 		case quickMul:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
 				if result, ok := mulInts(x.int(), y.int()); ok {
-					*w.register(in.a) = Int(result)
+					w.register(in.a).set(Int(result))
 					continue
 				}
 			} else if x.isNumber() && y.isNumber() {
-				*w.register(in.a) = Float(float64(x.number() * y.number()))
+				w.register(in.a).set(Float(float64(x.number() * y.number())))
 				continue
 			}
 		case quickDiv:
 			if x, y := w.value(in.b), w.value(in.c); x.isNumber() && y.isNumber() && y.number() != 0 {
-				*w.register(in.a) = Float(x.number() / y.number())
+				w.register(in.a).set(Float(x.number() / y.number()))
 				continue
 			}
 		case quickFloorDiv:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && x.int() >= 0 && y.int() > 0 {
-				*w.register(in.a) = Int(int64(x.n / y.n))
+				w.register(in.a).set(Int(int64(x.n / y.n)))
 				continue
 			}
 		case quickMod:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && x.int() >= 0 && y.int() > 0 {
-				*w.register(in.a) = Int(int64(x.n % y.n))
+				w.register(in.a).set(Int(int64(x.n % y.n)))
 				continue
 			}
 		case quickAnd:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
-				*w.register(in.a) = Int(x.int() & y.int())
+				w.register(in.a).set(Int(x.int() & y.int()))
 				continue
 			}
 		case quickOr:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
-				*w.register(in.a) = Int(x.int() | y.int())
+				w.register(in.a).set(Int(x.int() | y.int()))
 				continue
 			}
 		case quickXor:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
-				*w.register(in.a) = Int(x.int() ^ y.int())
+				w.register(in.a).set(Int(x.int() ^ y.int()))
 				continue
 			}
 		case quickShl:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && y.n < 64 && x.int()<<y.n>>y.n == x.int() {
-				*w.register(in.a) = Int(x.int() << y.n)
+				w.register(in.a).set(Int(x.int() << y.n))
 				continue
 			}
 		case quickShr:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && y.n < 64 {
-				*w.register(in.a) = Int(x.int() >> y.n)
+				w.register(in.a).set(Int(x.int() >> y.n))
 				continue
 			}
 		case quickNeg:
 			if x := w.value(in.b); x.isFloat() {
-				*w.register(in.a) = Float(-x.float())
+				w.register(in.a).set(Float(-x.float()))
 				continue
 			} else if x.isInt() && x.int() != math.MinInt64 {
-				*w.register(in.a) = Int(-x.int())
+				w.register(in.a).set(Int(-x.int()))
 				continue
 			}
 
 		case quickNot:
 			if truth, ok := w.value(in.b).plainTruth(); ok {
-				*w.register(in.a) = Bool(!truth)
+				w.register(in.a).set(Bool(!truth))
 				continue
 			}
 		case quickJump:
@@ -186,7 +186,7 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 				break
 			}
 			if holds := in.signs&sign != 0; in.op == quickCompare {
-				*w.register(in.a) = Bool(holds)
+				w.register(in.a).set(Bool(holds))
 			} else if holds {
 				in = in.plus(in.a)
 			}
@@ -199,41 +199,41 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 			case over.is(KindRange):
 				if s := over.span(); at.int() < s.count {
 					at.n++
-					*w.register(in.c) = Int(s.at(at.int() - 1))
+					w.register(in.c).set(Int(s.at(at.int() - 1)))
 					in = in.plus(in.a)
 				}
 				continue
 			case over.is(KindTuple) || over.is(KindList) && at.n>>32 == uint64(len(over.seq().elems)):
 				if elems := over.seq().elems; i < uint64(len(elems)) {
 					at.n++
-					*w.register(in.c) = elems[i]
+					w.register(in.c).set(elems[i])
 					in = in.plus(in.a)
 				}
 				continue
 			case over.isArray():
 				if i < uint64(over.arrayLen()) {
 					at.n++
-					*w.register(in.c) = element(over.tag(), *over.word(i))
+					w.register(in.c).set(element(over.tag(), *over.word(i)))
 					in = in.plus(in.a)
 				}
 				continue
 			}
 		case quickIndexK:
 			if x := *w.register(in.b); x.isArray() && in.k < uint64(x.arrayLen()) {
-				*w.register(in.a) = element(x.tag(), *x.word(in.k))
+				w.register(in.a).set(element(x.tag(), *x.word(in.k)))
 				continue
 			} else if x.isSequence() && in.k < uint64(len(x.seq().elems)) {
-				*w.register(in.a) = x.seq().elems[in.k]
+				w.register(in.a).set(x.seq().elems[in.k])
 				continue
 			}
 		case quickIndex:
 			switch x, i := w.value(in.b), w.value(in.c); {
 			case !i.isInt():
 			case x.isSequence() && i.n < uint64(len(x.seq().elems)):
-				*w.register(in.a) = x.seq().elems[i.n]
+				w.register(in.a).set(x.seq().elems[i.n])
 				continue
 			case x.isArray() && i.n < uint64(x.arrayLen()):
-				*w.register(in.a) = element(x.tag(), *x.word(i.n))
+				w.register(in.a).set(element(x.tag(), *x.word(i.n)))
 				continue
 			}
 		case quickSetIndex:
@@ -251,7 +251,7 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 				shape := x.record().shape
 				if i := shape.findKey(in.k); i >= 0 && (byte(in.k) <= keyedBytes || sameName(shape.names[i], fn.proto.program.names[in.c])) {
 					v := x.record().elems[i]
-					if *w.register(in.a) = v; in.op == quickAttr {
+					if w.register(in.a).set(v); in.op == quickAttr {
 						share(v)
 					}
 					continue
@@ -260,15 +260,15 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 
 		case quickLen:
 			if x := w.value(in.b); x.isSequence() {
-				*w.register(in.a) = Int(int64(len(x.seq().elems)))
+				w.register(in.a).set(Int(int64(len(x.seq().elems))))
 				continue
 			} else if x.isArray() {
-				*w.register(in.a) = Int(int64(x.arrayLen()))
+				w.register(in.a).set(Int(int64(x.arrayLen())))
 				continue
 			}
 		case quickMixOnce:
 			if x := w.value(in.b); x.isInt() {
-				*w.register(in.a) = Int(int64(mix(x.n)))
+				w.register(in.a).set(Int(int64(mix(x.n))))
 				continue
 			}
 		case quickMix:
@@ -285,22 +285,22 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 					value = mix(value)
 				}
 				left -= rounds.int() * fuelMix
-				*w.register(in.a) = Int(int64(value))
+				w.register(in.a).set(Int(int64(value)))
 				continue
 			}
 		case quickWordAdd:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
-				*w.register(in.a) = Int(x.int() + y.int())
+				w.register(in.a).set(Int(x.int() + y.int()))
 				continue
 			}
 		case quickWordMod:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && y.n != 0 {
-				*w.register(in.a) = Int(int64(x.n % y.n))
+				w.register(in.a).set(Int(int64(x.n % y.n)))
 				continue
 			}
 		case quickWordOp:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() && opcode(in.k) != opFloorDiv {
-				*w.register(in.a) = Int(int64(wrappingOp(opcode(in.k), x.n, y.n)))
+				w.register(in.a).set(Int(int64(wrappingOp(opcode(in.k), x.n, y.n))))
 				continue
 			}
 		case quickSum:
@@ -310,14 +310,14 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 				if in.k != 0 {
 					*x = Value{}
 				}
-				*w.register(in.a) = Int(int64(total))
+				w.register(in.a).set(Int(int64(total)))
 				continue
 			}
 		case quickAddAt:
 			x, i, v := w.value(in.b), w.value(in.c), w.value(in.d)
 			if x.is(KindWords) && i.isInt() && v.isInt() && i.n < uint64(x.arrayLen()) && !(*header)(x.p).frozen() {
 				*x.word(i.n) += v.n
-				*w.register(in.a) = None
+				w.register(in.a).set(None)
 				continue
 			}
 		}

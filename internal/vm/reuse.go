@@ -126,7 +126,7 @@ func (m *Machine) ResumeWithStruct(t *Thread, shape *Shape, fields ...Value) {
 		if h := v.header(); h != nil && v.isArray() && !h.frozen() {
 			*h |= soleBit
 		}
-		r.elems[slot] = v
+		r.elems[slot].set(v)
 	}
 	m.used += shape.structBytes()
 	m.fuel += fuelObject

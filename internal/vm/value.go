@@ -252,6 +252,14 @@ func (v Value) isText() bool   { k := v.Kind(); return k == KindString || k == K
 func (v Value) int() int64     { return int64(v.n) }
 func (v Value) float() float64 { return math.Float64frombits(v.n) }
 
+// set assigns to v. A number mostly replaces one of its kind, and leaving the pointer
+// alone then spares the collector's write barrier, which is slow while it is marking.
+func (v *Value) set(to Value) {
+	if v.n = to.n; v.p != to.p {
+		v.p = to.p
+	}
+}
+
 // tag is the kind of a value that is not a number.
 func (v Value) tag() Kind { return Kind(v.n >> kindShift) }
 

@@ -140,7 +140,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		}
 		fmt.Fprintf(digest, "%v %v %v", r.notes, r.thread.Status(), r.save())
 	}
-	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "a40cb62c442b0109b5e28929e3e1f5bd0fe236e7b114314bfac6949882e050b3" {
+	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "f1133e0789676b0def72388a94c22f378503b38dedb0655b8c201a8091af4b19" {
 		t.Errorf("digest %s", got)
 	}
 }

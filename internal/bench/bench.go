@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	mathrand "math/rand/v2"
 	"os"
 	"runtime"
 	"strconv"
@@ -170,8 +169,7 @@ func (r *run) accompany(ctx context.Context, zero time.Time) error {
 }
 
 func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
-	random := mathrand.New(mathrand.NewPCG(r.Workload.Seed, 0))
-	for _, f := range r.Workload.NodeFaults {
+	for i, f := range r.Workload.NodeFaults {
 		if err := sleep(ctx, time.Until(zero.Add(f.Start()))); err != nil {
 			return err
 		}
@@ -179,7 +177,7 @@ func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
 		if err != nil {
 			return err
 		}
-		id := r.victim(f.Target, status, random)
+		id := r.victim(i, status)
 		r.injected = append(r.injected, NodeFaultReport{
 			Kind: f.Kind, Node: id.String(), Role: roleOf(id, status), Target: f.Target,
 			Period: workload.Period{AtS: round(time.Since(zero).Seconds(), 3), ForS: f.ForS},
@@ -195,18 +193,18 @@ func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
 	return nil
 }
 
-func (r *run) victim(target string, status *reprisev1.GetClusterResponse, random *mathrand.Rand) model.NodeID {
-	nodes, name := r.cluster.Nodes(), status.Lanes[model.ControlLane].Leader
-	switch target {
+func (r *run) victim(fault int, status *reprisev1.GetClusterResponse) model.NodeID {
+	name := status.Lanes[model.ControlLane].Leader
+	switch r.Workload.NodeFaults[fault].Target {
 	case workload.RandomNode:
-		return nodes[random.IntN(len(nodes))]
+		return r.cluster.drawn[fault]
 	case workload.BusiestNode:
 		name = r.meter.busiest()
 	}
 	if id, err := model.ParseNode(name); err == nil {
 		return id
 	}
-	return nodes[0]
+	return r.cluster.Nodes()[0]
 }
 
 func roleOf(id model.NodeID, status *reprisev1.GetClusterResponse) string {

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/actor/live"
 	"github.com/reprise-grid/reprise/internal/agent"
 	"github.com/reprise-grid/reprise/internal/bench/nodefault"
+	"github.com/reprise-grid/reprise/internal/bench/workload"
 	"github.com/reprise-grid/reprise/internal/config"
 	"github.com/reprise-grid/reprise/internal/local"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -38,8 +39,10 @@ type cluster struct {
 	*local.Cluster
 	api *client.Client
 	// owned is set if the run started it, and faults if its nodes can be made to fail.
-	owned     bool
-	faults    *nodefault.Injector
+	owned  bool
+	faults *nodefault.Injector
+	// drawn holds the victim of each of the workload's node faults that strikes at random.
+	drawn     []model.NodeID
 	agents    []*live.Node
 	nextAgent int
 	sites     []io.ReadWriteCloser
@@ -59,7 +62,7 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 	c.Binary = o.Binary
 	if c.owned {
 		if o.NodeFaults {
-			c.faults = nodefault.Attach(c.Cluster)
+			c.planFaults(o.Workload)
 		}
 		starting, cancel := context.WithTimeout(ctx, clusterWait)
 		defer cancel()
@@ -72,6 +75,27 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 		return nil, errors.Join(err, c.close())
 	}
 	return c, nil
+}
+
+// planFaults prepares the nodes that the workload's node faults can strike.
+func (c *cluster) planFaults(w *workload.Workload) {
+	nodes, random := c.Nodes(), rand.New(rand.NewPCG(w.Seed, 0))
+	c.drawn = make([]model.NodeID, len(w.NodeFaults))
+	for i, f := range w.NodeFaults {
+		if f.Target == workload.RandomNode {
+			c.drawn[i] = nodes[random.IntN(len(nodes))]
+		}
+	}
+	c.faults = nodefault.Attach(c.Cluster)
+	c.faults.Only(func(kind string, id model.NodeID) bool {
+		for i, f := range w.NodeFaults {
+			if f.Kind == kind && (id == c.drawn[i] && id != nodefault.Outside || f.Target == workload.JournalNode && id.Role() == model.Journal ||
+				f.Target == workload.BusiestNode && slices.Contains(nodes, id)) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func (c *cluster) connect() (*client.Client, error) {

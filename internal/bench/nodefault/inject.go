@@ -18,6 +18,8 @@ import (
 type Injector struct {
 	cluster *local.Cluster
 	network *network
+	// planned, if set, says which faults may come.
+	planned func(kind string, id model.NodeID) bool
 
 	mu sync.Mutex
 	// broken is the first failure to start a proxy.
@@ -29,8 +31,25 @@ type Injector struct {
 func Attach(cluster *local.Cluster) *Injector {
 	in := &Injector{cluster: cluster, network: newNetwork()}
 	cluster.Dial = in.Route
-	cluster.Flags = func(id model.NodeID) []string { return []string{"--slow-disk-while", in.slowDiskFile(id)} }
+	cluster.Flags = func(id model.NodeID) []string {
+		if !in.may(workload.SlowDisk, id) {
+			return nil
+		}
+		return []string{"--slow-disk-while", in.slowDiskFile(id)}
+	}
 	return in
+}
+
+// Only limits the faults to those that pass a test, before the cluster starts. A proxy doubles
+// what each frame costs, so links that no fault will touch then go without, and cannot be Cut.
+func (in *Injector) Only(planned func(kind string, id model.NodeID) bool) { in.planned = planned }
+
+func (in *Injector) may(kind string, id model.NodeID) bool {
+	return in.planned == nil || in.planned(kind, id)
+}
+
+func (in *Injector) proxied(id model.NodeID) bool {
+	return in.may(workload.Slow, id) || in.may(workload.Isolate, id)
 }
 
 // Close stops the proxies.
@@ -38,6 +57,9 @@ func (in *Injector) Close() { in.network.close() }
 
 // Route returns the address that from should dial to reach to, which listens at address.
 func (in *Injector) Route(from, to model.NodeID, address string) string {
+	if !in.proxied(from) && !in.proxied(to) {
+		return address
+	}
 	proxy, err := in.network.route(from, to, address)
 	if err != nil {
 		in.mu.Lock()
@@ -65,6 +87,9 @@ func (in *Injector) Inject(ctx context.Context, kind string, id model.NodeID) er
 	in.mu.Unlock()
 	if err != nil {
 		return err
+	}
+	if !in.may(kind, id) {
+		return fmt.Errorf("%s was not prepared for the fault %q", id, kind)
 	}
 	var restore func() error
 	switch kind {

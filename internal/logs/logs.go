@@ -29,6 +29,8 @@ const (
 	followPace = 50 * time.Millisecond
 	// endPace is how often a follower asks whether its job has ended.
 	endPace = 200 * time.Millisecond
+	// briskFollowers keep those paces. More share the same number of looks, as each costs the node messages and reads.
+	briskFollowers = 100
 	// forever is the last epoch of a query whose end is not known yet.
 	forever = model.Epoch(1 << 62)
 )
@@ -56,6 +58,8 @@ type Service struct {
 	// refills leave most of the node to its journal.
 	deriving        chan struct{}
 	cached, derived atomic.Int64
+	// followers counts the open queries that had no end when they began.
+	followers atomic.Int64
 }
 
 // New returns a service that reads src.
@@ -65,6 +69,11 @@ func New(src Source) *Service {
 
 // Counts returns how many blocks have been taken from the cache, and how many derived again.
 func (s *Service) Counts() (cached, derived int64) { return s.cached.Load(), s.derived.Load() }
+
+// stretch returns a follower's pace at the present number of followers.
+func (s *Service) stretch(pace time.Duration) time.Duration {
+	return pace * time.Duration(max(s.followers.Load(), briskFollowers)) / briskFollowers
+}
 
 // Query is a request whose access has been checked.
 type Query struct {
@@ -105,6 +114,8 @@ func (s *Service) Stream(ctx context.Context, query Query, send func(*reprisev1.
 		r.last.Store(max(uint64(head.Chained), job.GetEndEpoch()))
 	default:
 		r.last.Store(uint64(forever))
+		s.followers.Add(1)
+		defer s.followers.Add(-1)
 		if job != nil {
 			go func() {
 				if err := r.watchForEnd(job.Id); err != nil {
@@ -135,7 +146,7 @@ func (r *reader) watchForEnd(job uint64) error {
 			r.last.Store(answer.Jobs[0].EndEpoch)
 			return nil
 		}
-		history.Sleep(r.ctx, endPace)
+		history.Sleep(r.ctx, r.stretch(endPace))
 	}
 }
 

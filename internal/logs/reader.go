@@ -81,7 +81,11 @@ func (r *reader) run(from model.Epoch, head history.Head) error {
 	}
 	for from <= model.Epoch(r.last.Load()) {
 		if from > head.Chained {
-			history.Sleep(r.ctx, followPace)
+			pace := followPace
+			if model.Epoch(r.last.Load()) == forever {
+				pace = r.stretch(pace)
+			}
+			history.Sleep(r.ctx, pace)
 			var err error
 			if head, err = r.src.Await(r.ctx, from); err != nil {
 				return err

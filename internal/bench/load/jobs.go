@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -152,19 +154,17 @@ func (r *roster) occupy(ctx context.Context, s *slot) error {
 	}
 }
 
-// replace finishes a slot's job, unless it is the terminated one, and submits the next.
-// Finishing comes first, so that the next job's bookings find the time that is released.
+// replace finishes a slot's job, unless it is the terminated one, and at once submits the next.
 func (r *roster) replace(ctx context.Context, s *slot, terminated *tracked) error {
 	if err := r.replacing.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.replacing.Release(1)
-	if terminated == nil {
-		if err := r.finish(ctx, s.current.Load()); err != nil {
-			return err
-		}
+	var finishing errgroup.Group
+	if old := s.current.Load(); terminated == nil {
+		finishing.Go(func() error { return r.finish(ctx, old) })
 	}
-	return r.submit(ctx, s, terminated)
+	return cmp.Or(r.submit(ctx, s, terminated), finishing.Wait())
 }
 
 func (r *roster) finish(ctx context.Context, job *tracked) error {

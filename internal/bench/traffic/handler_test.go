@@ -72,30 +72,36 @@ func (r *rig) control(source uint64, c *journalpb.Control) {
 	r.grid.Apply(&model.Input{Kind: model.KindControl, Source: source, Seq: 1, Body: body})
 }
 
-func (r *rig) submit(class, slot int) {
+func (r *rig) submit(class, slot int) { r.submitAs("ada", class, slot, 0) }
+
+func (r *rig) submitAs(owner string, class, slot int, replaces uint64) {
 	req, err := r.plan.Submission(class, slot)
 	r.must(err)
+	req.Spec.Replaces = replaces
 	if r.program == nil {
 		r.program, r.hash, err = cell.Compile(req.Filename, []byte(req.Source))
 		r.must(err)
 	}
 	r.control(gateway, &journalpb.Control{Kind: &journalpb.Control_Submit{
-		Submit: &journalpb.Submit{Owner: "ada", Spec: req.Spec, Program: r.program, ProgramHash: r.hash},
+		Submit: &journalpb.Submit{Owner: owner, Spec: req.Spec, Program: r.program, ProgramHash: r.hash},
 	}})
 }
 
 // step runs one epoch, with these inputs and all the crossings that follow.
 func (r *rig) step(inputs ...model.Input) {
+	for _, schedule := range r.seal(inputs...).Schedules {
+		r.windows = append(r.windows, schedule.Added...)
+	}
+}
+
+func (r *rig) seal(inputs ...model.Input) *grid.Outcome {
 	r.epoch++
 	seal := model.Seal{Epoch: r.epoch, Time: model.Time(r.epoch) * model.Time(epochLength), Lanes: 1, Semantics: model.Semantics}
 	outcome := r.grid.Seal(seal)
 	for _, job := range outcome.Jobs {
-		if r.jobs[job.Id] = job; job.Error != "" {
+		if r.jobs[job.Id] = job; job.State == reprisev1.JobState_JOB_STATE_FAILED || job.State == reprisev1.JobState_JOB_STATE_REFUSED {
 			r.Fatal(job.Error)
 		}
-	}
-	for _, schedule := range outcome.Schedules {
-		r.windows = append(r.windows, schedule.Added...)
 	}
 	r.crossings = append(append([]model.Input{seal.Input(model.KindMarker)}, outcome.Decisions...), inputs...)
 	for len(r.crossings) > 0 {
@@ -111,6 +117,7 @@ func (r *rig) step(inputs ...model.Input) {
 		for r.cells.Run(1 << 30) {
 		}
 	}
+	return outcome
 }
 
 func (r *rig) finish(job uint64) Tally {

@@ -26,10 +26,12 @@ type provider struct {
 	number  int
 	devices []*device
 	holds   []workload.Event
-	changes []change
+	// changes are those that the results have yet to reach, and unreported those that the agent
+	// has yet to hear of. They differ during a hold, which keeps back results alone.
+	changes, unreported []change
 	// through is the time of the run up to which results have been drawn.
 	through time.Duration
-	// next is when the next result or change comes, or the run ends.
+	// next is when the next result comes, or the run ends.
 	next          time.Duration
 	downs         [][]int
 	results, idle uint64
@@ -40,8 +42,8 @@ type provider struct {
 type device struct {
 	*arrivals
 	number int
-	// failures counts the crashes and outages that keep it down.
-	failures int
+	// failures counts the crashes and outages that keep it down at its next result, and reported those that do now.
+	failures, reported int
 	// window is the latest that held the device, and ledger that of its job.
 	window *agent.Window
 	ledger *traffic.Ledger
@@ -83,6 +85,7 @@ func newProvider(s *shared, number int) *provider {
 		}
 	}
 	slices.SortStableFunc(p.changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	p.unreported = p.changes
 	slices.SortFunc(p.holds, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return p
 }
@@ -123,16 +126,22 @@ func (p *provider) Poll(wallNow model.Time, report agent.Reporter) agent.Progres
 	}
 	for ; len(p.changes) > 0 && p.changes[0].at < target; p.changes = p.changes[1:] {
 		p.produce(p.changes[0].at, report)
-		p.apply(p.changes[0], report)
+		for _, index := range p.changes[0].devices {
+			p.devices[index].failures += p.changes[0].step
+		}
 	}
 	p.produce(target, report)
-	if len(p.changes) > 0 {
-		p.next = min(p.next, p.changes[0].at)
+	for ; len(p.unreported) > 0 && p.unreported[0].at < min(now, end); p.unreported = p.unreported[1:] {
+		p.announce(p.unreported[0], report)
 	}
 	if p.through >= end {
 		return agent.Progress{Through: wallNow}
 	}
-	return agent.Progress{Through: min(p.clock.wall(p.through), wallNow), Next: p.clock.wall(nextTick(now, p.released(p.next)))}
+	due := p.released(p.next)
+	if len(p.unreported) > 0 && p.unreported[0].at < end {
+		due = min(due, p.unreported[0].at)
+	}
+	return agent.Progress{Through: min(p.clock.wall(p.through), wallNow), Next: p.clock.wall(nextTick(now, due))}
 }
 
 // released returns when a result that was produced at that time is due.
@@ -189,12 +198,12 @@ func (p *provider) flags(in traffic.Input) (flags model.Flags) {
 	return flags
 }
 
-func (p *provider) apply(c change, report agent.Reporter) {
+func (p *provider) announce(c change, report agent.Reporter) {
 	var indexes, numbers []int
 	for _, index := range c.devices {
 		d := p.devices[index]
-		wasDown := d.failures > 0
-		if d.failures += c.step; wasDown != (d.failures > 0) {
+		wasDown := d.reported > 0
+		if d.reported += c.step; wasDown != (d.reported > 0) {
 			indexes, numbers = append(indexes, index), append(numbers, d.number)
 		}
 	}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +85,30 @@ func TestDevicesFollowTheEvents(t *testing.T) {
 		if in.Due > 5*time.Second && in.Due < 6*time.Second {
 			t.Fatalf("a held result is due at %v, before its release", in.Due)
 		}
+	}
+}
+
+func TestAHoldKeepsBackResultsButNoFailure(t *testing.T) {
+	p := startProvider(t, "other/many-providers.json", func(w *workload.Workload) {
+		w.Classes[0].Pools[0].ResultsPerS = 100
+		w.Events = []workload.Event{
+			{Period: workload.Period{AtS: 1, ForS: 4}, Kind: workload.Hold},
+			{Period: workload.Period{AtS: 2, ForS: 1}, Kind: workload.Outage},
+		}
+	})
+	var produced [6]int
+	report := &recorder{results: func(_ int, r *agent.Result) { produced[p.clock.since(r.At)/time.Second]++ }}
+	var changedAt []time.Duration
+	for now := time.Duration(0); now < 6*time.Second; {
+		before := report.down
+		next := p.Poll(p.clock.wall(now), report).Next
+		if report.down != before {
+			changedAt = append(changedAt, now.Truncate(10*tick))
+		}
+		now = p.clock.since(next)
+	}
+	if !slices.Equal(changedAt, []time.Duration{2 * time.Second, 3 * time.Second}) || produced[2] > 0 || min(produced[1], produced[3]) < 50 {
+		t.Errorf("the device failed and returned at %v, and produced %v in each second", changedAt, produced)
 	}
 }
 

@@ -82,7 +82,10 @@ func (c *Cell) start(s *journalpb.Start) {
 	if c.program == nil {
 		c.program = c.env.Programs.Get(s.Program.GetBytecode())
 	}
-	err := c.program.err
+	if fuel := int64(len(c.program.bytecode)) * decodeFuel; fuel >= vm.LongFuel {
+		c.long(fuel)
+	}
+	err := c.program.decode()
 	if err == nil {
 		c.m, err = vm.NewMachine(c.program.compiled, c.machineConfig())
 	}

@@ -28,12 +28,29 @@ func Compile(filename string, source []byte) (program *journalpb.Program, hash [
 	return &journalpb.Program{Filename: filename, Source: string(source), Bytecode: bytecode}, sum.Sum(nil), nil
 }
 
-// Program is decoded bytecode. It is immutable.
+// Program is bytecode, which is decoded when a cell first needs it. It is safe for concurrent use.
 type Program struct {
 	bytecode string
+
+	mu       sync.Mutex
 	compiled *vm.Program
 	// err says why the bytecode cannot run. A cell that is started with it fails.
 	err error
+}
+
+// decodeFuel is about the time that decoding takes for each byte. It is not charged.
+const decodeFuel = 45
+
+// decode sets compiled or err, for good. The largest programs take a quarter of a second.
+func (p *Program) decode() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.compiled == nil && p.err == nil {
+		if p.compiled, p.err = vm.DecodeProgram([]byte(p.bytecode)); p.err != nil {
+			p.err = fmt.Errorf("decoding the program: %w", p.err)
+		}
+	}
+	return p.err
 }
 
 // Bytecode returns the bytes that the program was decoded from.
@@ -62,8 +79,8 @@ type Programs struct {
 // Decode returns the program with that bytecode, if it can run.
 func (ps *Programs) Decode(bytecode []byte) (*Program, error) {
 	p := ps.Get(bytecode)
-	if p.err != nil {
-		return nil, p.err
+	if err := p.decode(); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
@@ -75,14 +92,10 @@ func (ps *Programs) Get(bytecode []byte) *Program {
 	if p := ps.decoded[string(bytecode)]; p != nil {
 		return p
 	}
-	compiled, err := vm.DecodeProgram(bytecode)
-	if err != nil {
-		return &Program{err: fmt.Errorf("decoding the program: %w", err)}
-	}
 	if ps.decoded == nil || ps.bytes > maxCachedBytecode {
 		ps.decoded, ps.bytes = make(map[string]*Program), 0
 	}
-	p := &Program{bytecode: string(bytecode), compiled: compiled}
+	p := &Program{bytecode: string(bytecode)}
 	ps.decoded[p.bytecode] = p
 	ps.bytes += len(bytecode)
 	return p

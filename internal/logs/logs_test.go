@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -231,6 +232,29 @@ func TestLogs(t *testing.T) {
 		})
 		if !errors.Is(err, stop) {
 			t.Fatal(err)
+		}
+	})
+
+	t.Run("large blocks come in pieces, cached or derived", func(t *testing.T) {
+		const rounds = 250 // in one step, which fills its first epoch
+		busy := c.Wait(c.Submit(strings.Replace(hot, "sleep(0.01)", "pass", 1), &reprisev1.JobSpec{ArgsJson: `{"rounds": 250}`}))
+		service := logs.New(source)
+		var blocks []*reprisev1.Block
+		err := service.Stream(t.Context(), logs.Query{Job: busy, Request: &reprisev1.LogsRequest{}, Binary: true}, func(response *reprisev1.LogsResponse) error {
+			encoded, decoded := model.Marshal(response), new(reprisev1.LogsResponse)
+			if len(encoded) > 1<<20 {
+				t.Errorf("a response of %d bytes", len(encoded))
+			}
+			err := proto.Unmarshal(encoded, decoded)
+			blocks = append(blocks, decoded.Blocks...)
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantCounting(t, blocks, rounds*10000)
+		if cached, derived := service.Counts(); cached == 0 || derived == 0 {
+			t.Errorf("%d blocks were cached and %d derived", cached, derived)
 		}
 	})
 

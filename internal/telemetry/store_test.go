@@ -127,6 +127,32 @@ func TestBlocksAreReadableFromMemoryAndDiskAndAfterARestart(t *testing.T) {
 	r.wantAll(before+1, r.epoch)
 }
 
+func TestALargeBlockIsCachedAndNeverChanged(t *testing.T) {
+	r := newRig(t, 1<<30)
+	for i, size := range []int{pageBytes / 2, pageBytes, 3 * pageBytes} {
+		records := bytes.Repeat([]byte{byte(1 + i)}, size)
+		digest := model.CellDigest{Epoch: 1, Cell: model.CellOf(model.JobID(3+i), 0, 1), Digest: sha256.Sum256(records)}
+		r.write(1)
+		r.node.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {
+			r.store.Writer().Add(env, digest, records)
+			return simnet.Func(func(actor.Addr, any) {})
+		})
+		for range 2 { // from memory, and then from the disk
+			r.sim.Run(time.Millisecond)
+			request := &meshpb.FetchBlocks{Digests: model.AppendDigests(nil, digest), MaxBytes: 1}
+			answer, _ := r.node.Call(actor.Addr{Node: r.node.ID(), Port: actor.PortTelemetry}, request, time.Second).(*meshpb.Blocks)
+			if len(answer.GetBlocks()) != 1 || sha256.Sum256(answer.Blocks[0]) != digest.Digest {
+				t.Fatalf("a block of %d bytes is not in the cache", size)
+			}
+			r.write(4)
+		}
+		if sha256.Sum256(records) != digest.Digest {
+			t.Fatalf("the cache wrote over a block of %d bytes", size)
+		}
+	}
+	r.wantAll(1, r.epoch)
+}
+
 func TestOldestBlocksAreEvicted(t *testing.T) {
 	const limit = 8 << 20
 	r := newRig(t, limit)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -32,7 +33,7 @@ var longOperations = map[string]string{
 	"effects": "[book('nobody/nothing', 1, wait = False) for _ in range(5000)]",
 }
 
-// bulkOperations each allocate or copy many megabytes at once.
+// bulkOperations each allocate, copy or decode many megabytes at once.
 var bulkOperations = map[string]string{
 	"repeat":    "emit('x', len('ab' * 5000000))",
 	"concat":    "x = 'a' * 3000000; emit('x', hash(x + x))",
@@ -41,6 +42,7 @@ var bulkOperations = map[string]string{
 	"array":     "emit('x', (word.stream(1000000) * 3).sum())",
 	"append":    "x = [0] * 200000; x += x; emit('x', len(x))",
 	"dict":      "emit('x', len({i: i for i in range(100000)}))",
+	"program":   "x = 1" + strings.Repeat("; x = x + x - x", 10000),
 	"telemetry": "[emit_each('x', word.stream(100000)) for _ in range(10)]",
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +29,7 @@ func BenchmarkLongestRun(b *testing.B) {
 		{"json", "x = json.decode('[' + '[1,2],' * 1000000 + '0]')"},
 		{"census", "x = [[i] for i in range(2000000)]; [len(words(10000)) for _ in range(4000)]"},
 		{"telemetry", "[emit_each('x', word.stream(100000)) for _ in range(60)]"},
+		{"program", "return" + strings.Repeat("; args(args)", 80000)},
 		{"bookings", "[book('nobody/nothing', 1, wait = False) for _ in range(60000)]"},
 		{"processes", "[spawn(lambda: recv()) for _ in range(300000)]; sleep(0); fail()"},
 	} {

@@ -79,6 +79,8 @@ func Hostile(ctx context.Context, recorder *trace.Recorder, operator *client.Cli
 		say("%s", p.Name)
 		disturbance(recorder, p.Name, func() { recorder.Must(trace.Limits, "running "+p.Name, p.run(ctx, recorder, user)) })
 	}
+	say("large_program")
+	disturbance(recorder, "large_program", func() { recorder.Must(trace.Limits, "running a large program", runLargeProgram(ctx, recorder, user)) })
 	for what, source := range map[string]string{
 		"a huge source":    strings.Repeat("x = 1\n", 1<<18),
 		"a long chain":     "def main(args): return " + strings.Repeat("1+", 1<<18) + "1",
@@ -88,6 +90,17 @@ func Hostile(ctx context.Context, recorder *trace.Recorder, operator *client.Cli
 		_, err := user.Submit(ctx, &reprisev1.SubmitRequest{Filename: "hostile.star", Source: source})
 		recorder.Try(trace.Limits, "submitting "+what, connect.CodeInvalidArgument, codeOf(err))
 	}
+}
+
+// runLargeProgram runs one whose bytecode takes about as long to decode as any can.
+func runLargeProgram(ctx context.Context, recorder *trace.Recorder, user *client.Client) error {
+	source := "def main(args): pass\ndef unused(f):\n" + strings.Repeat(" f(f)\n", 170_000)
+	job, err := user.Submit(ctx, &reprisev1.SubmitRequest{Filename: "large.star", Source: source})
+	if err == nil {
+		job, err = user.Wait(ctx, job.Id)
+		recorder.Try(trace.Limits, "the end of a large program", succeeded, job.GetState())
+	}
+	return err
 }
 
 func disturbance(recorder *trace.Recorder, name string, disturb func()) {

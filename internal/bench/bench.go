@@ -51,7 +51,7 @@ type Options struct {
 	NodeFaults bool
 	// OutsideFaults says that something else is making nodes fail.
 	OutsideFaults bool
-	// ReplayWorkers is how many processes replay the grid. With 0, this process does, on a worker for each core.
+	// ReplayWorkers is how many processes replay the grid. With 0, the sites do, or else this process on a worker for each core.
 	ReplayWorkers int
 	// Sites is how many other machines run the providers, each through ServeSite, and Listen is where they join.
 	Sites  int
@@ -67,9 +67,10 @@ type run struct {
 	meter    *meter
 	evidence check.Evidence
 
-	injected      []NodeFaultReport
-	replayWorkers int
-	replaySpeedup float64
+	injected       []NodeFaultReport
+	replayWorkers  int
+	replayMachines []replay.Machine
+	replaySpeedup  float64
 }
 
 // Run runs a benchmark. A failed check is in the report, and is no error.
@@ -77,8 +78,8 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.Cluster != "" && o.NodeFaults {
 		return nil, errors.New("node faults can be injected only into a cluster that the benchmark starts; inject them yourself, and pass --outside-faults")
 	}
-	if o.Sites < 0 || o.Sites > o.Workload.Providers || o.Sites > 0 && o.Cluster == "" {
-		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to the workload's %d providers", o.Workload.Providers)
+	if o.Sites < 0 || o.Sites > replay.MaxMachines || o.Sites > 0 && o.Cluster == "" {
+		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to %d", replay.MaxMachines)
 	}
 	dir := o.Dir
 	if o.Cluster == "" && dir == "" {
@@ -270,6 +271,10 @@ func (r *run) countReplayWorkers(status *reprisev1.GetClusterResponse) {
 			}
 		}
 	}
+	if r.ReplayWorkers == 0 && r.Sites > 0 && r.Sites != len(liveWorkers) {
+		r.replayWorkers, r.replayMachines = r.Sites, r.cluster.replayMachines()
+		return
+	}
 	if r.replayWorkers = r.ReplayWorkers; r.replayWorkers == 0 {
 		r.replayWorkers = runtime.GOMAXPROCS(0)
 	}
@@ -280,9 +285,13 @@ func (r *run) countReplayWorkers(status *reprisev1.GetClusterResponse) {
 
 func (r *run) replayGrid(ctx context.Context, source history.Source) {
 	grid, began := &r.evidence.Grid, time.Now()
-	r.say("replaying epochs %d to %d on %d workers", grid.From+1, r.evidence.Through, r.replayWorkers)
+	what := "workers"
+	if len(r.replayMachines) > 0 {
+		what = "sites"
+	}
+	r.say("replaying epochs %d to %d on %d %s", grid.From+1, r.evidence.Through, r.replayWorkers, what)
 	options := replay.Options{From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through), Workers: r.replayWorkers}
-	if r.ReplayWorkers > 0 {
+	if options.Machines = r.replayMachines; r.ReplayWorkers > 0 {
 		options.Command = append([]string{r.Binary}, r.ReplayWorker...)
 	}
 	result, err := replay.Grid(ctx, source, options)

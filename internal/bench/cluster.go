@@ -46,6 +46,8 @@ type cluster struct {
 	agents    []*live.Node
 	nextAgent int
 	sites     []io.ReadWriteCloser
+	// replayers are the same machines' connections for the replay.
+	replayers []io.ReadWriteCloser
 }
 
 // openCluster starts a cluster in dir, or if the options give one, connects to that.
@@ -158,7 +160,7 @@ func (c *cluster) close() (err error) {
 	for _, running := range c.agents {
 		running.Close()
 	}
-	for _, site := range c.sites {
+	for _, site := range slices.Concat(c.sites, c.replayers) {
 		site.Close()
 	}
 	if c.api != nil {

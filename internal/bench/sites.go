@@ -10,14 +10,23 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/reprise-grid/reprise/internal/agent"
 	"github.com/reprise-grid/reprise/internal/bench/load"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/pki"
+	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 // handshakeWait keeps a stray connection from holding up the sites.
 const handshakeWait = 5 * time.Second
+
+// A site makes two connections, and begins each with a byte that says what it is for.
+const (
+	forProviders byte = iota
+	forReplay
+)
 
 // siteIdentity is shown by both ends of a site's connection. No node has it, so only
 // a holder of the authority's key can join a run. It is a journal node's, since only those may listen.
@@ -44,15 +53,21 @@ func (c *cluster) awaitSites(ctx context.Context, address string, count int) err
 		return err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	for len(c.sites) < count {
+	for len(c.sites) < count || len(c.replayers) < count {
 		plain, err := listener.Accept()
 		if err != nil {
 			return fmt.Errorf("%d of %d sites joined; run `reprise bench-site` on each: %w", len(c.sites), count, errors.Join(ctx.Err(), err))
 		}
-		if conn := tls.Server(plain, credentials.MeshServer()); isSite(ctx, conn) {
-			c.sites = append(c.sites, conn)
-		} else {
+		var purpose [1]byte
+		conn := tls.Server(plain, credentials.MeshServer())
+		if !isSite(ctx, conn) {
 			plain.Close()
+		} else if _, err := io.ReadFull(conn, purpose[:]); err != nil {
+			plain.Close()
+		} else if purpose[0] == forReplay {
+			c.replayers = append(c.replayers, conn)
+		} else {
+			c.sites = append(c.sites, conn)
 		}
 	}
 	return nil
@@ -68,7 +83,7 @@ func isSite(ctx context.Context, conn *tls.Conn) bool {
 	return err == nil && peer == siteIdentity
 }
 
-// ServeSite runs providers for the benchmark at an address, until that run ends.
+// ServeSite runs providers for the benchmark at an address, and then a share of its replay, until that run ends.
 // dir holds the configuration of the cluster under test.
 func ServeSite(ctx context.Context, dir, address string, progress io.Writer) (err error) {
 	c, err := openCluster(ctx, &Options{Cluster: dir}, "")
@@ -80,16 +95,43 @@ func ServeSite(ctx context.Context, dir, address string, progress io.Writer) (er
 	if err != nil {
 		return err
 	}
+	replaying, err := dialGenerator(ctx, credentials, address, forReplay)
+	if err != nil {
+		return err
+	}
+	defer replaying.Close()
+	providing, err := dialGenerator(ctx, credentials, address, forProviders)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { providing.Close(); replaying.Close() })()
+	var serving errgroup.Group
+	serving.Go(func() error { return replay.ServeWorker(replaying, replaying) })
+	log := errorLog(progress)
+	err = load.Serve(providing, func(provider string, driver agent.Driver) error { return c.addAgent(provider, driver, log) })
+	return errors.Join(err, serving.Wait())
+}
+
+func dialGenerator(ctx context.Context, credentials *pki.Credentials, address string, purpose byte) (net.Conn, error) {
 	dialer := tls.Dialer{Config: credentials.MeshClient(siteIdentity.Node)}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	for began := time.Now(); err != nil; conn, err = dialer.DialContext(ctx, "tcp", address) {
 		if time.Since(began) > clusterWait || sleep(ctx, 4*statusPoll) != nil {
-			return fmt.Errorf("cannot reach the benchmark; run `reprise bench --sites N` at %s: %w", address, err)
+			return nil, fmt.Errorf("cannot reach the benchmark; run `reprise bench --sites N` at %s: %w", address, err)
 		}
 	}
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	log := errorLog(progress)
-	return load.Serve(conn, func(provider string, driver agent.Driver) error { return c.addAgent(provider, driver, log) })
+	if _, err := conn.Write([]byte{purpose}); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// replayMachines returns the sites, as a replay uses them.
+func (c *cluster) replayMachines() (machines []replay.Machine) {
+	for _, conn := range c.replayers {
+		machines = append(machines, func(context.Context) (io.ReadWriteCloser, error) { return conn, nil })
+	}
+	return machines
 }
 
 func errorLog(progress io.Writer) *slog.Logger {

@@ -30,7 +30,7 @@ func TestProvidersOnOtherSites(t *testing.T) {
 		t.Fatal(err)
 	}
 	options := Options{
-		Workload: w, Binary: os.Args[0], Cluster: filepath.Dir(c.Path()), Sites: 2, Listen: free.Addr().String(),
+		Workload: w, Binary: os.Args[0], Cluster: filepath.Dir(c.Path()), Sites: 4, Listen: free.Addr().String(),
 		OutsideFaults: true, Progress: t.Output(),
 	}
 	free.Close()
@@ -44,6 +44,9 @@ func TestProvidersOnOtherSites(t *testing.T) {
 	}
 	if err := sites.Wait(); err != nil {
 		t.Error(err)
+	}
+	if report.Covered.ReplayWorkers != options.Sites {
+		t.Errorf("%d workers replayed the run, not the sites", report.Covered.ReplayWorkers)
 	}
 	// The first check balances the sites' ledgers against the jobs', and the fourth their failures against the grid's.
 	if report.ChecksFailed > 0 || report.MissingReplies > 0 || report.Covered.Faults == 0 || report.Classes[0].Route.Samples == 0 {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,7 @@ type replayOptions struct {
 	through uint64
 	workers int
 	archive string
+	on      []string
 }
 
 func newReplayCommand() *cobra.Command {
@@ -39,8 +41,9 @@ func newReplayCommand() *cobra.Command {
 		Long: "Run a job again from the journal, and compare every record with the digests saved live.\n\n" +
 			"Without a job, an operator replays the whole grid on this machine, and checks every\n" +
 			"epoch's hash. No device is touched. The exit code is 1 if anything differs.",
-		Example: "  reprise replay 7\n  reprise replay --from latest --workers 7 --json",
-		Args:    cobra.MaximumNArgs(1),
+		Example: "  reprise replay 7\n  reprise replay --from latest --workers 7 --json\n" +
+			"  reprise replay --on 'ssh host1 reprise' --on 'ssh host2 reprise'",
+		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, r remote, args []string) error {
 		job, err := optionalID("job", args)
 		if err != nil {
@@ -48,7 +51,7 @@ func newReplayCommand() *cobra.Command {
 		} else if job == 0 {
 			return o.replayGrid(ctx, r.printer, operator.History(r.api))
 		}
-		for _, name := range []string{"from", "through", "workers"} {
+		for _, name := range []string{"from", "through", "workers", "on"} {
 			if r.command.Flags().Changed(name) {
 				return fmt.Errorf("--%s is for a replay of the whole grid; leave out either it or the job", name)
 			}
@@ -69,6 +72,8 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
 	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
 	flags.IntVar(&o.workers, "workers", 0, "share the cells among `N` processes (default: among threads, one for each core)")
+	flags.StringArrayVar(&o.on, "on", nil, "share the cells among machines, each named by the `command` that runs reprise there; repeat it for each")
+	command.MarkFlagsMutuallyExclusive("on", "workers")
 	return command
 }
 
@@ -136,7 +141,16 @@ func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src histor
 
 // placement says where the cells run. Threads are the default, since they need about half the processor time.
 func (o *replayOptions) placement(inProcesses bool) (replay.Options, error) {
-	if !inProcesses {
+	if len(o.on) > 0 {
+		options := replay.Options{Workers: len(o.on)}
+		for _, command := range o.on {
+			if strings.TrimSpace(command) == "" {
+				return options, errors.New("--on needs a command, such as 'ssh HOST reprise'")
+			}
+			options.Machines = append(options.Machines, replay.Process([]string{"sh", "-c", "exec " + command + " " + replayWorkerCommand}))
+		}
+		return options, nil
+	} else if !inProcesses {
 		return replay.Options{Workers: runtime.GOMAXPROCS(0)}, nil
 	} else if o.workers < 1 || o.workers > replay.MaxWorkers {
 		return replay.Options{}, fmt.Errorf("--workers must be from 1 to %d", replay.MaxWorkers)

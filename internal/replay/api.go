@@ -20,6 +20,9 @@ type Options struct {
 	// Command, if set, starts each worker as a process that calls ServeWorker.
 	// Otherwise workers are goroutines.
 	Command []string
+	// Machines, if set, share the cells in place of those workers, each on all its cores.
+	// This process then only reads the history, runs the grid and passes on crossings.
+	Machines []Machine
 	// Progress, if set, is called as epochs are verified, one call at a time.
 	Progress func(verified, total uint64)
 	// Carried, if set, gets every derived decision and crossing, one call at a

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// chunkBytes is about how much of the journal is read at a time.
-	chunkBytes       = 16 << 20
+	// laneChunkBytes is about how much is read at a time, for each data lane.
+	laneChunkBytes   = 8 << 20
+	maxChunkBytes    = 64 << 20
 	firstChunkEpochs = 8
 	maxChunkEpochs   = 512
 )
@@ -44,7 +45,7 @@ type reader struct {
 	head history.Head
 	// The epochs after from, through the given one.
 	from, through model.Epoch
-	// carried keeps the bodies of all crossings, not only those that count as recorded.
+	// carried keeps the bodies of all crossings, not only the control lane's and those that count as recorded.
 	carried bool
 	// serial starts no goroutines.
 	serial bool
@@ -53,6 +54,8 @@ type reader struct {
 
 	next        model.Epoch
 	chunkEpochs model.Epoch
+	// chunkBytes is the size of the latest chunk.
+	chunkBytes int
 }
 
 // newReader checks that a replay can start at from. A through of 0 means as far as hashes are saved.
@@ -162,8 +165,9 @@ func (r *reader) read(ctx context.Context) ([]epochInputs, error) {
 	for _, s := range sizes {
 		size += s
 	}
+	r.chunkBytes = size
 	r.next += model.Epoch(len(epochs))
-	r.chunkEpochs = model.Epoch(max(min(len(epochs)*chunkBytes/size, 2*len(epochs), maxChunkEpochs), 1))
+	r.chunkEpochs = model.Epoch(max(min(len(epochs)*min(laneChunkBytes*max(r.dataLanes(), 1), maxChunkBytes)/size, 2*len(epochs), maxChunkEpochs), 1))
 	return epochs, nil
 }
 
@@ -211,9 +215,10 @@ func (r *reader) readLane(ctx context.Context, lane model.LaneID, first model.Ep
 		return 0, nil
 	}
 	due := from // the next seal or marker
-	err = r.src.Lane(ctx, lane, from, last, r.carried, eachInput(func(in *model.Input, packed []byte) error {
+	carried := r.carried || lane == model.ControlLane
+	err = r.src.Lane(ctx, lane, from, last, carried, eachInput(func(in *model.Input, packed []byte) error {
 		size += len(packed)
-		if in.Kind == model.KindCrossing && len(in.Body) > 0 && !r.carried && !r.recorded(in) {
+		if in.Kind == model.KindCrossing && len(in.Body) > 0 && !carried && !r.recorded(in) {
 			in.Body = nil
 			packed = in.Append(nil)
 		}

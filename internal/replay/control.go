@@ -1,86 +1,175 @@
 package replay
 
 import (
+	"bytes"
+	"fmt"
+
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
-// epochsAhead is how far the grid may run ahead of the last verified epoch. It
-// bounds what workers and queues hold.
-const epochsAhead = 32
+// epochsPerOrder spares workers a wake-up for each epoch. They also hear of verified epochs in such steps.
+const epochsPerOrder = 16
 
-// controller runs the grid, and hands each epoch to the workers as soon as its
-// decisions exist. It waits only for the crossings that the control lane stamps.
+// controller runs the grid, and hands epochs to the workers as soon as their decisions exist.
+//
+// If the grid waited for the cells' requests, each cell would wait for the slowest every few epochs. So it
+// takes a request's carried bytes as a prediction, and the epoch counts only once the very same bytes have
+// been derived. That proves as much, because a request comes from an earlier epoch than any that it affects.
 type controller struct {
 	run     *gridRun
 	station *station
 	grid    *grid.Grid
 	matcher *matcher
 
-	queue    []epochInputs
-	verified model.Epoch
-	// stamped says that the matcher has the stamps of the first epoch in the queue.
-	stamped bool
-	bodies  map[crossingKey][]byte
+	queue          []epochInputs
+	verified, told model.Epoch
+	// requests are those that are stamped and not yet derived.
+	requests map[crossingKey]request
+	// unconfirmed are the epochs from the first that has any of those.
+	unconfirmed []*stampedEpoch
+	// next is the first epoch in the queue, once its stamps are known.
+	next *stampedEpoch
+}
+
+type request struct {
+	epoch *stampedEpoch
+	// predicted is nil if the carried bytes are missing or damaged.
+	predicted []byte
+}
+
+type stampedEpoch struct {
+	epoch model.Epoch
+	// underived counts its requests, and unknown those among them that have no prediction.
+	underived, unknown int
+	// derived holds the bodies of those that had none.
+	derived map[crossingKey][]byte
 }
 
 func newController(run *gridRun, g *grid.Grid) *controller {
-	c := &controller{run: run, grid: g, verified: run.reader.from, bodies: map[crossingKey][]byte{}}
-	c.matcher = newMatcher(func(in *model.Input) { c.bodies[keyOf(in)] = in.Body })
+	c := &controller{run: run, grid: g, verified: run.reader.from, told: run.reader.from, requests: map[crossingKey]request{}}
+	c.matcher = newMatcher(c.supply)
 	c.station = run.scheduler.add(c.step)
 	return c
 }
 
+func (c *controller) supply(in *model.Input) {
+	key := keyOf(in)
+	r := c.requests[key]
+	switch {
+	case r.predicted == nil:
+		r.epoch.derived[key] = in.Body
+		r.epoch.unknown--
+	case !bytes.Equal(r.predicted, in.Body):
+		c.run.scheduler.fail(fmt.Errorf("the history has been tampered with: crossing %d from %v has its stamp's checksum, and other bytes than are derived",
+			in.Seq, model.CellID(in.Source)))
+		return
+	}
+	r.epoch.underived--
+	delete(c.requests, key)
+}
+
 func (c *controller) step() (more bool) {
-	if len(c.queue) == 0 || c.queue[0].seal.Epoch > c.verified+epochsAhead {
-		return false
+	var batch []dispatch
+	for len(batch) < epochsPerOrder && len(c.queue) > 0 && c.mayDecide(&c.queue[0]) {
+		batch = append(batch, c.decide(&c.queue[0]))
+		c.queue[0] = epochInputs{}
+		c.queue, c.next = c.queue[1:], nil
 	}
-	e := &c.queue[0]
-	if !c.stamped {
-		for in := range model.Inputs(e.control) {
-			if in.Kind == model.KindCrossing {
-				c.matcher.addStamp(in, e.seal.Epoch)
-			}
-		}
-		c.stamped = true
+	if len(batch) > 0 || c.verified >= c.told+epochsPerOrder {
+		c.order(batch)
 	}
-	if len(c.matcher.stamps) > 0 {
-		return false
+	var confirmed model.Epoch
+	for len(c.unconfirmed) > 0 && c.unconfirmed[0] != c.next && c.unconfirmed[0].underived == 0 {
+		confirmed, c.unconfirmed = c.unconfirmed[0].epoch, c.unconfirmed[1:]
+	}
+	if v := c.run.verifier; confirmed != 0 {
+		v.station.post(func() { v.confirmed = confirmed })
+	}
+	return len(batch) == epochsPerOrder
+}
+
+// mayDecide takes in an epoch's stamps, and reports whether each has a body by now.
+func (c *controller) mayDecide(e *epochInputs) bool {
+	if c.next != nil {
+		return c.next.unknown == 0
 	}
 	for in := range model.Inputs(e.control) {
-		if in.Kind == model.KindCrossing && len(in.Body) == 0 {
-			in.Body = c.bodies[keyOf(in)]
+		// A stamp that repeats an earlier one must not take its place.
+		if _, repeated := c.requests[keyOf(in)]; repeated && in.Kind == model.KindCrossing {
+			return false
+		}
+	}
+	c.next = &stampedEpoch{epoch: e.seal.Epoch, derived: map[crossingKey][]byte{}}
+	c.unconfirmed = append(c.unconfirmed, c.next)
+	for in := range model.Inputs(e.control) {
+		if in.Kind == model.KindCrossing {
+			c.addStamp(*in)
+		}
+	}
+	return c.next.unknown == 0
+}
+
+func (c *controller) addStamp(stamp model.Input) {
+	e, key := c.next, keyOf(&stamp)
+	if len(stamp.Body) == 0 || !c.run.reader.recorded(&stamp) {
+		if _, repeated := c.requests[key]; repeated {
+			return
+		}
+		r := request{epoch: e}
+		if len(stamp.Body) > 0 && stamp.Epoch < e.epoch && model.Checksum(stamp.Body) == stamp.Check {
+			r.predicted = stamp.Body
+		} else {
+			e.unknown++
+		}
+		e.underived++
+		c.requests[key], stamp.Body = r, nil
+	}
+	c.matcher.addStamp(&stamp, e.epoch)
+}
+
+// dispatch is an epoch that is ready for the workers.
+type dispatch struct {
+	marker []byte
+	// decisions are by worker.
+	decisions [][]byte
+	lanes     []laneInputs
+}
+
+func (c *controller) decide(e *epochInputs) dispatch {
+	for in := range model.Inputs(e.control) {
+		if body, derived := c.next.derived[keyOf(in)]; derived && in.Kind == model.KindCrossing {
+			in.Body = body
 		}
 		c.grid.Apply(in)
 	}
-	c.dispatch(e, c.grid.Seal(e.seal))
-	clear(c.bodies)
-	*e = epochInputs{}
-	c.queue, c.stamped = c.queue[1:], false
-	return true
-}
-
-func (c *controller) dispatch(e *epochInputs, outcome *grid.Outcome) {
-	run := c.run
+	run, outcome, marker := c.run, c.grid.Seal(e.seal), e.seal.Input(model.KindMarker)
 	run.verifier.expect(e.seal, e.hash, outcome.Records)
-	decisions := make([][]byte, len(run.workers))
+	d := dispatch{marker: marker.Append(nil), decisions: make([][]byte, len(run.workers)), lanes: e.lanes}
 	for i := range outcome.Decisions {
 		in := &outcome.Decisions[i]
 		for _, w := range run.workersFor(in) {
-			decisions[w] = in.Append(decisions[w])
+			d.decisions[w] = in.Append(d.decisions[w])
 		}
 		run.carry(in)
 	}
-	marker := e.seal.Input(model.KindMarker)
-	packedMarker := marker.Append(nil)
-	for w, order := range run.workers {
-		inputs := append(make([][]byte, 0, 2+len(e.lanes)), packedMarker, decisions[w])
-		for _, lane := range e.lanes {
-			if lane.bins != nil && len(lane.bins[w]) > 0 {
-				inputs = append(inputs, lane.bins[w])
+	return d
+}
+
+func (c *controller) order(batch []dispatch) {
+	c.told = c.verified
+	for w, send := range c.run.workers {
+		order, epochs := &journalpb.ReplayOrder{Verified: uint64(c.told)}, make([]journalpb.ReplayEpoch, len(batch))
+		for i, d := range batch {
+			inputs := append(make([][]byte, 0, 2+len(d.lanes)), d.marker, d.decisions[w])
+			for _, lane := range d.lanes {
+				if lane.bins != nil && len(lane.bins[w]) > 0 {
+					inputs = append(inputs, lane.bins[w])
+				}
 			}
+			epochs[i].Inputs, order.Epochs = inputs, append(order.Epochs, &epochs[i])
 		}
-		order(&journalpb.ReplayOrder{Epoch: inputs, Verified: uint64(c.verified)})
+		send(order)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/reprise-grid/reprise/internal/cell"
@@ -16,8 +18,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/starts"
 )
 
-// MaxWorkers is the most workers that a replay can use.
-const MaxWorkers = 4096
+const (
+	// MaxWorkers is the most workers that a replay can use, and MaxMachines the most machines.
+	MaxWorkers  = 4096
+	MaxMachines = 128
+	// aheadBytesPerWorker of inputs, and as many of records, may lie beyond the last verified
+	// epoch. They let the other cells go on while one is slow.
+	aheadBytesPerWorker = 16 << 20
+	maxAheadBytes       = 512 << 20
+	maxAheadEpochs      = 2048
+)
 
 // gridRun is one replay of the whole grid over one stretch. The caller's goroutine
 // reads the history; the controller, the workers and the verifier are stations.
@@ -35,12 +45,17 @@ type gridRun struct {
 	carrying sync.Mutex
 }
 
-// Grid replays every cell and the grid from a checkpoint, without carried bytes:
-// each decision and crossing is derived, and a crossing is used only if it matches
+// Grid replays every cell and the grid from a checkpoint, trusting no carried bytes:
+// each decision and crossing is derived, and a crossing counts only if it matches
 // its stamp. It compares each epoch's hash with the one saved live.
 func Grid(ctx context.Context, src history.Source, options Options) (*Report, error) {
 	if options.Workers < 0 || options.Workers > MaxWorkers {
 		return nil, fmt.Errorf("a replay can use up to %d workers, not %d", MaxWorkers, options.Workers)
+	}
+	if len(options.Machines) > MaxMachines {
+		return nil, fmt.Errorf("a replay can use up to %d machines, not %d", MaxMachines, len(options.Machines))
+	} else if len(options.Machines) > 0 {
+		options.Workers = max(runtime.GOMAXPROCS(0), maxAheadBytes/aheadBytesPerWorker)
 	}
 	whole, err := newReader(ctx, src, options.From, options.Through)
 	if err != nil {
@@ -104,38 +119,37 @@ func (r *gridRun) start(ctx context.Context) error {
 	r.workers = make([]func(*journalpb.ReplayOrder), workers)
 	r.reader.serial, r.reader.bins, r.reader.binOf = r.scheduler.serial(), workers, r.workerOf
 
-	checkpoint, err := r.reader.checkpoint(ctx, model.ControlLane, 0)
-	if err != nil {
+	var gridState []byte
+	var g *grid.Grid
+	states, outboxes := make([][]byte, r.reader.dataLanes()*r.slicing.perLane()), make([][]byte, r.reader.dataLanes()*model.ShardsPerLane)
+	err := r.reader.each(ctx, 1+len(outboxes), func(ctx context.Context, i int) (err error) {
+		if i > 0 {
+			outboxes[i-1], err = r.readShard(ctx, i-1, states)
+			return err
+		}
+		checkpoint, err := r.reader.checkpoint(ctx, model.ControlLane, 0)
+		if gridState = checkpoint.GetState(); err == nil {
+			g, err = grid.Load(gridState)
+		}
 		return err
-	}
-	g, err := grid.Load(checkpoint.GetState())
+	})
 	if err != nil {
 		return err
 	}
 	r.controller, r.verifier = newController(r, g), newVerifier(r, r.stretch.hash, workers)
-	states, outboxes, err := r.readShards(ctx)
-	if err != nil {
-		return err
-	}
 	if seam := r.stretch.opening; seam != nil {
-		seam.grid = sha256.Sum256(checkpoint.GetState())
+		seam.grid = sha256.Sum256(gridState)
 		for _, outbox := range outboxes {
 			for in := range model.Inputs(outbox) {
 				seam.addInFlight(in)
 			}
 		}
 	}
-	programs := new(cell.Programs)
+	if err := r.startWorkers(); err != nil {
+		return err
+	}
 	for w := range r.workers {
-		receive := func(result *journalpb.ReplayResult) { r.receive(w, result) }
-		if len(r.options.Command) == 0 || r.scheduler.serial() {
-			local := newWorker(programs, receive)
-			local.seamed = r.stretch.opening != nil
-			r.locals, r.workers[w] = append(r.locals, local), startLocal(r.scheduler, local)
-		} else if r.workers[w], err = startProcess(r.scheduler, r.options.Command, receive); err != nil {
-			return fmt.Errorf("start worker process %d of %d: %w", w+1, workers, err)
-		}
-		setup := &journalpb.ReplaySetup{From: uint64(r.reader.from), Split: uint32(r.slicing)}
+		setup := &journalpb.ReplaySetup{From: uint64(r.reader.from), Split: uint32(r.slicing), KeptBytes: uint64(r.stretch.aheadBytes / workers)}
 		if r.stretch.closing != nil {
 			setup.SaveAt = uint64(r.stretch.through) // to prove the next stretch's checkpoint
 		}
@@ -150,29 +164,67 @@ func (r *gridRun) start(ctx context.Context) error {
 	return nil
 }
 
-// readShards returns the checkpoint's state for each slice, and its outbox for each shard.
-func (r *gridRun) readShards(ctx context.Context) (states, outboxes [][]byte, err error) {
-	split := int(r.slicing)
-	outboxes = make([][]byte, r.reader.dataLanes()*model.ShardsPerLane)
-	states = make([][]byte, len(outboxes)*split)
-	err = r.reader.each(ctx, len(outboxes), func(ctx context.Context, i int) error {
-		checkpoint, err := r.reader.checkpoint(ctx, model.LaneID(1+i/model.ShardsPerLane), i%model.ShardsPerLane)
+// startWorkers fills in r.workers. Where they are elsewhere, worker w is at the end of link w modulo their number.
+func (r *gridRun) startWorkers() error {
+	machines := r.options.Machines
+	if len(machines) == 0 && len(r.options.Command) > 0 && !r.scheduler.serial() {
+		// Hundreds of processes must not each collect garbage on every core.
+		machines = slices.Repeat([]Machine{Process(r.options.Command, "GOMAXPROCS=2")}, len(r.workers))
+	}
+	for i, machine := range machines {
+		l, err := openLink(r.scheduler, machine, fmt.Sprintf("worker process %d of %d", i+1, len(machines)), r.receive)
 		if err != nil {
 			return err
 		}
-		outboxes[i] = checkpoint.GetOutbox()
-		first := i * split
-		parts, err := splitState(checkpoint.GetState(), split, func(id model.CellID) int { return r.slicing.sliceOf(id) - first })
-		copy(states[first:], parts)
-		return err
-	})
-	return states, outboxes, err
+		for w := i; w < len(r.workers); w += len(machines) {
+			r.workers[w] = l.to(w)
+		}
+	}
+	if len(machines) > 0 {
+		return nil
+	}
+	programs := new(cell.Programs)
+	for w := range r.workers {
+		local := newWorker(programs, func(result *journalpb.ReplayResult) { r.receive(w, result) })
+		local.seamed = r.stretch.opening != nil
+		r.locals, r.workers[w] = append(r.locals, local), startLocal(r.scheduler, local)
+	}
+	return nil
 }
 
-// play reads each chunk while the one before is being run.
+// readShard fills in the checkpoint's state for each slice of a shard, and returns its outbox.
+func (r *gridRun) readShard(ctx context.Context, shard int, states [][]byte) ([]byte, error) {
+	checkpoint, err := r.reader.checkpoint(ctx, model.LaneID(1+shard/model.ShardsPerLane), shard%model.ShardsPerLane)
+	if err != nil {
+		return nil, err
+	}
+	split := int(r.slicing)
+	first := shard * split
+	parts, err := splitState(checkpoint.GetState(), split, func(id model.CellID) int { return r.slicing.sliceOf(id) - first })
+	copy(states[first:], parts)
+	return checkpoint.GetOutbox(), err
+}
+
+// lead is the chunks that have been read and may not be verified yet.
+type lead struct {
+	firsts []model.Epoch
+	sizes  []int
+	bytes  int
+}
+
+// add takes a chunk, and returns the epoch that the verifier must reach before another is read.
+func (l *lead) add(first model.Epoch, size, limit int) model.Epoch {
+	l.firsts, l.sizes, l.bytes = append(l.firsts, first), append(l.sizes, size), l.bytes+size
+	for len(l.firsts) > 1 && (l.bytes > limit || first-l.firsts[0] > maxAheadEpochs) {
+		l.firsts, l.sizes, l.bytes = l.firsts[1:], l.sizes[1:], l.bytes-l.sizes[0]
+	}
+	return l.firsts[0]
+}
+
+// play reads each chunk while those before are being run.
 func (r *gridRun) play(ctx context.Context) error {
 	s := r.stretch
-	for {
+	for ahead := new(lead); ; {
 		epochs, err := r.reader.read(ctx)
 		if err != nil {
 			return err
@@ -183,7 +235,8 @@ func (r *gridRun) play(ctx context.Context) error {
 		first := epochs[0].seal
 		s.firstTime, s.lastTime = cmp.Or(s.firstTime, first.Time), epochs[len(epochs)-1].seal.Time
 		r.controller.station.post(func() { r.controller.queue = append(r.controller.queue, epochs...) })
-		reached := func() bool { return r.verifier.next() >= first.Epoch }
+		needed := ahead.add(first.Epoch, r.reader.chunkBytes, s.aheadBytes)
+		reached := func() bool { return r.verifier.next() >= needed }
 		if err := r.scheduler.wait(reached); err != nil {
 			return err
 		}
@@ -221,15 +274,33 @@ func (r *gridRun) receive(worker int, result *journalpb.ReplayResult) {
 	}
 }
 
-// route sends packed crossings to whoever runs their destinations.
+// route sends packed crossings to whoever runs their destinations, all for one in one order.
 func (r *gridRun) route(crossings []byte) {
+	const controller = -1
+	type parcel struct {
+		to     int
+		packed []byte
+	}
+	var parcels []parcel
 	for in, packed := range model.Inputs(crossings) {
 		r.carry(in)
-		switch lane := int(in.Cell.Lane()); {
-		case in.Cell == model.Grid:
-			r.controller.station.post(func() { r.controller.matcher.addDerived(packed) })
-		case lane >= 1 && lane <= r.reader.dataLanes():
-			r.workers[r.workerOf(in.Cell)](&journalpb.ReplayOrder{Crossings: packed})
+		to := controller
+		if lane := int(in.Cell.Lane()); lane >= 1 && lane <= r.reader.dataLanes() {
+			to = r.workerOf(in.Cell)
+		} else if in.Cell != model.Grid {
+			continue
+		}
+		if at := slices.IndexFunc(parcels, func(p parcel) bool { return p.to == to }); at >= 0 {
+			parcels[at].packed = append(parcels[at].packed, packed...)
+		} else {
+			parcels = append(parcels, parcel{to, packed})
+		}
+	}
+	for _, p := range parcels {
+		if p.to == controller {
+			r.controller.station.post(func() { r.controller.matcher.addDerived(p.packed) })
+		} else {
+			r.workers[p.to](&journalpb.ReplayOrder{Crossings: p.packed})
 		}
 	}
 }

@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/model"
@@ -59,6 +63,46 @@ func TestWorkerProcesses(t *testing.T) {
 	j := eventful(t, 2)
 	for _, workers := range []int{1, 3, 7} {
 		verify(t, j, replay.Options{From: 40, Workers: workers, Command: workerCommand})
+	}
+}
+
+// machines returns that many, each at the end of a connection of its own.
+func machines(t *testing.T, count int) []replay.Machine {
+	return slices.Repeat([]replay.Machine{func(context.Context) (io.ReadWriteCloser, error) {
+		near, far := net.Pipe()
+		served := make(chan error)
+		go func() { served <- replay.ServeWorker(far, far) }()
+		t.Cleanup(func() { must(t, <-served) })
+		return near, nil
+	}}, count)
+}
+
+func TestMachines(t *testing.T) {
+	j := eventful(t, 2)
+	for _, count := range []int{1, 7} {
+		verify(t, j, replay.Options{From: 40, Machines: machines(t, count)})
+	}
+	epoch, cell := alterMessage(t, j)
+	report, err := replay.Grid(t.Context(), j, replay.Options{Machines: machines(t, 3)})
+	must(t, err)
+	if d := report.Divergence; d.GetEpoch() != uint64(epoch) || d.GetJob() != uint64(cell.Job()) {
+		t.Errorf("got %v, want %v in epoch %d", d, cell, epoch)
+	}
+}
+
+// The grid runs ahead on the carried bytes of requests. One that no cell sends must still be found out,
+// although it has its stamp's checksum and leaves every hash as it was.
+func TestPredictedRequestMustBeDerived(t *testing.T) {
+	j := eventful(t, 2)
+	epoch, request := findInput(t, j, model.ControlLane, 50, isCrossing)
+	request.Body = protowire.AppendVarint(protowire.AppendTag(slices.Clip(request.Body), 99, protowire.VarintType), 1)
+	request.Check = model.Checksum(request.Body)
+	for _, workers := range []int{0, 7} {
+		report, err := replay.Grid(t.Context(), j, replay.Options{Workers: workers})
+		must(t, err)
+		if d := report.Divergence; d.GetEpoch() != uint64(epoch) || !strings.Contains(d.GetRecorded(), "crossing") {
+			t.Errorf("on %d workers: got %v, want the request of epoch %d", workers, d, epoch)
+		}
 	}
 }
 

@@ -52,16 +52,23 @@ func (p *pool) take() *station {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for !p.closed {
-		for _, queue := range [...]*[]*station{&p.urgent, &p.ordinary} {
-			if len(*queue) > 0 {
-				st := (*queue)[0]
-				(*queue)[0], *queue = nil, (*queue)[1:]
-				return st
-			}
+		if st := takeFirst(&p.urgent, &p.ordinary); st != nil {
+			return st
 		}
 		p.woken.Wait()
 	}
 	return nil
+}
+
+// takeFirst removes the first item of the first queue that has one.
+func takeFirst[T any](queues ...*[]T) (first T) {
+	for _, queue := range queues {
+		if len(*queue) > 0 {
+			first, (*queue)[0], *queue = (*queue)[0], first, (*queue)[1:]
+			break
+		}
+	}
+	return first
 }
 
 // close ends the threads. Every scheduler that uses them must have stopped.

@@ -23,7 +23,7 @@ type scheduler struct {
 }
 
 // station is a piece of state that tasks take turns on. Posting never blocks,
-// so stations cannot deadlock; what bounds their queues is epochsAhead.
+// so stations cannot deadlock; what bounds their queues is how far the reader goes ahead.
 type station struct {
 	scheduler *scheduler
 	// step does a little of the work that tasks left, and reports whether there is more.

@@ -71,7 +71,9 @@ func (r *gridRun) noteSeams() {
 	}
 	for _, m := range matchers {
 		s.closing.irregular = s.closing.irregular || len(m.superseded) > 0
-		maps.Copy(s.closing.awaited, m.stamps)
+		for _, stamp := range m.waiting() {
+			s.closing.awaited[keyOf(&stamp.Input)] = stamp
+		}
 		for _, in := range m.derived {
 			s.closing.addInFlight(&in)
 		}

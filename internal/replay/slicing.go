@@ -1,12 +1,11 @@
 package replay
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
 
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -31,8 +30,11 @@ func (s slicing) laneOf(slice int) int { return 1 + slice/s.perLane() }
 // sharesFor returns how many workers the cells are dealt to. Only a few cells are
 // busy in any one epoch, so threads need several shares each to even out the load.
 func sharesFor(options Options) int {
-	const sharesPerThread, enoughShares = 4, 256
-	if options.Workers <= 1 || len(options.Command) > 0 {
+	const sharesPerThread, enoughShares, sharesPerMachine = 4, 256, 32
+	switch {
+	case len(options.Machines) > 0:
+		return sharesPerMachine * len(options.Machines)
+	case options.Workers <= 1 || len(options.Command) > 0:
 		return max(options.Workers, 1)
 	}
 	return max(options.Workers, min(options.Workers*sharesPerThread, enoughShares))
@@ -48,17 +50,43 @@ func slicesFor(shards, workers int) slicing {
 	return slicing(split)
 }
 
+// The fields that splitState reads by hand, since decoding would copy every cell's state twice more.
+const (
+	cellsField protowire.Number = 4 // of ShardState
+	idField    protowire.Number = 1 // of CellState, where it comes first
+)
+
 // splitState deals the cells of a shard's checkpoint into n smaller ones. It drops those whose place is out of range.
 func splitState(state []byte, n int, placeOf func(model.CellID) int) ([][]byte, error) {
-	states := make([][]byte, n)
-	var saved journalpb.ShardState
-	if err := proto.Unmarshal(state, &saved); err != nil {
-		return states, fmt.Errorf("a shard's checkpoint is damaged; start at an earlier one: %w", err)
+	pieces := make([][][]byte, n)
+	for len(state) > 0 {
+		field, _, size := protowire.ConsumeField(state)
+		if size < 0 {
+			return make([][]byte, n), fmt.Errorf("a shard's checkpoint is damaged; start at an earlier one: %w", protowire.ParseError(size))
+		}
+		piece := state[:size]
+		state = state[size:]
+		for i := range pieces {
+			if field != cellsField || placeOf(cellIn(piece)) == i {
+				pieces[i] = append(pieces[i], piece)
+			}
+		}
 	}
-	all := saved.Cells
+	states := make([][]byte, n)
 	for i := range states {
-		saved.Cells = slices.DeleteFunc(slices.Clone(all), func(c *journalpb.CellState) bool { return placeOf(model.CellID(c.Id)) != i })
-		states[i] = model.Marshal(&saved)
+		states[i] = bytes.Join(pieces[i], nil)
 	}
 	return states, nil
+}
+
+// cellIn returns the id in a field that holds a CellState, or 0 if it has none.
+func cellIn(field []byte) model.CellID {
+	_, _, size := protowire.ConsumeTag(field)
+	cell, _ := protowire.ConsumeBytes(field[size:])
+	first, _, size := protowire.ConsumeTag(cell)
+	if first != idField {
+		return 0
+	}
+	id, _ := protowire.ConsumeVarint(cell[size:])
+	return model.CellID(id)
 }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -34,7 +35,9 @@ type matcher struct {
 	derived map[crossingKey]model.Input
 	// superseded are crossings still to be derived whose recorded bytes were used instead.
 	superseded map[crossingKey]bool
-	supply     func(crossing *model.Input)
+	// repeats are stamps that came while an earlier one of that name was waiting. Nothing can match them.
+	repeats []waitingStamp
+	supply  func(crossing *model.Input)
 }
 
 func newMatcher(supply func(crossing *model.Input)) *matcher {
@@ -45,8 +48,12 @@ func newMatcher(supply func(crossing *model.Input)) *matcher {
 }
 
 // addStamp takes a stamp of an epoch. One with a body is a recorded input, and needs no supply.
-func (m *matcher) addStamp(stamp *model.Input, epoch model.Epoch) {
+func (m *matcher) addStamp(stamp *model.Input, epoch model.Epoch) (repeat bool) {
 	key := keyOf(stamp)
+	if _, repeat = m.stamps[key]; repeat && len(stamp.Body) == 0 {
+		m.repeats = append(m.repeats, waitingStamp{*stamp, epoch})
+		return true
+	}
 	derived, early := m.derived[key]
 	switch {
 	case len(stamp.Body) > 0 && !early:
@@ -59,6 +66,7 @@ func (m *matcher) addStamp(stamp *model.Input, epoch model.Epoch) {
 	default:
 		m.stamps[key] = waitingStamp{*stamp, epoch}
 	}
+	return false
 }
 
 // addDerived takes packed crossings, and keeps their bytes.
@@ -77,9 +85,15 @@ func (m *matcher) addDerived(crossings []byte) {
 	}
 }
 
-// stalls lists the stamps of an epoch that nothing has matched, in no fixed order.
+// waiting lists the stamps that nothing has matched, in no fixed order.
+func (m *matcher) waiting() []waitingStamp {
+	return slices.AppendSeq(slices.Clone(m.repeats), maps.Values(m.stamps))
+}
+
+// stalls describes those of one epoch.
 func (m *matcher) stalls(epoch model.Epoch) (stalls []*journalpb.ReplayStall) {
-	for key, stamp := range m.stamps {
+	for _, stamp := range m.waiting() {
+		key := keyOf(&stamp.Input)
 		if stamp.epoch != epoch {
 			continue
 		}

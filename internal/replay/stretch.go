@@ -14,7 +14,7 @@ import (
 
 const (
 	// workersPerStretch is about how many cores one stretch is sure to keep busy. It
-	// goes no faster than its heaviest cell, and every seal waits for some cells' requests.
+	// goes no faster than its heaviest cell.
 	workersPerStretch = 4
 	// maxStretches bounds memory, as each stretch holds the state of the whole grid.
 	maxStretches = 8
@@ -26,7 +26,9 @@ type stretch struct {
 	// opening and closing are nil at an end that is not a cut.
 	opening, closing *seam
 	progress         func(verified model.Epoch)
-	done             chan struct{}
+	// aheadBytes is its share of the memory for unverified epochs.
+	aheadBytes int
+	done       chan struct{}
 
 	err                 error
 	verified            model.Epoch
@@ -39,7 +41,7 @@ type stretch struct {
 func chooseCuts(ctx context.Context, whole *reader, options Options) ([]model.Epoch, error) {
 	wanted := min((options.Workers+workersPerStretch-1)/workersPerStretch, maxStretches)
 	// What a stretch derives is not known to be right until it is joined, so Carried must not see it.
-	if wanted < 2 || len(options.Command) > 0 || options.Carried != nil {
+	if wanted < 2 || len(options.Command) > 0 || len(options.Machines) > 0 || options.Carried != nil {
 		return nil, nil
 	}
 	checkpoints, err := whole.src.Checkpoints(ctx)
@@ -111,6 +113,7 @@ func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []
 	stretches := make([]*stretch, len(bounds)-1)
 	for i := range stretches {
 		s := &stretch{from: bounds[i], through: bounds[i+1], done: make(chan struct{})}
+		s.aheadBytes = min(r.options.Workers*aheadBytesPerWorker, maxAheadBytes) / len(stretches)
 		s.progress = func(verified model.Epoch) { r.tell(s.from, verified) }
 		stretches[i] = s
 		replay := func() {

@@ -25,6 +25,8 @@ type verifier struct {
 	// open holds the epochs after it that the grid has sealed.
 	open     []openEpoch
 	complete []model.Epoch // by worker
+	// confirmed is the epoch through which every request that the grid took has been derived.
+	confirmed model.Epoch
 	// differing is the derived hash of the first open epoch, once that is known to be wrong.
 	differing *model.Hash
 
@@ -78,7 +80,7 @@ func (v *verifier) take(worker int, result *journalpb.ReplayResult) {
 }
 
 func (v *verifier) step() (more bool) {
-	first, complete := v.next(), slices.Min(v.complete)
+	first, complete := v.next(), min(slices.Min(v.complete), v.confirmed)
 	for v.differing == nil && v.next() <= complete {
 		e := v.open[0]
 		lanes := make([]model.Hash, len(e.lanes))
@@ -90,7 +92,8 @@ func (v *verifier) step() (more bool) {
 			v.differing = &hash
 			break
 		}
-		v.hash, v.open = e.saved, slices.Delete(v.open, 0, 1)
+		v.open[0] = openEpoch{}
+		v.hash, v.open = e.saved, v.open[1:]
 		v.verified.Add(1)
 	}
 	if v.next() > first {
@@ -103,7 +106,7 @@ func (v *verifier) step() (more bool) {
 // The workers have sent their blocks of it, and no station is running.
 func (v *verifier) explain(ctx context.Context, gridStalls []*journalpb.ReplayStall) (*reprisev1.Divergence, error) {
 	epoch, src := v.next(), v.run.reader.src
-	if len(v.open) == 0 {
+	if v.confirmed < epoch {
 		return explainStalls(epoch, gridStalls)
 	}
 	e := v.open[0]

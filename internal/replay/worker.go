@@ -9,9 +9,15 @@ import (
 	"github.com/reprise-grid/reprise/internal/shard"
 )
 
-// stepFuel is how long a worker runs one slice before it passes on crossings
-// and looks for new ones. Other workers may be waiting for them.
-const stepFuel = 100_000
+const (
+	// stepFuel is how long a worker runs one slice before it passes on crossings
+	// and looks for new ones. Other workers may be waiting for them.
+	stepFuel = 100_000
+	// epochsAhead is how far beyond the last verified epoch a worker goes, however much it keeps.
+	epochsAhead = 2 * epochsPerOrder
+	// epochsAtOnce are given to the cells together. Each cell then finds its state in the cache for all but the first.
+	epochsAtOnce = 8
+)
 
 // worker runs some slices. It is the same on the pool and in a process of its own.
 type worker struct {
@@ -22,18 +28,21 @@ type worker struct {
 	slices  []*workerSlice
 	byIndex map[int]*workerSlice
 	matcher *matcher
-	// epoch is the latest that has been ordered, and complete the latest that has been reported.
-	epoch, complete model.Epoch
-	orders          uint32
-	failed          bool
+	// queue holds the epochs that are ordered and not yet begun.
+	queue []*journalpb.ReplayEpoch
+	// epoch is the latest that has been begun, and complete the latest that has been reported.
+	epoch, complete, verified model.Epoch
+	orders                    uint32
+	failed                    bool
 	// seamed asks for the prints of the state that is loaded. opening holds those, and closing those of the state that is saved.
 	seamed           bool
 	opening, closing cellPrints
 
 	crossings, digests []byte
 	// kept are the blocks of unverified epochs, oldest first, in case one turns out to differ.
-	kept []keptEpoch
-	free []keptEpoch
+	kept                 []keptEpoch
+	free                 []keptEpoch
+	keptBytes, keptLimit int
 }
 
 type workerSlice struct {
@@ -85,19 +94,32 @@ func (w *worker) obey(order *journalpb.ReplayOrder) error {
 	if order.Explain != 0 {
 		w.explain(model.Epoch(order.Explain))
 	}
-	for len(w.kept) > 0 && w.kept[0].epoch <= model.Epoch(order.Verified) {
-		w.free = append(w.free, w.kept[0])
-		w.kept = slices.Delete(w.kept, 0, 1)
+	w.verified = max(w.verified, model.Epoch(order.Verified))
+	for len(w.kept) > 0 && w.kept[0].epoch <= w.verified {
+		if w.keptBytes -= len(w.kept[0].bytes); len(w.free) < epochsAhead {
+			w.free = append(w.free, w.kept[0])
+		}
+		w.kept[0], w.kept = keptEpoch{}, w.kept[1:]
 	}
 	w.matcher.addDerived(order.Crossings)
-	if len(order.Epoch) == 0 {
-		return nil
-	}
+	w.queue = append(w.queue, order.Epochs...)
+	return nil
+}
+
+func (w *worker) mayBegin() bool {
+	return len(w.queue) > 0 && (w.epoch < w.verified+epochsAhead || w.keptBytes < w.keptLimit)
+}
+
+// begin gives the cells their next epochs.
+func (w *worker) begin() error {
 	push := eachInput(w.push)
-	for _, inputs := range order.Epoch {
-		if err := push(inputs); err != nil {
-			return err
+	for begun := 0; begun < epochsAtOnce && w.mayBegin(); begun++ {
+		for _, inputs := range w.queue[0].Inputs {
+			if err := push(inputs); err != nil {
+				return err
+			}
 		}
+		w.queue[0], w.queue = nil, w.queue[1:]
 	}
 	for _, s := range w.slices {
 		s.set.End()
@@ -108,6 +130,7 @@ func (w *worker) obey(order *journalpb.ReplayOrder) error {
 
 func (w *worker) setUp(setup *journalpb.ReplaySetup) error {
 	w.slicing, w.epoch, w.complete = slicing(setup.Split), model.Epoch(setup.From), model.Epoch(setup.From)
+	w.verified, w.keptLimit = w.epoch, int(setup.KeptBytes)
 	out := sink{crossing: func(in *model.Input) { w.crossings = in.Append(w.crossings) }, block: w.keep}
 	out.checkpoint = func(state []byte) {
 		if err := w.closing.add(state); err != nil {
@@ -134,8 +157,9 @@ func (w *worker) push(in *model.Input, _ []byte) error {
 	if in.Kind == model.KindMarker {
 		return w.pushMarker(in)
 	}
-	if in.Kind == model.KindCrossing {
-		w.matcher.addStamp(in, w.epoch)
+	if in.Kind == model.KindCrossing && w.matcher.addStamp(in, w.epoch) {
+		// Under a number that no crossing has, it holds up its cell and leaves the first stamp its body.
+		in.Seq = ^uint64(len(w.matcher.repeats))
 	}
 	own := w.sliceOf(in.Cell)
 	if in.Kind == model.KindDecision {
@@ -179,7 +203,7 @@ func (w *worker) pushMarker(marker *model.Input) error {
 func (w *worker) keep(digest model.CellDigest, records []byte) {
 	w.digests = model.AppendDigests(w.digests, digest)
 	kept := &w.kept[digest.Epoch-w.kept[0].epoch]
-	kept.bytes = append(kept.bytes, records...)
+	kept.bytes, w.keptBytes = append(kept.bytes, records...), w.keptBytes+len(records)
 	kept.cells, kept.ends = append(kept.cells, digest.Cell), append(kept.ends, len(kept.bytes))
 }
 
@@ -198,10 +222,21 @@ func (w *worker) explain(epoch model.Epoch) {
 	w.send(result)
 }
 
+func (w *worker) busy() bool {
+	return slices.ContainsFunc(w.slices, func(s *workerSlice) bool { return s.busy })
+}
+
 // step gives each busy slice a turn, and reports whether any has more to do.
 func (w *worker) step() (more bool) {
 	if w.failed {
 		return false
+	}
+	// A busy cell must not keep the others from epochs that some other worker waits for.
+	if w.mayBegin() && (!w.busy() || w.epoch < w.complete+epochsAhead) {
+		if err := w.begin(); err != nil {
+			w.fail(err)
+			return false
+		}
 	}
 	complete := w.epoch
 	for _, s := range w.slices {
@@ -217,6 +252,7 @@ func (w *worker) step() (more bool) {
 			complete = min(complete, s.set.Complete())
 		}
 	}
+	more = more || w.mayBegin()
 	var result journalpb.ReplayResult
 	if complete > w.complete {
 		result.Complete, result.Digests = uint64(complete), w.digests

@@ -26,14 +26,16 @@ type ReplayOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in the first order.
 	Setup *ReplaySetup `protobuf:"bytes,1,opt,name=setup,proto3" json:"setup,omitempty"`
-	// One epoch, as runs of packed inputs: the marker and decisions, and then each lane's inputs.
-	Epoch [][]byte `protobuf:"bytes,2,rep,name=epoch,proto3" json:"epoch,omitempty"`
+	// The next epochs.
+	Epochs []*ReplayEpoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// Packed crossings that were derived for this worker's cells.
 	Crossings []byte `protobuf:"bytes,3,opt,name=crossings,proto3" json:"crossings,omitempty"`
 	// The blocks through this epoch are no longer needed.
 	Verified uint64 `protobuf:"varint,4,opt,name=verified,proto3" json:"verified,omitempty"`
 	// Asks for the blocks of this epoch, and the stamps that still wait in it.
-	Explain       uint64 `protobuf:"varint,5,opt,name=explain,proto3" json:"explain,omitempty"`
+	Explain uint64 `protobuf:"varint,5,opt,name=explain,proto3" json:"explain,omitempty"`
+	// Which worker it is for, where several share a connection.
+	Worker        uint32 `protobuf:"varint,6,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,9 +77,9 @@ func (x *ReplayOrder) GetSetup() *ReplaySetup {
 	return nil
 }
 
-func (x *ReplayOrder) GetEpoch() [][]byte {
+func (x *ReplayOrder) GetEpochs() []*ReplayEpoch {
 	if x != nil {
-		return x.Epoch
+		return x.Epochs
 	}
 	return nil
 }
@@ -103,6 +105,58 @@ func (x *ReplayOrder) GetExplain() uint64 {
 	return 0
 }
 
+func (x *ReplayOrder) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+type ReplayEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Runs of packed inputs: the marker, the decisions, and then each lane's inputs.
+	Inputs        [][]byte `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayEpoch) Reset() {
+	*x = ReplayEpoch{}
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayEpoch) ProtoMessage() {}
+
+func (x *ReplayEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayEpoch.ProtoReflect.Descriptor instead.
+func (*ReplayEpoch) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplayEpoch) GetInputs() [][]byte {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
 type ReplaySetup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch of the checkpoint.
@@ -111,14 +165,16 @@ type ReplaySetup struct {
 	Split  uint32         `protobuf:"varint,2,opt,name=split,proto3" json:"split,omitempty"`
 	Slices []*ReplaySlice `protobuf:"bytes,3,rep,name=slices,proto3" json:"slices,omitempty"`
 	// The checkpoint whose cells are to be saved, if any.
-	SaveAt        uint64 `protobuf:"varint,4,opt,name=save_at,json=saveAt,proto3" json:"save_at,omitempty"`
+	SaveAt uint64 `protobuf:"varint,4,opt,name=save_at,json=saveAt,proto3" json:"save_at,omitempty"`
+	// How many bytes of unverified records the worker may hold before it waits for the others.
+	KeptBytes     uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplaySetup) Reset() {
 	*x = ReplaySetup{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +186,7 @@ func (x *ReplaySetup) String() string {
 func (*ReplaySetup) ProtoMessage() {}
 
 func (x *ReplaySetup) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +199,7 @@ func (x *ReplaySetup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaySetup.ProtoReflect.Descriptor instead.
 func (*ReplaySetup) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplaySetup) GetFrom() uint64 {
@@ -174,6 +230,13 @@ func (x *ReplaySetup) GetSaveAt() uint64 {
 	return 0
 }
 
+func (x *ReplaySetup) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
 // Some cells of one shard.
 type ReplaySlice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +249,7 @@ type ReplaySlice struct {
 
 func (x *ReplaySlice) Reset() {
 	*x = ReplaySlice{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +261,7 @@ func (x *ReplaySlice) String() string {
 func (*ReplaySlice) ProtoMessage() {}
 
 func (x *ReplaySlice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +274,7 @@ func (x *ReplaySlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaySlice.ProtoReflect.Descriptor instead.
 func (*ReplaySlice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplaySlice) GetIndex() uint32 {
@@ -244,13 +307,14 @@ type ReplayResult struct {
 	Stalls []*ReplayStall `protobuf:"bytes,6,rep,name=stalls,proto3" json:"stalls,omitempty"`
 	// Why the worker cannot go on.
 	Error         string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	Worker        uint32 `protobuf:"varint,8,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +326,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +339,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplayResult) GetCrossings() []byte {
@@ -327,6 +391,13 @@ func (x *ReplayResult) GetError() string {
 	return ""
 }
 
+func (x *ReplayResult) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
 type ReplayBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -337,7 +408,7 @@ type ReplayBlock struct {
 
 func (x *ReplayBlock) Reset() {
 	*x = ReplayBlock{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +420,7 @@ func (x *ReplayBlock) String() string {
 func (*ReplayBlock) ProtoMessage() {}
 
 func (x *ReplayBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +433,7 @@ func (x *ReplayBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBlock.ProtoReflect.Descriptor instead.
 func (*ReplayBlock) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplayBlock) GetCell() uint64 {
@@ -397,7 +468,7 @@ type ReplayStall struct {
 
 func (x *ReplayStall) Reset() {
 	*x = ReplayStall{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +480,7 @@ func (x *ReplayStall) String() string {
 func (*ReplayStall) ProtoMessage() {}
 
 func (x *ReplayStall) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +493,7 @@ func (x *ReplayStall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayStall.ProtoReflect.Descriptor instead.
 func (*ReplayStall) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplayStall) GetSource() uint64 {
@@ -485,21 +556,26 @@ var File_reprise_journal_v1_replay_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/journal/v1/replay.proto\x12\x12reprise.journal.v1\"\xae\x01\n" +
+	"\x1freprise/journal/v1/replay.proto\x12\x12reprise.journal.v1\"\xe9\x01\n" +
 	"\vReplayOrder\x125\n" +
-	"\x05setup\x18\x01 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x12\x14\n" +
-	"\x05epoch\x18\x02 \x03(\fR\x05epoch\x12\x1c\n" +
+	"\x05setup\x18\x01 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x127\n" +
+	"\x06epochs\x18\x02 \x03(\v2\x1f.reprise.journal.v1.ReplayEpochR\x06epochs\x12\x1c\n" +
 	"\tcrossings\x18\x03 \x01(\fR\tcrossings\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\x04R\bverified\x12\x18\n" +
-	"\aexplain\x18\x05 \x01(\x04R\aexplain\"\x89\x01\n" +
+	"\aexplain\x18\x05 \x01(\x04R\aexplain\x12\x16\n" +
+	"\x06worker\x18\x06 \x01(\rR\x06worker\"%\n" +
+	"\vReplayEpoch\x12\x16\n" +
+	"\x06inputs\x18\x01 \x03(\fR\x06inputs\"\xa8\x01\n" +
 	"\vReplaySetup\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05split\x18\x02 \x01(\rR\x05split\x127\n" +
 	"\x06slices\x18\x03 \x03(\v2\x1f.reprise.journal.v1.ReplaySliceR\x06slices\x12\x17\n" +
-	"\asave_at\x18\x04 \x01(\x04R\x06saveAt\"9\n" +
+	"\asave_at\x18\x04 \x01(\x04R\x06saveAt\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\"9\n" +
 	"\vReplaySlice\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x84\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x9c\x02\n" +
 	"\fReplayResult\x12\x1c\n" +
 	"\tcrossings\x18\x01 \x01(\fR\tcrossings\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12\x1a\n" +
@@ -507,7 +583,8 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\rR\asettled\x127\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x1f.reprise.journal.v1.ReplayBlockR\x06blocks\x127\n" +
 	"\x06stalls\x18\x06 \x03(\v2\x1f.reprise.journal.v1.ReplayStallR\x06stalls\x12\x14\n" +
-	"\x05error\x18\a \x01(\tR\x05error\";\n" +
+	"\x05error\x18\a \x01(\tR\x05error\x12\x16\n" +
+	"\x06worker\x18\b \x01(\rR\x06worker\";\n" +
 	"\vReplayBlock\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\"\xde\x01\n" +
@@ -534,25 +611,27 @@ func file_reprise_journal_v1_replay_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_replay_proto_rawDescData
 }
 
-var file_reprise_journal_v1_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_reprise_journal_v1_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_journal_v1_replay_proto_goTypes = []any{
 	(*ReplayOrder)(nil),  // 0: reprise.journal.v1.ReplayOrder
-	(*ReplaySetup)(nil),  // 1: reprise.journal.v1.ReplaySetup
-	(*ReplaySlice)(nil),  // 2: reprise.journal.v1.ReplaySlice
-	(*ReplayResult)(nil), // 3: reprise.journal.v1.ReplayResult
-	(*ReplayBlock)(nil),  // 4: reprise.journal.v1.ReplayBlock
-	(*ReplayStall)(nil),  // 5: reprise.journal.v1.ReplayStall
+	(*ReplayEpoch)(nil),  // 1: reprise.journal.v1.ReplayEpoch
+	(*ReplaySetup)(nil),  // 2: reprise.journal.v1.ReplaySetup
+	(*ReplaySlice)(nil),  // 3: reprise.journal.v1.ReplaySlice
+	(*ReplayResult)(nil), // 4: reprise.journal.v1.ReplayResult
+	(*ReplayBlock)(nil),  // 5: reprise.journal.v1.ReplayBlock
+	(*ReplayStall)(nil),  // 6: reprise.journal.v1.ReplayStall
 }
 var file_reprise_journal_v1_replay_proto_depIdxs = []int32{
-	1, // 0: reprise.journal.v1.ReplayOrder.setup:type_name -> reprise.journal.v1.ReplaySetup
-	2, // 1: reprise.journal.v1.ReplaySetup.slices:type_name -> reprise.journal.v1.ReplaySlice
-	4, // 2: reprise.journal.v1.ReplayResult.blocks:type_name -> reprise.journal.v1.ReplayBlock
-	5, // 3: reprise.journal.v1.ReplayResult.stalls:type_name -> reprise.journal.v1.ReplayStall
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: reprise.journal.v1.ReplayOrder.setup:type_name -> reprise.journal.v1.ReplaySetup
+	1, // 1: reprise.journal.v1.ReplayOrder.epochs:type_name -> reprise.journal.v1.ReplayEpoch
+	3, // 2: reprise.journal.v1.ReplaySetup.slices:type_name -> reprise.journal.v1.ReplaySlice
+	5, // 3: reprise.journal.v1.ReplayResult.blocks:type_name -> reprise.journal.v1.ReplayBlock
+	6, // 4: reprise.journal.v1.ReplayResult.stalls:type_name -> reprise.journal.v1.ReplayStall
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_replay_proto_init() }
@@ -566,7 +645,7 @@ func file_reprise_journal_v1_replay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_replay_proto_rawDesc), len(file_reprise_journal_v1_replay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -144,14 +145,10 @@ func (r *run) checkpoint(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("taking a checkpoint: %w", err)
 	}
-	r.evidence.Grid.From = taken.Epoch
 	_, err = awaitStatus(ctx, r.cluster.api, "a checkpoint", func(status *reprisev1.GetClusterResponse) bool {
-		for _, lane := range status.Lanes {
-			if lane.CheckpointEpoch < taken.Epoch {
-				return false
-			}
-		}
-		return true
+		// A periodic checkpoint right after it may take its place.
+		r.evidence.Grid.From = max(taken.Epoch, status.Lanes[model.ControlLane].CheckpointEpoch)
+		return !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return lane.CheckpointEpoch != r.evidence.Grid.From })
 	})
 	return err
 }

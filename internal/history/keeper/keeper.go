@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -39,7 +40,7 @@ type Config struct {
 	// Dir is a folder of the keeper's own. All in it can be built again.
 	Dir     string
 	Journal history.Journal
-	// Changes come from the node's grid. Without them, the catalog is not kept.
+	// Changes come from the node's grid. Without them, the catalog runs a grid of its own.
 	Changes *history.Changes
 	Mesh    Mesh
 	// Client reaches the API ports of the other journal nodes, as this node.
@@ -86,6 +87,10 @@ func Start(config Config) (*Keeper, error) { return start(config, 0) }
 func start(config Config, end model.Epoch) (*Keeper, error) {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
+	}
+	if config.Changes == nil {
+		config.Changes = new(history.Changes)
+		config.Changes.Restart(math.MaxInt64)
 	}
 	var kept *archive.Archive
 	if config.Archive != "" {
@@ -221,7 +226,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	if k.end != 0 {
 		return r
 	}
-	if id == model.ControlLane && k.config.Changes != nil {
+	if id == model.ControlLane {
 		r.catalog = catalog.New(k.catalogPath(), k.source, k.config.Changes, k.config.Log)
 		r.running.Go(func() { r.catalog.Run(ctx) })
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/wal"
 )
 
-var chaosSeeds = flag.Uint64("seeds", 60, "how many seeds TestChaos runs")
+var chaosSeeds = flag.Uint64("seeds", 60, "how many seeds each chaos test runs")
 
 // chaos injects every kind of fault, but never leaves more than a minority of disks stale.
 type chaos struct {
@@ -31,6 +31,14 @@ func TestChaos(t *testing.T) {
 	eachSeed(t, *chaosSeeds, func(t *testing.T, seed uint64) {
 		t.Parallel()
 		runChaos(t, seed)
+	})
+}
+
+// Faults seldom meet the few milliseconds in which a lane begins, unless they are aimed there.
+func TestChaosFromTheFirstMoment(t *testing.T) {
+	eachSeed(t, *chaosSeeds, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		runFaults(t, seed, slices.Concat(slices.Repeat([]time.Duration{2 * ms}, 6), slices.Repeat([]time.Duration{300 * ms}, 14)))
 	})
 }
 
@@ -51,11 +59,18 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 }
 
 func runChaos(t *testing.T, seed uint64) (checksum uint64) {
+	return runFaults(t, seed, slices.Repeat([]time.Duration{300 * ms}, 60))
+}
+
+// runFaults injects a fault after each of some random gaps, which have those means.
+func runFaults(t *testing.T, seed uint64, gaps []time.Duration) (checksum uint64) {
 	replicas := []int{3, 5, 3, 1, 3, 5, 3}[seed%7]
 	c := &chaos{backups: map[model.NodeID]*disk.Mem{}}
 	c.cluster = newCluster(t, seed, replicas, 2, func(c *cluster) {
 		c.pace = 20 * ms
-		c.config = func(config *Config) { config.Preferred = c.founders[int(config.Lane)%replicas] }
+		c.config = func(config *Config) {
+			config.Preferred, config.Thrifty = c.founders[int(config.Lane)%replicas], seed%3 == 0
+		}
 	})
 	c.random = c.sim.Rand()
 	if replicas > 1 && seed%2 == 0 {
@@ -65,8 +80,8 @@ func runChaos(t *testing.T, seed uint64) (checksum uint64) {
 		c.add(node(4))
 		c.add(node(5))
 	}
-	for range 60 {
-		c.sim.Run(time.Duration(c.random.ExpFloat64() * float64(300*ms)))
+	for _, gap := range gaps {
+		c.sim.Run(time.Duration(c.random.ExpFloat64() * float64(gap)))
 		c.check()
 		c.inject()
 	}

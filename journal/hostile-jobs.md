@@ -67,7 +67,7 @@ The longest single run of a shard, in milliseconds of processor time, with a che
 | One string of 250 MB | 189 | 91 |
 | Multiply an array of 120 MB | 67 | 70 |
 
-What remains is the allocation or copying of one large block.
+What remained was the allocation or copying of one large block: see [below](#work-that-cannot-be-cut-up).
 
 ## Storms and buffers
 
@@ -85,11 +85,68 @@ The longest route waits in two runs of `reprise audit hostile`, on 32 cores at a
 | A storm of telemetry in one step | | 212, 232 ms |
 | A huge join | | 21, 351 ms |
 
-The last two are not explained. Both copy blocks of 16 MiB or more.
+The last two had the causes in the next two sections.
 
 The prices of crossing bytes were left alone. By the benchmark's own estimate, no split job of `workloads/` or `workloads/other/` at scale
 1, 4 or 10 sends more than 4.7 MB/s from one part, and Corvane's wide job 3.8. The higher price begins at 52 MB/s. The
 [review](review.md) has legal workloads that do starve.
+
+## Work that cannot be cut up
+
+Writing to fresh pages costs 0.79 ms for each megabyte on this virtual machine, against 0.085 for pages in use. So one copy of 200 MB holds its
+shard for 170 ms, in both copies at once, since they are deterministic. It can hold the whole worker too: Go cannot interrupt a `memmove`, and the
+allocation before it starts a collection, whose pause then waits for it. Collector traces showed pauses of up to 27 ms on workers with 70 MB live.
+
+| Option | Verdict |
+|---|---|
+| More calls of `Yield` | Cannot cut an allocation, and every new builtin would have to remember it. |
+| A goroutine for each cell | A handover for every message. |
+| Move every operation that yields to another thread | An honest one of 0.3 ms would queue behind hostile ones of a second. |
+| **Move the cell when the VM is about to do 2 million fuel at once** | Chosen. Fuel is charged before the work, so this covers every builtin without its knowing. |
+
+The cell was already on a coroutine, which any goroutine may resume. It takes its scratch space along, and comes back for whatever involves the
+shard: an output, a question about memory, or the end of its slice. Brief and long errands have separate limits on threads. The simulator runs them in place.
+Copies that a program can make large go in strides of 128 KiB, for the collector's sake.
+
+`BenchmarkLongestRun`: the longest single run of a shard in milliseconds of processor time, with a checkpoint, into fresh pages (one run each):
+
+| Program | Before | After |
+|---|---|---|
+| One string of 200 MB | 166 | 0.9 |
+| Join 200 MB | 177 | 3.0 |
+| Multiply an array of 120 MB | 168 | 0.7 |
+| A dict of 1.5 million keys | 39 | 2.6 |
+| Sort 900,000 numbers | 25 | 2.0 |
+| Build and save 2 million lists; the same with a census | 29; 30 | 9; 13 |
+| Decode a million JSON lists | 33 | 12 |
+| 48 MB of telemetry in one step | 21 | 0.8 |
+| 60,000 bookings | 39 | 7 |
+| Start the largest program | up to 263, decoding alone | 5 |
+
+Looking for the rest of the kind found three more. The 39 ms for bookings was not the bookings but saving their table, which had no point at which
+to give way. A fault reached all of a cell's processes in one piece. And a program was decoded under the one lock that all of a worker's shards take to start a job.
+
+## Large blocks of records
+
+The storm of telemetry did most of its harm on journal nodes. A full epoch is just over 16 MiB, which the cache refuses, so every reader of the
+merged log derived it again. Each derivation ran five blocks ahead, outside the slots that limit derivations, and each block was copied four times on
+its way out. In the collector's trace a journal node's live heap went from 19 to 611 MB within five seconds of the storm's start, and stayed there:
+the four readers that never read kept their blocks. The collector tripled that.
+
+A derivation now waits after a block of over 256 KiB until the next is wanted. Such a block is handed on and not copied, and it is sent in pieces
+in every encoding. With the default budget and the seed that had failed, the largest node went from 2,883 MiB to 1,585, before the
+[collector's headroom](memory-limits.md#memory-over-half-an-hour) was changed. The scenario has its original limit again, and no budget.
+
+## Takeovers and lanes that are down
+
+- **Loading** held a checkpoint four times (chunks, their join, and two decodings) besides its cells, for all shards at once. It now holds it once,
+  and reserves three times its size first. Refusing what does not fit would leave the shard with one copy for ever. So such a checkpoint is loaded
+  alone, which dooms the largest jobs, and their end makes room for the next.
+- **Placement** takes a shard's size from its last checkpoint, or from a census while memory is scarce. Both were known already, so it costs nothing.
+- **Decisions** for unsettled epochs are bounded by their causes. Refusing crossings at the control lane was rejected: a worker's are one ordered
+  stream, so an old one that must settle could be stuck behind a new one. Senders wait in their own cells, and past 128 MiB only submissions are refused.
+- **Divergences** are dropped by a data lane once a later epoch is chained; it had sent them all in every report. The control lane keeps them, some 40 bytes
+  each, since a replay of those epochs needs them. Merging them into ranges was rejected: the archive has dropped the crossings in between.
 
 ## The two replaced trials
 
@@ -99,11 +156,12 @@ The prices of crossing bytes were left alone. By the benchmark's own estimate, n
 | `exploding_circuit` has 60 s | It checks the same refusal, but the old failure pointed at a real fault. Refusing took 1.4 s of a core and 280 MB, and that work went on after the window had ended. A job with short windows could pile it up on an agent. | Expansion now stops with its window. |
 
 With `telemetry_step` added, and a collector that lets heaps triple, journal nodes held 2.1 to 2.7 GB in the scenario, against its limit of
-2,048 MiB. Their budget was then some 15 GB. The scenario now gives them that limit as their budget, and they held 1,561 MiB.
+2,048 MiB. Their budget was then some 15 GB. For a time the scenario gave them that limit as their budget, which hid [the cause](#large-blocks-of-records).
 
 ## Still open
 
-- Loading a checkpoint is not held back, and placement does not know of memory. A worker that takes over several times its share at once could still die.
+- One shard's checkpoint is loaded whole, so one from a much larger worker could still kill a small one.
+- With a lane down, the control replicas still keep two markers a second. Refusing submissions has unit tests, but was not tried with a lane down.
 - Compiled programs, and crossings held in quarantine, are not counted. The fractions of the budget were fitted to one test; a part near the largest limit can briefly hold over twice that.
 - After a takeover, two large jobs that ran one after the other are replayed side by side, and the later can be terminated although both had fitted.
 - A copy that catches up through a long outage of some lane keeps that span's crossings. The bounds on buffers have unit tests, but were not tried with a lane down.

@@ -115,7 +115,7 @@ Four tests had been changed after they failed:
 |---|---|---|
 | The simulator waits for 300 ms of quiet | Yes | The checks and the deadline are the same, and each planted bug is still caught. |
 | Its results' tags start at 2²⁰ | Yes | With the old tags, each second outcome in the 22 seeds was a command's rejection, from another job or reservation. |
-| `hostile` gives nodes a budget of 2 GiB | No | It now shows that a node keeps to a budget (1,563 MiB, just over Go's soft limit). It no longer bounds what a node holds under the larger default budget of a large machine. |
+| `hostile` gives nodes a budget of 2 GiB | No | It now shows that a node keeps to a budget (1,563 MiB, just over Go's soft limit). It no longer bounds what a node holds under the larger default budget of a large machine. It has since been [restored](hostile-jobs.md#large-blocks-of-records). |
 | The capped test allows 2,048 MiB of address space, and demands a resident peak within 1,024 | After a fix | The peak of the worker that is killed was never read. It now is: 785 MiB. The old cap of 1,365 MiB also passed, 3 of 3. |
 
 Every promise has a check. These parts are checked less directly:

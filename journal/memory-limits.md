@@ -71,4 +71,4 @@ censuses included.
   one that holds the memory.
 - While live data stays above the limit, every operation takes a census and fails. The host has to free
   memory, or end the cell, before it does more.
-- A census cannot be paused. Near the default limit of 256 MiB it can cost several hundred million fuel.
+- Near the default limit of 256 MiB a census can cost several hundred million fuel. The shard's other cells [run meanwhile](hostile-jobs.md#long-operations).

@@ -94,15 +94,15 @@ writing 4,700 fault records through protobuf's reflection. The first two now run
 These are single runs, and other parts of the system changed between them. **The class is still far from 20 ms.** A traced run, at a load
 average of 80, showed the wide cell's shard busy for 96 to 275 ms at a checkpoint that costs 20 million fuel, with single slices of up to
 149 ms. The likely cause is fresh memory: every shard allocates twice its state at the same instant. The next steps are to hand the
-pieces to the uploader without joining them, and to save the processes that have mail first, so that the cell can run during its save.
+pieces to the uploader without joining them, and to save the processes that have mail first, so that the cell can run during its save. The first was [taken later](shard.md#checkpoints-without-a-burst).
 
 **Light and heavy cells.** Plain round-robin made a light cell wait one slice for each heavy one. A cell that has used up a slice now
 waits in a second queue until it has caught up. That queue, and saving, get one turn after at most two slices of light work.
 
 **Long operations.** `mix(x, rounds)` was one instruction of up to a second, and a legal workload can ask for that. Above 32,768
 rounds it now runs as a loop in the prelude, 0.1 ms at a time. Lowering the limit for every operation was rejected: it would
-refuse to sort a million numbers. So a huge sort, a huge array operation or the census of millions of objects can still hold a shard for
-a second or two. Only making each of them resumable would end that.
+refuse to sort a million numbers. So a huge sort, a huge array operation or the census of millions of objects could still hold a shard for
+a second or two. [Suspending them](hostile-jobs.md#long-operations) has since ended that.
 
 **Memory that stays over the limit** makes every use of the machine take a census. The cell already ends the job at the first
 such failure of an input or a restart, and skips the remaining `at_exit` functions. A test now holds that: ending with 2,000 processes

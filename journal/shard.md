@@ -26,5 +26,29 @@ the cut would also mean waiting for the slowest cell. Instead every cell owes th
 enters a later epoch, or between other work if it is idle. Several checkpoints can be open at once. Cells are sorted by id
 at the end, so the order of payment leaves no trace.
 
-One cell is still saved in one piece, and a fault notice reaches all of its processes in one piece, so a job with hundreds of
-thousands of processes in one part does hold up its shard at those moments. Splitting it into parts avoids that.
+## Checkpoints without a burst
+
+Every shard meets a checkpoint at the same instant. Each copy used to clone every piece and then join them, so the cluster
+allocated four times its state within a few epochs, and both copies held the result until it was uploaded.
+
+Saving all of corvane (120 MB) in one Set, into fresh pages, with the collector off. Three runs each, on a busy machine:
+
+| | Processor time (ms) | Allocated (MB) |
+|---|---|---|
+| Before, each copy | 304 to 436 | 275 |
+| The copy that uploads: pieces are never joined, and each chunk is gathered as it is sent | 210 to 265 | 139 |
+| The other copy: pieces are hashed in one reused buffer | 159 to 171 | 4 |
+
+The price is that a shard whose keeper dies during an upload skips that checkpoint. Three rules keep this rare and short. A state of up
+to 64 KiB is kept by both copies. So is any state after a checkpoint that has not reached the lane. And a move waits for the keeper's upload.
+
+Cells with mail pay for themselves, about 0.15 ms each in corvane. The idle ones were saved back to back, which on shared threads
+is a queue in front of every route. They are now spread over up to 200 ms of logical time, by which that epoch's hash is late.
+
+| Not built | Why not |
+|---|---|
+| Shards checkpoint in different epochs | A replay of the whole grid needs one epoch that all have. |
+| The other copy does not save at all | A damaged state would be uploaded without a comparison. |
+| Reusing the last checkpoint's memory | It would be held all the time, to save page faults twice a minute. |
+
+A cell still takes no input while it is saved, so one of 10 MB waits about 15 ms for itself.

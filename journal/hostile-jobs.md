@@ -95,7 +95,8 @@ The prices of crossing bytes were left alone. By the benchmark's own estimate, n
 
 Writing to fresh pages costs 0.79 ms for each megabyte on this virtual machine, against 0.085 for pages in use. So one copy of 200 MB holds its
 shard for 170 ms, in both copies at once, since they are deterministic. It can hold the whole worker too: Go cannot interrupt a `memmove`, and the
-allocation before it starts a collection, whose pause then waits for it. Collector traces showed pauses of up to 27 ms on workers with 70 MB live.
+allocation before it starts a collection, whose pause then waits for it. In a small program, stopping the world beside such a copy took 190 to 319 ms
+(five runs), and 3 to 10 ms beside the same copy in strides. That is the size of the wait beside the huge join, whose buffer grew by `append`.
 
 | Option | Verdict |
 |---|---|
@@ -144,7 +145,9 @@ in every encoding. With the default budget and the seed that had failed, the lar
   alone, which dooms the largest jobs, and their end makes room for the next.
 - **Placement** takes a shard's size from its last checkpoint, or from a census while memory is scarce. Both were known already, so it costs nothing.
 - **Decisions** for unsettled epochs are bounded by their causes. Refusing crossings at the control lane was rejected: a worker's are one ordered
-  stream, so an old one that must settle could be stuck behind a new one. Senders wait in their own cells, and past 128 MiB only submissions are refused.
+  stream, so an old one that must settle could be stuck behind a new one. Senders wait in their own cells, and after a minute and 128 MiB only submissions are refused.
+  The first version also slowed epochs then, and held senders to the grid 64 times sooner. But nothing settles while a copy catches up after a takeover
+  either, and at a large scale that would have turned one worker's death into a stall.
 - **Divergences** are dropped by a data lane once a later epoch is chained; it had sent them all in every report. The control lane keeps them, some 40 bytes
   each, since a replay of those epochs needs them. Merging them into ranges was rejected: the archive has dropped the crossings in between.
 
@@ -161,7 +164,7 @@ With `telemetry_step` added, and a collector that lets heaps triple, journal nod
 ## Still open
 
 - One shard's checkpoint is loaded whole, so one from a much larger worker could still kill a small one.
-- With a lane down, the control replicas still keep two markers a second. Refusing submissions has unit tests, but was not tried with a lane down.
+- With a lane down for hours, the replicas still keep two markers a second.
 - Compiled programs, and crossings held in quarantine, are not counted. The fractions of the budget were fitted to one test; a part near the largest limit can briefly hold over twice that.
 - After a takeover, two large jobs that ran one after the other are replayed side by side, and the later can be terminated although both had fitted.
 - A copy that catches up through a long outage of some lane keeps that span's crossings. The bounds on buffers have unit tests, but were not tried with a lane down.

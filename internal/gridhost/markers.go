@@ -17,9 +17,9 @@ const (
 	// markersBytes closes one message.
 	markersBytes = 1 << 20
 	// The host is congested when it holds congestedBytes, and they go back more than congestedEpochs.
-	// A burst of starts alone is gone again in a moment.
+	// That is a minute, so neither a burst of starts nor a copy that catches up after a takeover counts.
 	congestedBytes  = 128 << 20
-	congestedEpochs = 1000
+	congestedEpochs = 6000
 	// heldOverhead is about what an epoch or a decision takes in memory besides its body.
 	heldOverhead = 128
 )

@@ -16,6 +16,8 @@ const (
 	idleCheckpoints = 120
 	// maxUnsealed entries may be uncommitted before seals pause.
 	maxUnsealed = 64
+	// Past maxUnchained epochs without a hash, about three hours, epochs are as long as idle ones: every replica keeps something of each.
+	maxUnchained = 1 << 20
 	// A new leader waits rosterTicks to hear from every worker before it moves any.
 	rosterTicks = int(2500 * time.Millisecond / leaderTickEvery)
 	// goneTicks without word, a worker leaves the roster.
@@ -82,7 +84,7 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 func (c *controlDuties) flush() {
 	c.extendChain()
 	now, period := c.env.Uptime(), idleEpoch
-	if c.busy(now) && c.raft.Writable() && !c.congested {
+	if c.busy(now) && c.raft.Writable() && c.epoch-c.chain.epoch < maxUnchained {
 		period, c.changed = cmp.Or(c.Epoch, DefaultEpoch), true
 	}
 	if due := c.sealedAt + period; now >= due && c.raft.Pending() < maxUnsealed && c.trySeal() {

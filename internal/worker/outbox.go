@@ -10,7 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
-// Past a weight of maxUnsettled in one outbox, the cells that have more than hoardBytes there wait.
+// Past maxUnsettled bytes in one outbox, the cells that have more than hoardBytes there wait.
 // That also bounds the decisions that the grid holds for those epochs.
 const (
 	maxUnsettled = 64 << 20
@@ -48,7 +48,7 @@ func (o *outbox) hoarders(settled model.Epoch) (cells []model.CellID) {
 		if in.Epoch <= settled {
 			return 0
 		}
-		return weightOf(in)
+		return crossingWeight + len(in.Body)
 	}
 	total := 0
 	for i := range o.sent {

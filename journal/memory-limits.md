@@ -72,3 +72,16 @@ censuses included.
 - While live data stays above the limit, every operation takes a census and fails. The host has to free
   memory, or end the cell, before it does more.
 - Near the default limit of 256 MiB a census can cost several hundred million fuel. The shard's other cells [run meanwhile](hostile-jobs.md#long-operations).
+
+## Memory over half an hour
+
+Under job churn (`workloads/other/soak.json`, 30 jobs a second) workers were flat, but a journal node grew for ten minutes and then about 1% a minute.
+Heap profiles every two minutes showed no leak, and three causes:
+
+| Cause | In the profiles | Change |
+|---|---|---|
+| The grid kept ended jobs for ten minutes, up to 32 MiB | About 55 MB of jobs, 22 to 33 MB of the grid's checkpoints, and a log cache that those checkpoints filled to its 128 MiB | Up to 4 MiB. The catalog answers for the rest. Under heavy churn an ended job can be shared, or given an heir, for less time. |
+| The gateway remembered 131,072 jobs, ended ones too | 1 MB at minute 12 and 3.5 at minute 20. It would have grown for 72 minutes. | It keeps at most 8,192 ended ones. |
+| The collector let any heap triple | 1,150 MB resident for 320 live. A collection during a checkpoint or an archive upload set a new peak, which the process was slow to give back. | Headroom is four times the part of the heap that has pointers, since only that takes long to mark, and at most twice the heap. It is set after each collection, not each second. |
+
+A plain `GOGC=100` was not tried again: a worker's heap is mostly pointers, and marking it twice as often slows routes.

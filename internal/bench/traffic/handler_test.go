@@ -275,6 +275,31 @@ func checkFuelAt60Percent(t *testing.T, work, size int) {
 	}
 }
 
+// An estimate that is too low leaves a job in fewer parts than its fuel needs.
+func TestNoPartNeedsMoreFuelThanEstimated(t *testing.T) {
+	const inputs = 400
+	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Loop: 2, workload.Sweep: 4, workload.Pipeline: 2, workload.Wide: 4} {
+		for _, c := range []workload.Class{{Work: 1, MessageBytes: 8}, {Work: 1, MessageBytes: 8192}, {Work: 1, MessageBytes: 8, Telemetry: 500}} {
+			for _, layout := range []Layout{{Parts: 1, group: 2}, {Parts: 3, group: 2}} {
+				c.Shape, c.Fanout, c.Processes, c.StateBytes, c.Linked, c.ClientPerS = shape, fanout, 6, 64, c.Telemetry == 0, inputs
+				r := start(t, c, layout)
+				before := r.spent()
+				for number := range uint64(inputs) {
+					_, packed := r.input(2, r.plan.ClientSource(0), number+1)
+					r.step(packed)
+				}
+				estimate := r.plan.Layouts[0].peakCores(r.plan.Workload, r.plan.Classes[0])
+				for id, fuel := range r.spent() {
+					// Chance gives one part a little more than its share.
+					if cores := float64(fuel-before[id]) / 1e9; id.Job() == 2 && cores > 1.2*estimate {
+						t.Errorf("%+v: %v of %d parts needs %.5f cores, not %.5f", c, id, layout.Parts, cores, estimate)
+					}
+				}
+			}
+		}
+	}
+}
+
 func (r *rig) spent() map[model.CellID]int64 {
 	fuel := map[model.CellID]int64{}
 	for _, id := range r.cells.Cells() {

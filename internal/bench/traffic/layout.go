@@ -7,18 +7,19 @@ import (
 )
 
 const (
-	// A job is split when its peak needs more than wholeCores, into parts of at most
-	// partCores if it can be. A part shares its thread with other cells, so it must leave room.
+	// A job is split when its peak needs more than wholeCores, into the fewest parts of at most partCores.
+	// A part shares its thread with other cells, and on a busy machine takes longer than is estimated here.
 	wholeCores = 0.6
-	partCores  = 0.25
+	partCores  = 0.4
 	// More parts must bring the busiest down to this share of its load.
 	worthwhile = 0.95
-	// These estimate what a message costs besides its work (see BenchmarkFleet),
-	// and what it adds in a job that is split.
+	// These estimate what a message costs besides its work, and what it adds by leaving its cell.
+	// Each is the greater of time (see BenchmarkFleet) and fuel, since both limit a part.
 	messageSeconds      = 1.5e-6
-	wordSeconds         = 4e-9
-	crossingSeconds     = 0.5e-6
-	crossingByteSeconds = 3e-9 // in fuel, which also limits a part
+	byteSeconds         = 0.6e-9
+	recordSeconds       = 11e-9
+	crossingSeconds     = 1e-6
+	crossingByteSeconds = 3.3e-9
 	// processBytes estimates a process's memory besides its state.
 	processBytes = 4096
 	// A part has room for the messages of openRoutes, at messageBytes each besides the payload.
@@ -53,7 +54,10 @@ func layOut(w *workload.Workload, c *workload.Class) Layout {
 		}
 	}
 	inFlight := (c.Fanout + 1) * (c.MessageBytes + messageBytes) * openRoutes
-	waiting, size := w.PeakBacklog(c)
+	waiting, size := w.PeakBacklog(c), w.LargestInput(c)
+	if best.Parts > 1 { // the hops of all those inputs can wait too
+		size += c.Fanout * (c.MessageBytes + messageBytes)
+	}
 	// Only half of a part's memory may hold inputs that wait.
 	memory := 2*stateBytes(c)/best.Parts + inFlight + 2*waiting*(size+messageBytes)
 	best.memoryMiB = uint32(min(cell.DefaultMemoryMiB+memory>>20, cell.MaxMemoryMiB))
@@ -95,17 +99,26 @@ func share(c *workload.Class, p int) float64 {
 
 // peakCores estimates what the busiest part of the busiest job needs.
 func (l Layout) peakCores(w *workload.Workload, c *workload.Class) float64 {
-	seconds := messageSeconds + float64(c.Work)*workload.RoundSeconds + float64(c.MessageBytes/8+c.Telemetry)*wordSeconds
-	if l.Parts > 1 {
-		seconds += crossingSeconds + float64(c.MessageBytes*min(c.Fanout, 1))*crossingByteSeconds
-	}
 	shares, largest := make([]float64, l.Parts), 0.0
 	for p := range c.Processes {
 		part := p / l.group % l.Parts
 		shares[part] += share(c, p)
 		largest = max(largest, shares[part])
 	}
-	return largest * w.PeakMessagesPerS(c) * seconds
+	crossing := crossingSeconds + float64(c.MessageBytes)*crossingByteSeconds
+	each := messageSeconds + float64(c.Work)*workload.RoundSeconds + float64(c.MessageBytes)*byteSeconds + float64(c.Telemetry)*recordSeconds
+	if l.Parts > 1 && c.Fanout > 0 {
+		each += crossing
+	}
+	// An input, and its call or answer, cost only the part that takes it.
+	entry := float64(w.LargestInput(c)) * byteSeconds
+	if c.Linked || c.Shape == workload.Service {
+		entry += crossing
+	}
+	if c.Fanout == 0 || c.Shape == workload.Wide {
+		entry *= largest
+	}
+	return w.PeakMessagesPerS(c) * (largest*each + entry/float64(c.RouteMessages()))
 }
 
 // Process returns the workload's number of the process that a part spawned

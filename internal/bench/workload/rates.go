@@ -32,21 +32,29 @@ func (c *Class) RouteMessages() int {
 // holds all its devices during the largest burst.
 func (w *Workload) PeakMessagesPerS(c *Class) float64 {
 	if c.Shape == Service {
-		return w.handled(c) / float64(c.Jobs) * w.burst()
+		return w.handled(c) / float64(c.Jobs) * w.peakBurst()
 	}
-	return w.peakInputs(c) * float64(c.RouteMessages()) * w.burst()
+	return w.peakInputs(c) * float64(c.RouteMessages()) * w.peakBurst()
 }
 
 // PeakBacklog estimates the most inputs or calls that wait in one job of a class,
-// after a hold or a burst, and gives the size of the largest.
-func (w *Workload) PeakBacklog(c *Class) (inputs, bytes int) {
+// after a hold or a burst.
+func (w *Workload) PeakBacklog(c *Class) int {
 	seconds := 0.0
 	for _, e := range w.Events {
 		if e.Kind == Hold || e.Kind == Burst {
 			seconds += e.ForS
 		}
 	}
-	bytes = c.MessageBytes
+	return int(seconds * w.PeakMessagesPerS(c) / float64(c.RouteMessages()))
+}
+
+// LargestInput returns the bytes of the largest result, client message, call or answer that a job of a class takes.
+func (w *Workload) LargestInput(c *Class) int {
+	bytes := c.MessageBytes
+	if c.Linked {
+		bytes = max(bytes, w.Service().MessageBytes)
+	}
 	for _, p := range c.Pools {
 		bytes = max(bytes, p.ResultBytes)
 	}
@@ -55,7 +63,7 @@ func (w *Workload) PeakBacklog(c *Class) (inputs, bytes int) {
 			bytes = max(bytes, caller.MessageBytes)
 		}
 	}
-	return int(seconds * w.PeakMessagesPerS(c) / float64(c.RouteMessages())), bytes
+	return bytes
 }
 
 // Zipf returns the share of each of n ranks, with weight 1/rank^skew.
@@ -95,6 +103,22 @@ func (w *Workload) handled(c *Class) (rate float64) {
 	return rate
 }
 
+// peakBurst returns the highest factor at any time. Bursts that overlap multiply.
+func (w *Workload) peakBurst() float64 {
+	peak := w.burst()
+	for _, first := range w.Events {
+		factor := 1.0
+		for _, e := range w.Events {
+			if e.Kind == Burst && e.Overlaps(first.Start(), first.Start()+1) {
+				factor *= max(e.Arg, 1)
+			}
+		}
+		peak = max(peak, factor)
+	}
+	return peak
+}
+
+// burst returns the largest factor of a single burst, by which the format judges a file.
 func (w *Workload) burst() float64 {
 	factor := 1.0
 	for _, e := range w.Events {

@@ -174,7 +174,7 @@ func (r *Report) addClass(plan *traffic.Plan, class int, w *load.Waits) {
 		return WaitsReport{t.Count(), ms(t.Percentile(0.5)), ms(t.Percentile(0.99)), ms(t.Worst(0, plan.Duration())), ms(t.Longest())}
 	}
 	c := ClassReport{
-		Name: plan.ClassName(class), Parts: plan.Layouts[class].Parts,
+		Name: plan.ClassName(class), Parts: plan.Layouts[class].AllParts(),
 		First: summary(&w.First), Route: summary(&w.Route), Submit: summary(&w.Submit), OutsideScope: summary(&w.Outside),
 	}
 	var duringOutages []time.Duration

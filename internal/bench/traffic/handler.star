@@ -2,7 +2,8 @@
 
 In each part, main books devices and gathers the final report. The workload's
 processes come after it, dealt out to the parts in groups: even and odd pairs,
-or single processes.
+or single processes. A job that may fall behind with its inputs has one more
+part, which has none of them and does all the booking.
 
 A message's tag is its input's tag plus its position in the route:
 0 entry, 1 call, 2 answer, and from 3, the hops.
@@ -28,9 +29,9 @@ def role_of(shape, p):
         return SCATTER if shape == "wide" else ANSWER
     return {"loop": LOOP_HEAD, "sweep": SWEEP_HEAD, "wide": WIDE_HEAD}[shape]
 
-def locator(group, tally):
+def locator(group, n, tally):
     """Returns a function from a process to its pid, which counts the uses that leave this part."""
-    here, n = part(), parts()
+    here = part()
 
     def locate(p):
         g = p // group
@@ -56,9 +57,9 @@ def on_termination(tally, records):
     at_exit(terminated)
 
 def process(p, role, settings):
-    half, group, fanout, step, work, size, slots, records, positions, last, link, servers = settings
+    half, group, fanout, step, work, size, slots, records, positions, last, link, servers, n = settings
     state, tally = word.stream(slots, p << 32), words(len(TALLY))
-    locate = locator(group, tally) if parts() > 1 else None  # in one part, process p is pid p + 1
+    locate = locator(group, n, tally) if n > 1 else None  # in one part, process p is pid p + 1
     answers = {} if role == SWEEP_HEAD else None
     on_termination(tally, records)
     while True:
@@ -141,17 +142,16 @@ def process(p, role, settings):
 
 def main(args):
     shape, processes, group, domains = args["shape"], args["processes"], args["group"], args["domains"]
-    fanout = args["fanout"]
+    fanout, here, n = args["fanout"], part(), args["parts"]
     step = 1 if shape in ("loop", "pipeline") else fanout  # from a message to the one that follows it
     settings = (
         processes // 2, group, fanout, step, args["work"], args["message_words"], args["state_words"],
-        args["telemetry"], args["sampled_bit"] - 1, 2 + 2 * fanout, args["link"], args["service_processes"],
+        args["telemetry"], args["sampled_bit"] - 1, 2 + 2 * fanout, args["link"], args["service_processes"], n,
     )
-    here, n = part(), parts()
     one_entry = shape in ("loop", "sweep", "pipeline")
 
-    entries = []
-    for first in range(here * group, processes, n * group):
+    entries, firsts = [], range(here * group, processes if here < n else 0, n * group)
+    for first in firsts:
         for p in range(first, first + group):
             domain = "quantum" if shape == "service" else domains[p // 2 % len(domains)] if fanout and p % 2 else "compute"
             child = spawn(process, p, role_of(shape, p), settings, domain = domain)
@@ -162,24 +162,31 @@ def main(args):
 
     seconds = args["window_ms"] / 1000
 
-    def queue(device):
-        book(device, seconds, to = entries if one_entry else None, wait = False, movable = True, spread = not one_entry)
+    spread = n < parts() or not one_entry
 
-    devices = args["devices"][here::n] if not one_entry else args["devices"] if here == 0 else []
+    def queue(device):
+        book(device, seconds, to = None if spread else entries, wait = False, movable = True, spread = spread)
+
+    if n < parts() or one_entry:
+        devices = args["devices"] if here == n % parts() else []
+    else:
+        devices = args["devices"][here::n]
     for _ in range(args["reservations"]):
         for device in devices:
             queue(device)
 
     tally, total = words(len(TALLY)), words(len(TALLY))
     at_exit(lambda: logged(tally))
-    missing = len(range(here * group, processes, n * group)) * group + (n - 1 if here == 0 else 0)
-    while missing:
+    missing = len(firsts) * group + (parts() - 1 if here == 0 else 0)
+    while missing or here == n:
         m = recv()
         if m.kind == "window":
             queue(m.value.device)
         elif m.kind == "message":
             total += m.value
             missing -= 1
+        elif m.kind == "finish" and here == n:
+            break
     total += logged(tally)
     if here:
         send(pid(0, 0), total)

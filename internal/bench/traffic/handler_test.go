@@ -163,6 +163,7 @@ func start(t testing.TB, c workload.Class, layout Layout) *rig {
 	plan := NewPlan(&workload.Workload{Seed: 9, Providers: 1, Classes: []*workload.Class{&c, service}}, "test")
 	plan.Layouts[0].Parts, plan.Layouts[1].Parts = layout.Parts, layout.Parts
 	plan.Layouts[0].group = min(plan.Layouts[0].group, layout.group)
+	plan.Layouts[0].booker = layout.booker
 	r := newRig(t, plan)
 	r.submit(1, 0)
 	r.submit(0, 0)
@@ -175,9 +176,9 @@ func start(t testing.TB, c workload.Class, layout Layout) *rig {
 
 func TestHandlerAgreesWithTheOracle(t *testing.T) {
 	for shape, fanout := range map[workload.Shape]int{workload.Stream: 0, workload.Loop: 3, workload.Sweep: 7, workload.Pipeline: 4, workload.Wide: 3} {
-		for _, layout := range []Layout{{Parts: 1, group: 2}, {Parts: 3, group: 2}, {Parts: 4, group: 1}} {
+		for _, layout := range []Layout{{Parts: 1, group: 2}, {Parts: 3, group: 2}, {Parts: 4, group: 1}, {Parts: 1, group: 2, booker: true}, {Parts: 2, group: 2, booker: true}} {
 			for _, linked := range []bool{false, true} {
-				t.Run(fmt.Sprintf("%s/parts=%d/linked=%v", shape, layout.Parts, linked), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s/parts=%d/booker=%v/linked=%v", shape, layout.Parts, layout.booker, linked), func(t *testing.T) {
 					agree(t, start(t, workload.Class{
 						Shape: shape, Processes: 10, Fanout: fanout, Linked: linked, Work: 3, MessageBytes: 16, StateBytes: 32, Telemetry: 2,
 					}, layout))
@@ -233,7 +234,7 @@ func TestHeavyJobsAreSplit(t *testing.T) {
 	for scale, want := range map[float64]bool{1: false, 10: true} {
 		w := loadWorkload(t, "corvane", scale)
 		for class, layout := range NewPlan(w, "test").Layouts {
-			if split := want && w.Classes[class].Shape == workload.Wide; split != (layout.Parts > 1) {
+			if split := want && w.Classes[class].Shape == workload.Wide; split != (layout.AllParts() > 1) {
 				t.Errorf("at scale %g, %s has %d parts", scale, w.ClassName(class), layout.Parts)
 			}
 		}

@@ -76,6 +76,9 @@ func newQueues(t *testing.T, w *workload.Workload) *queues {
 	}
 	q := &queues{random: rand.New(rand.NewPCG(w.Seed, 0)), numbers: map[string]int{}}
 	plan := NewPlan(w, "test")
+	for class := range plan.Layouts {
+		plan.Layouts[class].Parts = 1
+	}
 	providers := make([]int, len(plan.Devices))
 	for number := range plan.Devices { // one agent fronts them all
 		providers[number], plan.Devices[number].Provider = plan.Devices[number].Provider, 0

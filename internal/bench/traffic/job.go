@@ -23,12 +23,14 @@ const (
 
 // ResultKey returns the key that takes a device's result to its entry process.
 func (p *Plan) ResultKey(in Input) uint64 {
-	return uint64(oracle.EntryProcess(p.Classes[in.Class], in.Sum) / p.Layouts[in.Class].group)
+	part, key := p.ClientKey(in)
+	return key*uint64(p.Layouts[in.Class].AllParts()) + uint64(part)
 }
 
 // ClientKey returns the part and key that take a client's message to its entry process.
 func (p *Plan) ClientKey(in Input) (part uint32, key uint64) {
-	entry, parts := p.ResultKey(in), uint64(p.Layouts[in.Class].Parts)
+	layout := &p.Layouts[in.Class]
+	entry, parts := uint64(oracle.EntryProcess(p.Classes[in.Class], in.Sum)/layout.group), uint64(layout.Parts)
 	return uint32(entry % parts), entry / parts
 }
 
@@ -56,7 +58,7 @@ func (p *Plan) Submission(class, slot int) (*reprisev1.SubmitRequest, error) {
 	c, layout := p.Classes[class], p.Layouts[class]
 	spec := &reprisev1.JobSpec{
 		Name: fmt.Sprintf("%s-%d", p.ClassName(class), slot), Group: fmt.Sprintf("%s-%d", p.Run, class),
-		Parts: uint32(layout.Parts), OnFault: policies[c.OnFault], Millicores: 1000, MemoryMib: layout.memoryMiB,
+		Parts: uint32(layout.AllParts()), OnFault: policies[c.OnFault], Millicores: 1000, MemoryMib: layout.memoryMiB,
 	}
 	domains, devices, link, servers := []string{}, []string{}, "", 0
 	for _, pool := range c.Pools {
@@ -73,7 +75,7 @@ func (p *Plan) Submission(class, slot int) (*reprisev1.SubmitRequest, error) {
 		spec.Links = []string{link}
 	}
 	args, err := json.Marshal(map[string]any{
-		"shape": c.Shape, "processes": c.Processes, "group": layout.group, "fanout": c.Fanout, "work": c.Work,
+		"shape": c.Shape, "processes": c.Processes, "parts": layout.Parts, "group": layout.group, "fanout": c.Fanout, "work": c.Work,
 		"message_words": c.MessageBytes / 8, "state_words": c.StateBytes / 8, "telemetry": c.Telemetry,
 		"sampled_bit": p.SampledBit(), "link": link, "service_processes": servers,
 		"domains": domains, "devices": devices, "window_ms": c.WindowMS, "reservations": c.Reservations,

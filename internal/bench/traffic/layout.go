@@ -30,10 +30,22 @@ const (
 
 // Layout is how the jobs of a class are split, as their researcher would declare it.
 type Layout struct {
+	// Parts is how many hold the workload's processes.
 	Parts int
+	// booker adds a part that only books. A part takes its inputs in order, so
+	// one that is behind with them is late to learn that its windows have ended.
+	booker bool
 	// group is how many consecutive processes share a part.
 	group     int
 	memoryMiB uint32
+}
+
+// AllParts returns the number of parts that a job declares.
+func (l Layout) AllParts() int {
+	if l.booker {
+		return l.Parts + 1
+	}
+	return l.Parts
 }
 
 func layOut(w *workload.Workload, c *workload.Class) Layout {
@@ -53,6 +65,7 @@ func layOut(w *workload.Workload, c *workload.Class) Layout {
 			}
 		}
 	}
+	best.booker = best.Parts < model.MaxParts && best.mayRunDry(w, c)
 	inFlight := (c.Fanout + 1) * (c.MessageBytes + messageBytes) * openRoutes
 	waiting, size := w.PeakBacklog(c), w.LargestInput(c)
 	if best.Parts > 1 { // the hops of all those inputs can wait too
@@ -62,6 +75,20 @@ func layOut(w *workload.Workload, c *workload.Class) Layout {
 	memory := 2*stateBytes(c)/best.Parts + inFlight + 2*waiting*(size+messageBytes)
 	best.memoryMiB = uint32(min(cell.DefaultMemoryMiB+memory>>20, cell.MaxMemoryMiB))
 	return best
+}
+
+// mayRunDry reports whether a job can fall so far behind that its devices' queues are at risk.
+func (l Layout) mayRunDry(w *workload.Workload, c *workload.Class) bool {
+	if len(c.Pools) == 0 {
+		return false
+	}
+	cores, queue := l.peakCores(w, c), c.ShortestQueueS()
+	piledUp := w.HeldS()
+	if cores > wholeCores {
+		piledUp = w.DurationS
+	}
+	ownShare := float64(c.Reservations*c.WindowMS) / 1000 / queue
+	return piledUp*cores*ownShare > queue/4
 }
 
 func stateBytes(c *workload.Class) int { return c.Processes * (c.StateBytes + processBytes) }

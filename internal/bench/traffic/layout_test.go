@@ -17,8 +17,8 @@ func TestLayoutsOfOtherWorkloads(t *testing.T) {
 		first[name] = NewPlan(loadWorkload(t, "other/"+name, 1), "test").Layouts[0]
 	}
 	for name, fits := range map[string]func(Layout) bool{
-		"fat-fanout":   func(l Layout) bool { return l.memoryMiB > 600/2 },   // one route's messages
-		"backlog":      func(l Layout) bool { return l.memoryMiB > 2*13*30 }, // the held results, in half of it
+		"fat-fanout":   func(l Layout) bool { return l.memoryMiB > 600/2 },               // one route's messages
+		"backlog":      func(l Layout) bool { return l.memoryMiB > 2*13*30 && l.booker }, // the held results, in half of it
 		"one-huge-job": func(l Layout) bool { return l.Parts > 1 },
 	} {
 		if !fits(first[name]) {

@@ -1,6 +1,9 @@
 package workload
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // InputsPerS returns the offered rate of results and client messages, outside bursts.
 func (w *Workload) InputsPerS() (rate float64) {
@@ -40,14 +43,27 @@ func (w *Workload) PeakMessagesPerS(c *Class) float64 {
 // PeakBacklog estimates the most inputs or calls that wait in one job of a class,
 // after a hold or a burst.
 func (w *Workload) PeakBacklog(c *Class) int {
-	seconds := 0.0
+	seconds := w.HeldS()
 	for _, e := range w.Events {
-		if e.Kind == Hold || e.Kind == Burst {
+		if e.Kind == Burst {
 			seconds += e.ForS
 		}
 	}
 	return int(seconds * w.PeakMessagesPerS(c) / float64(c.RouteMessages()))
 }
+
+// HeldS returns the length of all holds together.
+func (w *Workload) HeldS() (seconds float64) {
+	for _, e := range w.Events {
+		if e.Kind == Hold {
+			seconds += e.ForS
+		}
+	}
+	return seconds
+}
+
+// ShortestQueueS returns the least time that is booked on any device of a class that has some.
+func (c *Class) ShortestQueueS() float64 { return slices.Min(c.queuesS()) }
 
 // LargestInput returns the bytes of the largest result, client message, call or answer that a job of a class takes.
 func (w *Workload) LargestInput(c *Class) int {

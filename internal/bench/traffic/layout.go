@@ -8,9 +8,9 @@ import (
 
 const (
 	// A job is split when its peak needs more than wholeCores, into the fewest parts of at most partCores.
-	// A part shares its thread with other cells, and on a busy machine takes longer than is estimated here.
+	// A part shares its thread with other cells, and on a slow or busy machine takes up to four times the estimate.
 	wholeCores = 0.6
-	partCores  = 0.4
+	partCores  = 0.12
 	// More parts must bring the busiest down to this share of its load.
 	worthwhile = 0.95
 	// These estimate what a message costs besides its work, and what it adds by leaving its cell.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -109,14 +110,17 @@ func loadWorkload(t testing.TB, name string, scale float64) *workload.Workload {
 	return w
 }
 
-// BenchmarkFleet measures what a message costs besides its mix rounds, among all the
-// processes of a public workload. One round is a logical second, with the grid's share.
+// BenchmarkFleet measures what a message costs among all the processes of a public workload,
+// with one mix round, or as "whole", with all of them. One round is a logical second, with the grid's share.
 func BenchmarkFleet(b *testing.B) {
-	for _, name := range []string{"corvane", "stream"} {
+	for _, name := range []string{"corvane", "stream", "corvane-whole"} {
 		b.Run(name, func(b *testing.B) {
-			w := loadWorkload(b, name, 1)
+			file, whole := strings.CutSuffix(name, "-whole")
+			w := loadWorkload(b, file, 1)
 			for _, c := range w.Classes {
-				c.Work = 1
+				if !whole {
+					c.Work = 1
+				}
 			}
 			f := newFleet(b, w)
 			var busy time.Duration

@@ -37,6 +37,12 @@
 // The VM frees the arrays and structs that it can prove dead (see reuse.go). A
 // host takes part through HostFunc.Borrows, Call.Pack and ResumeWithStruct.
 //
+// # Speed
+//
+// The inner loop runs a second form of the bytecode (see quicken.go), which is
+// never saved. RunToMix, Overlap and Warm let a host use the processor better,
+// and change no result.
+//
 // # Errors
 //
 // Inside the package a program's error unwinds to the exported entry point as

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 
 func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	shape := o.Shape
-	shape.Providers = []string{simulated}
+	shape.Providers, shape.Lanes = []string{simulated}, cmp.Or(shape.Lanes, 2)
 	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,13 +51,21 @@ type cluster struct {
 	replayers []io.ReadWriteCloser
 }
 
+// lanesFor sizes a local cluster as an operator would, by docs/operations.md. On one machine, more than a few lanes only add commits.
+func lanesFor(w *workload.Workload) int {
+	const messagesPerLane, handlerCoresPerLane, mostLanes = 400_000, 2, 4
+	return min(1+int(max(w.MessagesPerS()/messagesPerLane, w.HandlerCores()/handlerCoresPerLane)), mostLanes)
+}
+
 // openCluster starts a cluster in dir, or if the options give one, connects to that.
 func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err error) {
 	c = &cluster{owned: o.Cluster == "", nextAgent: firstAgent + rand.IntN(firstAgent)}
 	if !c.owned {
 		c.Cluster, err = local.Open(o.Cluster)
 	} else {
-		c.Cluster, err = local.Create(dir, o.Shape)
+		shape := o.Shape
+		shape.Lanes = cmp.Or(shape.Lanes, lanesFor(o.Workload))
+		c.Cluster, err = local.Create(dir, shape)
 	}
 	if err != nil {
 		return nil, err

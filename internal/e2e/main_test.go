@@ -56,7 +56,7 @@ func newUser(t *testing.T) user {
 func newOperator(t *testing.T) user {
 	u := newUser(t)
 	t.Cleanup(func() { u.ok("down") })
-	u.ok("up", "--detach")
+	u.ok("up", "--detach", "--lanes", "2")
 	return u
 }
 

@@ -103,6 +103,6 @@ func TestAReplicaThatWaitsForItsPeersSaysWhy(t *testing.T) {
 	}
 	u.fails("stopped waiting", "cluster", "wait", "--timeout", "2s")
 
-	u.ok("up", "--detach")
+	u.ok("up", "--detach", "--lanes", "2")
 	u.change("wait")
 }

@@ -79,7 +79,7 @@ func TestLanesAndWorkersChangeUnderLoad(t *testing.T) {
 
 	u.contains(u.change("add-agent", "gamma"), "agent-3 speaks for gamma")
 	u.write(".reprise/"+config.FileName, u.read(".reprise/"+config.FileName)+"\n[[agent]]\nname = 'agent-3'\nquantum = 1\n")
-	u.ok("up", "--detach")
+	u.ok("up", "--detach", "--lanes", "2")
 	u.contains(u.ok("devices"), "gamma/q0")
 	u.change("remove", "agent-3")
 
@@ -147,7 +147,7 @@ func TestEveryJournalNodeIsReplacedUnderLoad(t *testing.T) {
 	for _, name := range []string{"journal-5", "worker-1", "agent-1"} {
 		u.must(os.RemoveAll(u.cluster().DataDir(config.ID(name))))
 	}
-	u.ok("up", "--detach")
+	u.ok("up", "--detach", "--lanes", "2")
 	u.change("wait")
 	l.runJob(shot)
 	u.ok("replay")

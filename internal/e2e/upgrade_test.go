@@ -52,6 +52,6 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		u.must(u.cluster().Kill(config.ID(name)))
 		u.fails("but this release knows only up to", "node", name, "--cluster", u.cluster().Path())
 	}
-	upgraded.ok("up", "--detach")
+	upgraded.ok("up", "--detach", "--lanes", "2")
 	upgraded.change("wait")
 }

@@ -16,6 +16,8 @@ const (
 	outputsBytes = 1 << 20
 	// standbyWithin is how long the outputs of standbys wait for company.
 	standbyWithin = 5 * time.Millisecond
+	// busyWithin is how long the others do, while they follow each other more closely than that.
+	busyWithin = time.Millisecond
 )
 
 // relay passes cells' commands and replies to the agents and gateways that
@@ -23,6 +25,8 @@ const (
 type relay struct {
 	listeners map[uint64][]listener
 	outgoing  []outgoing
+	// hurriedAt is when the outputs of a first copy last came.
+	hurriedAt time.Duration
 }
 
 type listener struct {
@@ -77,12 +81,17 @@ func (r *relay) forward(outputs *meshpb.Outputs) {
 }
 
 func (r *relay) flush(env actor.Env) {
+	now := env.Uptime()
+	busy := now < r.hurriedAt+busyWithin
 	for _, o := range r.outgoing {
+		within := standbyWithin
 		if o.hurried {
-			env.Send(o.to, o.msg)
-		} else {
-			env.SendWithin(standbyWithin, o.to, o.msg)
+			if within = 0; busy {
+				within = busyWithin
+			}
+			r.hurriedAt = now
 		}
+		env.SendWithin(within, o.to, o.msg)
 	}
 	clear(r.outgoing)
 	r.outgoing = r.outgoing[:0]

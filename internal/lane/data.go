@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -152,7 +153,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	d.placement.Hello(from.Node, m.Leaving, running)
 	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 
-	followers := d.healthyFollowers()
+	followers, frugal := d.healthyFollowers(), onOneHost(d.Topology)
 	reply := &meshpb.Assignments{Term: d.term}
 	for shard, workers := range d.placement.Workers {
 		at := slices.Index(workers, from.Node)
@@ -160,9 +161,15 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 			continue
 		}
 		// The copies are fed by different replicas, so that one slow or dead node delays only one.
+		// The first has the replica that learns of commits soonest.
 		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
-		a.Standby = at > 0 && d.keepsUp(shard, workers[0], from.Node)
-		if at > 0 && len(followers) > 0 {
+		a.Standby = at > 0 && frugal && d.keepsUp(shard, workers[0], from.Node)
+		switch {
+		case d.raft.CommitsEarly():
+			if at < len(followers) {
+				a.Replica = uint32(followers[at])
+			}
+		case at > 0 && len(followers) > 0:
 			a.Replica = uint32(followers[(from.Node.Number()+at)%len(followers)])
 		}
 		if disputed := d.verifier.shards[shard].Disputed; disputed != nil && follower.IsCell(disputed.Cell) {
@@ -171,6 +178,16 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		reply.Shards = append(reply.Shards, a)
 	}
 	d.env.Send(from, reply)
+}
+
+// onOneHost reports whether all journal nodes share a machine. A delay there tends to hit both copies,
+// and they compete for its cores, so racing them costs more than it gains.
+func onOneHost(topology *journalpb.Topology) bool {
+	host := func(node *journalpb.JournalNode) string {
+		host, _, _ := net.SplitHostPort(node.MeshAddress)
+		return host
+	}
+	return !slices.ContainsFunc(topology.Nodes, func(node *journalpb.JournalNode) bool { return host(node) != host(topology.Nodes[0]) })
 }
 
 // keepsUp reports whether one worker's copy of a shard is about as far as another's.
@@ -182,7 +199,7 @@ func (d *dataDuties) keepsUp(shard int, node, other model.NodeID) bool {
 
 func (l *leader) healthyFollowers() (nodes []model.NodeID) {
 	for _, peer := range l.raft.Peers() {
-		if peer.Healthy && peer.Node != l.env.Self().Node {
+		if peer.Healthy && peer.Voter && peer.Node != l.env.Self().Node {
 			nodes = append(nodes, peer.Node)
 		}
 	}

@@ -81,7 +81,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	l.ledger = l.loadLedger()
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
-		Thrifty: cfg.ID != model.ControlLane, Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved,
+		Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved,
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()

@@ -20,6 +20,8 @@ const (
 	// Offers to one lane are a gap apart, so that inputs share packets. A cluster with more lanes has
 	// more producers, and each leader hears from them all, so the gap grows with the lanes.
 	offerGapPerLane = 250 * time.Microsecond
+	// agentGap is the least for an agent, whose results come at any time. A worker's come in the batches of its feed.
+	agentGap = 1900 * time.Microsecond
 	// unhurriedGap is for inputs that no route waits for, which include all that wait for a seal anyway.
 	unhurriedGap = 5 * time.Millisecond
 
@@ -172,6 +174,9 @@ func (p *Producer) due(lane model.LaneID, s *stream) bool {
 		return false
 	}
 	gap := time.Duration(len(p.routes)-1) * offerGapPerLane
+	if p.env.Self().Node.Role() == model.Agent {
+		gap = max(gap, agentGap)
+	}
 	if lane == model.ControlLane || !s.hurried {
 		gap = max(gap, unhurriedGap)
 	}

@@ -69,7 +69,7 @@ func runFaults(t *testing.T, seed uint64, gaps []time.Duration) (checksum uint64
 	c.cluster = newCluster(t, seed, replicas, 2, func(c *cluster) {
 		c.pace = 20 * ms
 		c.config = func(config *Config) {
-			config.Preferred, config.Thrifty = c.founders[int(config.Lane)%replicas], seed%3 == 0
+			config.Preferred = c.founders[int(config.Lane)%replicas]
 		}
 	})
 	c.random = c.sim.Rand()

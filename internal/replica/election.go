@@ -56,6 +56,7 @@ type election struct {
 	askedAt       time.Duration // when it last asked for pre-votes
 	stalledUntil  time.Duration // silence proves nothing until then
 	deliberate    uint64        // the latest term that began by a handover or takeover
+	deposer       *position     // the log of a candidate that has just ended the term
 	recent        backoff
 	lateness      peak // of its own timers and its leaders' heartbeats
 }
@@ -158,9 +159,8 @@ func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
 	}
 	deposed := m.GetType() == raftpb.MsgVote && m.GetTerm() > g.term && g.role != raft.StateLeader
 	g.step(m)
-	// The old leader is gone, and this candidate is behind: waiting for it to fail would only waste time.
-	if deposed && g.leader == 0 && (position{m.GetLogTerm(), m.GetIndex()}).before(g.last) {
-		g.vote.at = g.now + g.vote.stagger/4
+	if deposed {
+		g.vote.deposer = &position{m.GetLogTerm(), m.GetIndex()}
 	}
 }
 
@@ -195,6 +195,12 @@ func (g *Group) canCampaign() bool {
 }
 
 func (g *Group) checkElection() {
+	// The old leader is gone, and the candidate is behind: waiting for it to fail would only waste time.
+	// Only now does last include the entries that came along with its request.
+	if rival := g.vote.deposer; rival != nil && g.leader == 0 && rival.before(g.last) {
+		g.vote.at = g.now + g.vote.stagger/4
+	}
+	g.vote.deposer = nil
 	if g.now < g.vote.invitedUntil && g.canCampaign() {
 		g.campaignAtOnce()
 	}

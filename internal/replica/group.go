@@ -46,8 +46,6 @@ type Config struct {
 	// Begun says that the lane is known to hold entries. Its founders may have left it and dropped
 	// their logs, so their being empty is then no reason to begin it again.
 	Begun bool
-	// Thrifty lets the followers that a commit does not need, and news of commits, trail by a few milliseconds.
-	Thrifty bool
 	// AcceptLoss is the operator's override. It lets a bare majority of replicas go on
 	// from the best log among them, even though that may lack committed entries.
 	AcceptLoss bool
@@ -93,6 +91,7 @@ type Group struct {
 	applied   uint64   // as Raft counts it
 	delivered uint64   // as the machine does, which may start further on
 	committed position // durable here and known to be committed
+	held      position // the last entry that a leader has said to be on its disk
 	members   *journalpb.Members
 	wanted    []model.NodeID
 
@@ -191,6 +190,7 @@ func (g *Group) Flush() {
 	if g.delivered < g.applied {
 		g.restore(g.config.Log.Snapshot(g.config.Lane))
 	}
+	g.commitHeld()
 	g.drain()
 	g.checkGuard()
 	g.checkDamage()
@@ -256,7 +256,7 @@ func (g *Group) observe() {
 	g.role, g.leader, g.term = role, leader, term
 	g.lead = leadership{since: g.now}
 	g.speed.slow = false
-	g.reads.askAt = 0
+	g.reads.askAgain()
 	g.store.forget()
 	if role != raft.StateLeader {
 		g.restartElectionTimer()

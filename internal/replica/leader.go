@@ -36,6 +36,7 @@ type leadership struct {
 	proposals         int    // since countedFrom
 	beatCommit        uint64 // the commit index at the last heartbeat
 	changeIndex       uint64 // of its latest change of members
+	toldHeld          uint64 // the last entry that followers may commit by themselves
 
 	// leavers are removed, but still needed after a power cut.
 	leavers []model.NodeID

@@ -39,9 +39,6 @@ type peer struct {
 	followedAt time.Duration // when it last sent anything through Raft
 	unfitAt    time.Duration // when it last seemed a poor leader
 	snapshotAt time.Duration
-	// match is the last index that it has confirmed in this term, and prompt says that its entries do not wait.
-	match  uint64
-	prompt bool
 
 	// confirmed is the last index that this replica has confirmed to it.
 	confirmed uint64
@@ -91,6 +88,9 @@ func (g *Group) describe(m *meshpb.ReplicaMessage) {
 }
 
 func (g *Group) sendRaft(m *raftpb.Message) {
+	if answersOwnCommit(m) {
+		return
+	}
 	if m.GetTo() > math.MaxUint32 {
 		return // to forgetProgress's stand-in
 	}
@@ -100,6 +100,11 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		if p.justRestarted {
 			return // its commit index assumes the log of the previous run
 		}
+	case raftpb.MsgReadIndexResp:
+		if g.role != raft.StateLeader || m.GetTerm() != g.term {
+			return // what this replica let its followers commit is forgotten
+		}
+		m.Index = new(g.readIndex(m.GetIndex()))
 	case raftpb.MsgSnap:
 		p.snapshotAt = g.now
 	case raftpb.MsgPreVoteResp:
@@ -135,6 +140,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	}
 	if m.GetToRun() == g.run {
 		p.roundTrip = max(g.now-time.Duration(m.GetEcho()), 0)
+		g.noteHeld(p, m)
 	} else if !suitsAnyRun(m) {
 		if m.GetBody() != nil {
 			g.send(p, new(meshpb.ReplicaMessage))
@@ -184,9 +190,6 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		}
 	case raftpb.MsgAppResp:
 		if m.GetTerm() != g.term || m.GetIndex() <= g.last.index {
-			if m.GetTerm() == g.term && !m.GetReject() {
-				p.match = m.GetIndex()
-			}
 			g.step(m)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:

@@ -35,6 +35,14 @@ func (g *Group) ReadIndex(token uint64) {
 	g.wakeBy(g.now) // in case the machine asks late in a Flush
 }
 
+// askAgain is for a new leader, whose log may never reach an index that the old one gave.
+func (r *reads) askAgain() {
+	r.askAt = 0
+	for i := range r.waiting {
+		r.waiting[i].index, r.waiting[i].round = 0, r.round+1
+	}
+}
+
 func (g *Group) askReads() {
 	r := &g.reads
 	r.waiting = slices.DeleteFunc(r.waiting, func(w read) bool { return w.expires < g.now })
@@ -56,7 +64,7 @@ func (g *Group) confirmReads(state raft.ReadState) {
 	round := binary.LittleEndian.Uint64(state.RequestCtx[8:])
 	for i, w := range g.reads.waiting {
 		if w.index == 0 && w.round <= round {
-			g.reads.waiting[i].index = state.Index
+			g.reads.waiting[i].index = g.readIndex(state.Index)
 		}
 	}
 }

@@ -107,6 +107,9 @@ func (g *Group) written(w *wal.Write) {
 	copy(g.writes.recent[1:], g.writes.recent[:])
 	g.writes.recent[0] = g.now - done.since
 	g.respond(done.responses)
+	if n := len(w.Entries); n > 0 && w.Entries[n-1].Term == g.term {
+		g.tellHeld(w.Entries[n-1].Index)
+	}
 	if s := w.Snapshot; s != nil {
 		g.store.first = max(g.store.first, s.Index+1)
 		if s.Index > g.applied {

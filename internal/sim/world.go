@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -98,7 +99,9 @@ func (w *world) start() {
 	}
 	for i := range nodes {
 		id := model.NodeOf(model.Journal, i+1)
-		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: id.String()}
+		// Second copies stand by only where the journal nodes share a host.
+		host := [...]string{"localhost", id.String()}[w.seed%2]
+		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: fmt.Sprint(host, ":", i)}
 	}
 	w.topology = lane.FirstTopology(nodes, pick(w.rand, 1, 2, 2, 3), w.replicas)
 	w.journal = newJournal(w)

@@ -119,6 +119,14 @@ func (w *Workload) handled(c *Class) (rate float64) {
 	return rate
 }
 
+// HandlerCores returns the cores that one copy of all the handlers' mixing takes.
+func (w *Workload) HandlerCores() (cores float64) {
+	for _, c := range w.Classes {
+		cores += w.handled(c) * float64(c.Work) * RoundSeconds
+	}
+	return cores
+}
+
 // peakBurst returns the highest factor at any time. Bursts that overlap multiply.
 func (w *Workload) peakBurst() float64 {
 	peak := w.burst()

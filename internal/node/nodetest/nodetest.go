@@ -3,6 +3,7 @@
 package nodetest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -32,6 +33,7 @@ type Cluster struct {
 // New founds a cluster and starts nothing, so its settings can still be changed.
 func New(t testing.TB, shape local.Shape) *Cluster {
 	t.Helper()
+	shape.Lanes = cmp.Or(shape.Lanes, 2) // so that crossings pass between lanes
 	created, err := local.Create(t.TempDir(), shape)
 	if err != nil {
 		t.Fatal(err)

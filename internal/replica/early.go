@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// With three voters, an entry of the leader's term is committed once the leader and any one follower
+// have it on disk. So the leader tells its followers what it has, and each works out the commit
+// for itself, a round trip before it could be told.
+
+// repeatsWithin is how long a message that tells its receiver nothing new may wait for company.
+const repeatsWithin = 4 * time.Millisecond
+
+// ownCommit marks the heartbeat with which a follower gives Raft that news, so that no answer is sent.
+var ownCommit = []byte("own")
+
+// CommitsEarly reports whether this replica leads, and its followers learn of commits before it does.
+func (g *Group) CommitsEarly() bool {
+	return g.Leading() && majority(g.members) == 2 && isVoter(g.members, g.self)
+}
+
+// tellHeld is called when an entry of the present term has become durable here.
+func (g *Group) tellHeld(index uint64) {
+	if !g.CommitsEarly() {
+		return
+	}
+	g.lead.toldHeld = index
+	for _, p := range g.peers {
+		if isVoter(g.members, p.node) {
+			g.send(p, &meshpb.ReplicaMessage{Held: index})
+		}
+	}
+}
+
+func (g *Group) noteHeld(p *peer, m *meshpb.ReplicaMessage) {
+	if at := (position{m.GetTerm(), m.GetHeld()}); at.index != 0 && g.held.before(at) && at.term == g.term && p.node == g.leader {
+		g.held = at
+	}
+}
+
+// commitHeld advances a follower's commit index over what both it and its leader have on disk.
+func (g *Group) commitHeld() {
+	if g.role != raft.StateFollower || g.leader == 0 || g.held.term != g.term || g.held.index <= g.commit || !g.guard.proven || g.lostSuffix() {
+		return
+	}
+	if both := g.durable(min(g.held.index, g.config.Log.Last(g.config.Lane))); both.term == g.term && both.index > g.commit {
+		g.step(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(g.leader)), To: new(uint64(g.self)),
+			Term: new(g.term), Commit: new(both.index), Context: ownCommit,
+		})
+	}
+}
+
+// readIndex raises the index that a leader gives a read over all that a follower may have applied.
+func (g *Group) readIndex(committed uint64) uint64 {
+	if g.role != raft.StateLeader {
+		return committed
+	}
+	return max(committed, g.lead.toldHeld)
+}
+
+func answersOwnCommit(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgHeartbeatResp && bytes.Equal(m.GetContext(), ownCommit)
+}
+
+// slack returns how long a message may wait for company.
+func (g *Group) slack(p *peer, m *raftpb.Message) time.Duration {
+	repeats := false
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		repeats = len(m.GetEntries()) == 0 && g.CommitsEarly()
+	case raftpb.MsgAppResp:
+		repeats, p.confirmed = !m.GetReject() && m.GetIndex() == p.confirmed, m.GetIndex()
+	default:
+	}
+	if repeats {
+		return repeatsWithin
+	}
+	return 0
+}

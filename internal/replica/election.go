@@ -57,6 +57,7 @@ type election struct {
 	stalledUntil  time.Duration // silence proves nothing until then
 	deliberate    uint64        // the latest term that began by a handover or takeover
 	deposer       *position     // the log of a candidate that has just ended the term
+	nearMissAt    time.Duration
 	recent        backoff
 	lateness      peak // of its own timers and its leaders' heartbeats
 }
@@ -91,7 +92,9 @@ func (g *Group) noteLateness(late time.Duration) {
 // the grace of a starved machine would shrink back until elections began again.
 func (g *Group) noteNearMiss(late time.Duration) {
 	g.vote.lateness.note(g.now, latenessMemory, late)
-	if late > max(g.grace()/3, baseGrace*2/3) {
+	// One stall makes both a timer and a heartbeat late, and counts once.
+	if late > max(g.grace()/3, baseGrace*2/3) && g.now-late >= g.vote.nearMissAt {
+		g.vote.nearMissAt = g.now
 		g.vote.recent.note(g.now, electionMemory)
 	}
 }

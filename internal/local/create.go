@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/config"
@@ -53,6 +54,25 @@ func Create(dir string, shape Shape) (*Cluster, error) {
 	return Open(dir)
 }
 
+// claims keeps the sockets of claim open until the process ends.
+var claims sync.Map
+
+// claim reports whether a TCP address is free. It holds the same UDP address, so that
+// another cluster being founded on this machine passes it over before a node listens there.
+func claim(address string) bool {
+	held, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		held.Close()
+		return false
+	}
+	claims.Store(address, held)
+	return listener.Close() == nil
+}
+
 // FreeAddresses returns loopback addresses that nothing listens on. They lie
 // below the ports that outgoing connections take, so they are still free after a restart.
 func FreeAddresses(n int) ([]string, error) {
@@ -60,8 +80,7 @@ func FreeAddresses(n int) ([]string, error) {
 	var addresses []string
 	for range n + tries {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(ports))
-		if listener, err := net.Listen("tcp", address); err == nil {
-			defer listener.Close()
+		if claim(address) {
 			addresses = append(addresses, address)
 		}
 		if len(addresses) >= n {

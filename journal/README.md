@@ -75,6 +75,7 @@ from, and *early trials* are the measurements behind it.
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [lanes-and-epochs](lanes-and-epochs.md) | One data lane against many, and the epoch length |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
+| [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [interpreter-and-overlap](interpreter-and-overlap.md) | A faster inner loop, overlapping the mixes of several cells, and new prices of fuel |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |

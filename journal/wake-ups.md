@@ -42,6 +42,8 @@ all 32 for its collector. The collector has a floor on its headroom.
 | 2 and 4 threads | 11.8–12.2 | 4.9–5.0 | 12.6–15.1 ms | 33–48 ms |
 | 2 and 4 threads, one lane, one entry | 9.7–10.9 | 3.8–4.0 | 12.6–15.2 ms | 27–35 ms |
 
+[commit-path](commit-path.md) continues this, and overturns two of its conclusions.
+
 ## What we got wrong
 
 We expected the hand-offs to give back a third of the journal's CPU and 2 ms of each commit. They gave about a fifth of the CPU

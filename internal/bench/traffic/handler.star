@@ -2,8 +2,8 @@
 
 In each part, main books devices and gathers the final report. The workload's
 processes come after it, dealt out to the parts in groups: even and odd pairs,
-or single processes. A job that may fall behind with its inputs has one more
-part, which has none of them and does all the booking.
+single processes, or a pipeline's runs of stages. A job that may fall behind with
+its inputs has one more part, which has none of them and does all the booking.
 
 A message's tag is its input's tag plus its position in the route:
 0 entry, 1 call, 2 answer, and from 3, the hops.
@@ -150,11 +150,12 @@ def main(args):
     )
     one_entry = shape in ("loop", "sweep", "pipeline")
 
-    entries, firsts = [], range(here * group, processes if here < n else 0, n * group)
-    for first in firsts:
-        for p in range(first, first + group):
+    entries, missing = [], 0 if here else parts() - 1  # reports, of processes and parts
+    for first in range(here * group, processes if here < n else 0, n * group):
+        for p in range(first, min(first + group, processes)):
             domain = "quantum" if shape == "service" else domains[p // 2 % len(domains)] if fanout and p % 2 else "compute"
             child = spawn(process, p, role_of(shape, p), settings, domain = domain)
+            missing += 1
             if p == 0 or p == first and not one_entry:
                 entries.append(child)
     if entries:
@@ -162,22 +163,16 @@ def main(args):
 
     seconds = args["window_ms"] / 1000
 
-    spread = n < parts() or not one_entry
-
     def queue(device):
-        book(device, seconds, to = None if spread else entries, wait = False, movable = True, spread = spread)
+        book(device, seconds, wait = False, movable = True, spread = True)
 
-    if n < parts() or one_entry:
-        devices = args["devices"] if here == n % parts() else []
-    else:
-        devices = args["devices"][here::n]
+    devices = args["devices"][here::n] if n == parts() else args["devices"] if here == n else []
     for _ in range(args["reservations"]):
         for device in devices:
             queue(device)
 
     tally, total = words(len(TALLY)), words(len(TALLY))
     at_exit(lambda: logged(tally))
-    missing = len(firsts) * group + (parts() - 1 if here == 0 else 0)
     while missing or here == n:
         m = recv()
         if m.kind == "window":

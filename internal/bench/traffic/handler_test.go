@@ -162,7 +162,10 @@ func start(t testing.TB, c workload.Class, layout Layout) *rig {
 	service := &workload.Class{Shape: workload.Service, Jobs: 1, Processes: 5, Work: 2, MessageBytes: 24, StateBytes: 64, Telemetry: 1}
 	plan := NewPlan(&workload.Workload{Seed: 9, Providers: 1, Classes: []*workload.Class{&c, service}}, "test")
 	plan.Layouts[0].Parts, plan.Layouts[1].Parts = layout.Parts, layout.Parts
-	plan.Layouts[0].group = min(plan.Layouts[0].group, layout.group)
+	plan.Layouts[0].group = min(groups(&c, layout.Parts)[0], layout.group)
+	if c.Shape == workload.Pipeline {
+		plan.Layouts[0].group = groups(&c, layout.Parts)[0]
+	}
 	plan.Layouts[0].booker = layout.booker
 	r := newRig(t, plan)
 	r.submit(1, 0)

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
+	"math/big"
 	"os"
 	"reflect"
 	"strings"
@@ -42,9 +44,15 @@ func Parse(text []byte, scale float64) (*Workload, error) {
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	var w Workload
 	var raw any
-	if err := cmp.Or(json.Unmarshal(text, &w), json.Unmarshal(text, &raw)); err != nil {
+	// The format sets no bound on a seed. Its low 64 bits are used.
+	file := struct {
+		*Workload
+		Seed big.Int `json:"seed"`
+	}{Workload: &w}
+	if err := cmp.Or(json.Unmarshal(text, &file), json.Unmarshal(text, &raw)); err != nil {
 		return nil, err
 	}
+	w.Seed = file.Seed.And(&file.Seed, new(big.Int).SetUint64(math.MaxUint64)).Uint64()
 	if err := checkFields(reflect.TypeFor[Workload](), "the file", raw); err != nil {
 		return nil, err
 	}

@@ -31,13 +31,19 @@ func (c *Class) RouteMessages() int {
 	return 1 + 2*c.Fanout
 }
 
-// PeakMessagesPerS returns the rate in the busiest job of a class, while it
-// holds all its devices during the largest burst.
-func (w *Workload) PeakMessagesPerS(c *Class) float64 {
+// Peak returns the inputs and messages per second in the busiest job of a class,
+// while it holds all its devices during the largest burst.
+func (w *Workload) Peak(c *Class) (inputs, messages float64) {
 	if c.Shape == Service {
-		return w.handled(c) / float64(c.Jobs) * w.peakBurst()
+		calls := w.handled(c) / float64(c.Jobs) * w.peakBurst()
+		return calls, calls
 	}
-	return w.peakInputs(c) * float64(c.RouteMessages()) * w.peakBurst()
+	inputs = w.peakInputs(c)
+	routes := inputs
+	for _, p := range c.Pools {
+		routes -= float64(p.PerJob) * p.ResultsPerS * (1 - (1-p.Timeouts)*(1-p.Noise))
+	}
+	return inputs * w.peakBurst(), (inputs + routes*float64(c.RouteMessages()-1)) * w.peakBurst()
 }
 
 // PeakBacklog estimates the most inputs or calls that wait in one job of a class,
@@ -49,7 +55,8 @@ func (w *Workload) PeakBacklog(c *Class) int {
 			seconds += e.ForS
 		}
 	}
-	return int(seconds * w.PeakMessagesPerS(c) / float64(c.RouteMessages()))
+	inputs, _ := w.Peak(c)
+	return int(seconds * inputs)
 }
 
 // HeldS returns the length of all holds together.

@@ -93,3 +93,14 @@ func TestDevicesAndTimes(t *testing.T) {
 		t.Errorf("in 30 s, the outage is %+v and the warm-up %v", outage, w.WarmUp())
 	}
 }
+
+func TestASeedOfAnySizeIsRead(t *testing.T) {
+	text, err := os.ReadFile("../../../workloads/small.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := Parse([]byte(strings.Replace(string(text), "1003", "18446744073709551623", 1)), 1)
+	if err != nil || w.Seed != 7 {
+		t.Errorf("2^64 + 7 gave %+v, %v", w, err)
+	}
+}

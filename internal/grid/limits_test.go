@@ -141,15 +141,17 @@ func TestOutcomeDescribesAllOfAJob(t *testing.T) {
 	}
 }
 
+func sideBySide(steps []func()) {
+	var running sync.WaitGroup
+	for _, step := range slices.Backward(steps) {
+		running.Go(step)
+	}
+	running.Wait()
+}
+
 func TestSaveStepsMayRunAtOnce(t *testing.T) {
 	c := newCrowd(1)
-	atOnce := c.SaveWith(func(steps []func()) {
-		var running sync.WaitGroup
-		for _, step := range slices.Backward(steps) {
-			running.Go(step)
-		}
-		running.Wait()
-	})
+	atOnce := c.SaveWith(sideBySide)
 	if c.reload(t); !bytes.Equal(atOnce, c.Save()) {
 		t.Error("the bytes differ")
 	}

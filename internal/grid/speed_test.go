@@ -222,6 +222,13 @@ func BenchmarkSave(b *testing.B) {
 	})
 }
 
+func BenchmarkSaveSideBySide(b *testing.B) {
+	c := newCrowd(10)
+	for b.Loop() {
+		c.SaveWith(sideBySide)
+	}
+}
+
 func BenchmarkLoad(b *testing.B) {
 	saved := newCrowd(15).Save()
 	for b.Loop() {

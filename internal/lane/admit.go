@@ -22,7 +22,7 @@ const (
 	maxHeldBytes    = 64 << 20
 	// holdFor is how long an offer waits for its epoch. Its sender offers it again.
 	holdFor = 2 * time.Second
-	// requestsPerEpoch from gateways keep a burst of submissions from swelling one marker.
+	// requestsPerEpoch from gateways are about what the grid can admit in an epoch. More would only make markers late.
 	requestsPerEpoch = 256
 )
 
@@ -179,8 +179,7 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 	case in.Kind == model.KindCrossing && (len(in.Body) == 0 || in.Check != model.Checksum(in.Body)):
 		return errors.New("a crossing does not match its hash")
 	case in.Kind == model.KindChunk:
-		var chunk journalpb.Chunk
-		if proto.Unmarshal(in.Body, &chunk) != nil || int(chunk.Shard) >= l.ID.Shards() {
+		if chunk, err := ledger.ReadChunk(in.Body); err != nil || int(chunk.Shard) >= l.ID.Shards() {
 			return errors.New("a checkpoint's chunk is malformed")
 		}
 	}

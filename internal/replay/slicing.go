@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -50,43 +51,37 @@ func slicesFor(shards, workers int) slicing {
 	return slicing(split)
 }
 
-// The fields that splitState reads by hand, since decoding would copy every cell's state twice more.
+// The fields that splitState does not decode, since that would copy every cell's state.
 const (
 	cellsField protowire.Number = 4 // of ShardState
-	idField    protowire.Number = 1 // of CellState, where it comes first
+	stateField protowire.Number = 3 // of CellState
 )
 
 // splitState deals the cells of a shard's checkpoint into n smaller ones. It drops those whose place is out of range.
 func splitState(state []byte, n int, placeOf func(model.CellID) int) ([][]byte, error) {
-	pieces := make([][][]byte, n)
-	for len(state) > 0 {
-		field, _, size := protowire.ConsumeField(state)
-		if size < 0 {
-			return make([][]byte, n), fmt.Errorf("a shard's checkpoint is damaged; start at an earlier one: %w", protowire.ParseError(size))
-		}
-		piece := state[:size]
-		state = state[size:]
-		for i := range pieces {
-			if field != cellsField || placeOf(cellIn(piece)) == i {
-				pieces[i] = append(pieces[i], piece)
-			}
+	var head journalpb.ShardState
+	states, placed := make([][]byte, n), make([][][]byte, n)
+	cells, err := model.UnmarshalAround(state, cellsField, &head)
+	for i := 0; err == nil && i < len(cells); i++ {
+		var saved journalpb.CellState
+		_, err = model.UnmarshalAround(cells[i], stateField, &saved)
+		if place := placeOf(model.CellID(saved.Id)); place >= 0 && place < n {
+			placed[place] = append(placed[place], cells[i])
 		}
 	}
-	states := make([][]byte, n)
-	for i := range states {
-		states[i] = bytes.Join(pieces[i], nil)
+	if err != nil {
+		return states, fmt.Errorf("a shard's checkpoint is damaged; start at an earlier one: %w", err)
+	}
+	for i, own := range placed {
+		if len(own) == len(cells) {
+			states[i] = state
+			continue
+		}
+		pieces := [][]byte{model.Marshal(&head)}
+		for _, encoded := range own {
+			pieces = append(pieces, protowire.AppendVarint(protowire.AppendTag(nil, cellsField, protowire.BytesType), uint64(len(encoded))), encoded)
+		}
+		states[i] = bytes.Join(pieces, nil)
 	}
 	return states, nil
-}
-
-// cellIn returns the id in a field that holds a CellState, or 0 if it has none.
-func cellIn(field []byte) model.CellID {
-	_, _, size := protowire.ConsumeTag(field)
-	cell, _ := protowire.ConsumeBytes(field[size:])
-	first, _, size := protowire.ConsumeTag(cell)
-	if first != idField {
-		return 0
-	}
-	id, _ := protowire.ConsumeVarint(cell[size:])
-	return model.CellID(id)
 }

@@ -218,7 +218,17 @@ func (s *Source) whole(ctx context.Context, r replica, request *historypb.ReadRe
 	if err != nil {
 		return 0, err
 	}
-	return last, proto.Unmarshal(slices.Concat(pieces...), into)
+	encoded := slices.Concat(pieces...)
+	checkpoint, large := into.(*journalpb.ShardCheckpoint)
+	if !large {
+		return last, proto.Unmarshal(encoded, into)
+	}
+	const stateField = 1
+	state, err := model.UnmarshalAround(encoded, stateField, checkpoint)
+	if len(state) > 0 {
+		checkpoint.State = state[len(state)-1]
+	}
+	return last, err
 }
 
 // ask reads the answer to a request without a range, from whichever replica can give it.

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"sort"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -139,8 +138,8 @@ func (l *Lane) Checkpoint(ctx context.Context, shard int, at model.Epoch, emit E
 		err := l.EachEntry(ctx, index, index+1, func(_ uint64, entry []byte) error {
 			for in := range model.Inputs(entry) {
 				if in.Kind == model.KindChunk && in.Source == ref.Source && in.Seq == uint64(i+1) {
-					var chunk journalpb.Chunk
-					if err := proto.Unmarshal(in.Body, &chunk); err != nil {
+					chunk, err := ledger.ReadChunk(in.Body)
+					if err != nil {
 						return err
 					}
 					return emit(chunk.Data, model.Epoch(ref.Epoch))

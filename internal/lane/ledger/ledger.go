@@ -96,7 +96,11 @@ func (l *Ledger) apply(in *model.Input) error {
 	case model.KindHashes:
 		return decoded(in, l.applyHashes)
 	case model.KindChunk:
-		return decoded(in, func(c *journalpb.Chunk) error { return l.applyChunk(in, c) })
+		chunk, err := ReadChunk(in.Body)
+		if err != nil {
+			return err
+		}
+		return l.applyChunk(in, chunk)
 	case model.KindEviction:
 		return decoded(in, func(d *journalpb.Divergence) error {
 			l.Divergences = append(l.Divergences, d)
@@ -236,6 +240,17 @@ func (l *Ledger) applyHashes(h *journalpb.Hashes) error {
 	l.Hash = model.Hash(h.Hashes[len(h.Hashes)-sha256.Size:])
 	l.dropChained(l.Chained)
 	return nil
+}
+
+// ReadChunk decodes a chunk. Its data aliases the body, which spares every replica two copies of each checkpoint.
+func ReadChunk(body []byte) (*journalpb.Chunk, error) {
+	const dataField = 5
+	chunk := new(journalpb.Chunk)
+	data, err := model.UnmarshalAround(body, dataField, chunk)
+	if len(data) > 0 {
+		chunk.Data = data[len(data)-1]
+	}
+	return chunk, err
 }
 
 // applyChunk tracks uploads. One that completes ends every other of its shard that is no newer.

@@ -46,7 +46,7 @@ safety does not rest on the validator alone. A decoded program takes 56 bytes an
 | 5,000 formatted keys into a dict | 982 | 979 |
 
 The large gains are cases that used to leave the loop: iterating over a list, comparing floats, and an int times a float. A test runs each
-operator on 39 edge values, in pairs, with and without the short cuts.
+operator on 38 edge values, in pairs, with and without the short cuts.
 
 | Step | Result |
 |---|---|

@@ -40,3 +40,10 @@ on each founder's disk would miss lanes that are added later, and so left the re
 The same seeds at commit fce2875, with those fixes, left 10 of 100,000. Nine are that refusal. In seed 17092, results were saved
 while the checker was still waiting for a repair, and so lay past the last verified epoch, where it did not look. We found each of
 them in the lane. The checker now lets the run settle again, and the seed passes at that commit.
+
+## After the founders' mark
+
+Four directed runs (3 and 5 replicas, a first lane and an added one) crash a founder just before its first entry and wipe as many
+disks as may be lost. All four fail at fce2875 and pass now. They carry the weight, as the nine seeds no longer give their old runs.
+Since then 1,285 new seeds passed at dbf844a and 391 at 8c0a6b9, which is too few to show that a rate of 1 in 10,000 is gone. The replicas' own
+chaos test, at its first strictness, passed 1,500 seeds, and 2,500 more with faults aimed at a lane's first milliseconds.

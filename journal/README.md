@@ -36,6 +36,7 @@ from, and *early trials* are the measurements behind it.
 | [cell](cell.md) | Steps, fuel and mailboxes |
 | [shard](shard.md) | Thousands of cells on one feed, and checkpoints without a pause |
 | [grid](grid.md) | Bounding the grid's work in each epoch |
+| [short-starts](short-starts.md) | Sending a program to each shard once, while a job still replays alone |
 | [lending](lending.md) | A calendar that never sees faults, and lending the time that they void |
 
 ## Devices
@@ -51,7 +52,7 @@ from, and *early trials* are the measurements behind it.
 
 | Entry | About |
 |---|---|
-| [replay](replay.md) | Replay without carried bytes or a barrier, in stretches side by side |
+| [replay](replay.md) | Replay that trusts no carried bytes, in stretches side by side or on several machines |
 | [debugger](debugger.md) | Deriving causes on demand |
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |

@@ -58,3 +58,12 @@ We first looked for the cost of submissions in the gateway. Its profile was flat
 rest in HTTP/2 and the collector. The cause was that under load nearly every submission was slow enough to be hedged.
 
 The door's limits are set from the design load (one researcher with a fifth of 50,000 jobs), not from a measured breaking point.
+
+## Who tells a gateway of jobs
+
+Each of three grid hosts sent every epoch's changed jobs to up to five gateways, so that the fastest set the pace. On three nodes that was six
+frames between nodes for each such epoch, and in a large outage it was megabytes encoded on the grid's thread. Now a host tells only the gateway in its own
+process, which needs no encoding, and the tree hangs from those.
+
+The price is that a gateway's news is as late as its one source. A submission then asks after 50 ms, as it does for a retry. A gateway whose source's latest
+seal is 1.6 s old watches every host too. It used to stop doing so as soon as they had brought it up to date, and so fell silent again every few seconds; it now judges the source alone.

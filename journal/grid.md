@@ -42,3 +42,54 @@ grid logs one checksum of each cell's decisions in each epoch. No decided byte c
 
 Ten minutes of ended jobs is about 500,000 at ten times `corvane`, with their results. So ended jobs are capped at 32 MiB, and only
 the request id, at 32 bytes, is always kept for the ten minutes. A late retry still finds its job's id, and the history has the rest.
+
+## Ten and fifteen times the load
+
+At ten times `corvane` a seal took 2 to 3 ms on a cluster, and the outage's took 200 to 300. The benchmark above was too kind: its outage revoked 3,336
+windows, and the real one revokes ten times that. `speed_test.go` now plays 33,000 or 49,500 jobs with churn, and takes one provider of six down.
+
+These are a thread's processor times in milliseconds. Before and after ran side by side on 14 cores at a load average of 60 to 90, where every cache is
+shared and cold. The later code also moves windows, which is a sixth of its ordinary seal. We have no figures from a quiet machine.
+
+| Work | Before | After: until the markers leave | After: the rest |
+|---|---|---|---|
+| ×10, 90 bookings and 5 replacements | 1.78 | 0.93 | 0.08 |
+| ×15 | 2.37 | 1.49 | 0.14 |
+| ×10, an outage of 33,456 windows and 6,828 jobs | 177 | 58 (38 to 51 in other runs) | 11 |
+| ×15, of 49,854 and 11,685 | 318 | 58 (80 in another) | 14 |
+| ×10, 256 replacements | 22.8 | 11.8 | 1.5 |
+
+The aims were 0.5 and 30 ms. **Neither is shown.** We expected encoding to be the cost, and it was the smaller half. The rest was cache misses.
+
+| Change | Why |
+|---|---|
+| `Decide` returns the decisions, and `Report` does the rest after the markers have left | Schedules, job notices, checksums and all records but reservation events were on the markers' path |
+| A heap of devices in place of a heap of all reservations | Comparing two reservations was two misses, at each of 17 levels. A device's windows end in order. |
+| Maps beside the trees of jobs and devices | Finding a request's part was a seventh of a seal |
+| Reservation events packed by hand; grants and fault notices without their oneof | Protobuf encodes a oneof by reflection |
+| A changed job is copied shallowly, and encoded only when it is saved | Each was cloned and encoded at every change |
+| One pass over a fault's jobs | Two passes fetched each from memory twice |
+| A grid host tells only the gateway beside it of changed jobs | It encoded an outage's jobs for five gateways, on the grid's thread. See [gateway](gateway.md#who-tells-a-gateway-of-jobs). |
+
+Reading ahead in batches of 32, so that misses overlap, gave 0.75 and 0.89 ms against 0.89 and 0.95, and 40 and 42 against 51 and 38 for the outage. That
+is within the noise for 80 lines, so it is only [a patch](experiments/warm-grid.patch). Sorted slices in place of the small trees would save misses, but
+a part may hold 65,536 windows and release them in any order, which would stall the grid for seconds.
+
+### Checkpoints
+
+All three hosts save at the same seal, so none can cover for another. Saving a little in each epoch, and a job just before it changes, needs a hook at every
+change; one that is missed gives a wrong checkpoint on which all hosts agree. Instead the jobs are saved in steps of 1,024, on all cores. The markers of the
+checkpoint's own epoch leave first, and the next ones still wait. On the crowded machine no core was free, and it took as long as on one (287 against 233 ms), so the gain is not measured.
+
+### What waits for a late grid
+
+No input waits for the next marker. A late grid only makes the present epoch longer, and results, messages and crossings go on in it.
+
+| Waits | For | Can it be avoided? |
+|---|---|---|
+| Bookings, starts, timers and fuel | The marker | No |
+| A fresh window's results, and a new job's first messages | The marker that tells the cell of them | No. The agent and the client hold back only those. |
+| A crossing, and later ones from the same worker to that lane | Its sender's epoch, in a lane that is behind the sender's | No. Placed earlier, it would be received before a checkpoint and sent after it. |
+
+So unrelated jobs are delayed by the lanes' drift, and not by the grid's lateness. Drift came from markers of very different sizes, which carried programs
+([short-starts](short-starts.md)), and from markers that waited for the end of the host's turn. We did not measure it again.

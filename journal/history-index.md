@@ -52,8 +52,36 @@ inputs, and a real run's lanes at 175 to 270 MB/s after stripping. Our first ben
 
 ## The catalog
 
-The grid forgets ended jobs. The catalog runs a second grid behind the control lane and stores what changes in bbolt.
-That doubles the grid's CPU and memory on control replicas. Taking the outcomes from the live grid would be cheaper, but
-the catalog needs the replay path anyway to be rebuilt, and this way a slow disk cannot hold up the live grid. Its test
+The grid forgets ended jobs. The catalog stores what changes in bbolt. At first it ran a second grid behind the control lane, so
+that a slow disk could not hold up the live one. That doubled the grid's CPU and memory on control replicas, and woke for every 20 ms of the lane. In one
+profile it was even reading the lane from another node, having once found its own replica behind. Now the live grid appends its changes to a bounded list, which the catalog
+takes once a second or when it is asked. The second grid runs only across a gap: after a start, or if the list overflowed. Its test
 asks the grid and the catalog the same 390 questions. bbolt reports a damaged page by panicking, and does not checksum
 values; the catalog adds checksums, and treats either as a reason to start again.
+
+## What history costs a journal node
+
+In 5 s of `corvane` on a crowded machine, one journal node used 3.1 s. The grid's host took 7.4% of that, the catalog 2.6% and the indexers 2.3%. Verification and the hash chain
+were each 1% or less. So our guess that these were a large part was wrong: most of it is sockets and syncs ([wake-ups](wake-ups.md)). We cut what there was.
+
+- Each lane's indexer woke 50 times a second. It now rests until the next whole second, unless a reader comes, who then waits for it to catch up.
+- The keeper looked for new lanes ten times a second. It now looks once, and whenever it is asked about one that it lacks.
+- Each 64 KiB chunk of a checkpoint was copied by the lane's ledger, by the index's and by the leader, only to read its header. That was 0.17 s in 5 s of three nodes, during an upload.
+
+### An idle node
+
+The aim was under 2% of a core. **It is missed.** These five clusters ran at once, and each figure is the range over three journal nodes in 10 s.
+
+| Build | % of a core | Thread wake-ups a second |
+|---|---|---|
+| Before | 4.6–5.1 | 1,220–1,295 |
+| With the changes above | 4.1–4.6 | 1,044–1,120 |
+| And all nodes' timers on common beats of the wall clock | 3.5–3.9 | 885–935 |
+| The same, with `GOMAXPROCS=1` | 3.1–3.7 | 690–813 |
+| Common beats, and one seal a second in place of two | 2.6–2.9 | 642–699 |
+
+An idle node takes 155 to 225 messages a second from its peers, and writes its log 12 times. Each seal is a marker, 32 reports and a digests entry in every data lane, and then
+a hashes entry: 1% of a core for each seal a second. The other 1.9% is heartbeats and leases, whose periods are how failures are noticed. Go's monitor thread took 23% of the samples.
+
+Common beats cut the separate bursts of activity from 65 a second to 38. They also make every node's lazy sends fall together under load, which we could not time, so they are only
+[a patch](experiments/shared-beats.patch). Getting under 2% needs a cluster that stops sealing while it is idle, and another way to tell a stale replica.

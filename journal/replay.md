@@ -131,3 +131,44 @@ The mirror case, a call on its way to a service that has ended, was in none of t
 | Reach an ended job when a crossing from a reached, linked job arrives at it, in either run | Chosen |
 
 With that, all 14 pass. A change planted in an ended caller that no answer reaches is still a breach. No record or digest changes.
+
+## The grid was a barrier after all
+
+`heavy-work` replayed at about real time, though its work is spread over several cells. Each seal needs the requests that are stamped before it, every
+busy cell books a window about every ten epochs, and no cell got an epoch before its seal. So all cells waited for the slowest of each 100 ms, and the
+replay took the sum of those waits. We had looked for one busy station, and there was none.
+
+The control lane keeps its carried bytes, in archives too. The grid now takes a request's carried bytes as a prediction and runs on. An epoch is verified only once
+each of its requests has been derived, and is the same byte for byte. A request comes from an earlier epoch than any that it affects, so by induction nothing vouches for itself.
+Bytes that are missing or fail their checksum are simply waited for. We did not do the same between cells, where two crossings of one epoch could vouch for each other.
+
+With that, a window of 32 epochs would have been the next barrier. A worker may now go on until it holds its share of 512 MiB in unverified records. Epochs go out 16 at a time.
+
+Running further ahead exposed an old race. A stamp that repeats one that is still waiting took its place, so the epoch that was blamed depended on timing. `TestOutboxCannotVouchForAStamp` caught it.
+
+The only machine that we had was at a load average near 100 on 14 cores, so its wall times say little: `heavy-work` took 32 s before, and 22 and 14 after, for the same 11 s of CPU.
+We therefore timed each station's thread. With enough cores, a stretch takes at least as long as its busiest.
+
+| Run | All stations, s | The busiest, s | It is | At best, times real time |
+|---|---|---|---|---|
+| `corvane`, 15 s, overloaded while it was recorded | 20.6 | 3.0 | One share of the cells | 5 |
+| `heavy-work`, 16 s | 10.8 | 3.0 | One share | 5 |
+| `backlog`, 16 s | 8.6 | 8.3 | Its only job | 1.9 |
+| `tiny-jobs` at half scale, two stretches | 14.2 | 2.1 | The grid | Not limited by a cell |
+| `big-state`, 16 s | 1.6 | Under 0.4 | | Reading the checkpoint took 2.5 s of CPU, mostly in copies. Two of those are gone. |
+
+**Ten times is out of reach for a run with no checkpoint inside it whose heaviest cell uses over a tenth of a core.** That cell's steps are a chain, and only a saved state lets a second core
+begin in the middle. Checkpoints every few seconds would give the figure, and cost the live cluster more than they save.
+
+## Several machines
+
+At ten times the load, the check took 14 to 17 minutes on one machine of 8 cores. Worker processes already shared nothing, but each had one thread and a pipe of its own.
+
+| Option | Verdict |
+|---|---|
+| A stretch for each machine | No traffic between them, but 120 s has four stretches, and each machine must hold the whole grid's state |
+| Machines read their own lanes and send crossings to each other | The least traffic. Each needs credentials and a connection to every other, and counting the work under way gets hard |
+| One process reads, runs the grid and passes on crossings; each machine runs 32 shares on all its cores | Chosen. A machine needs only a byte stream, so `ssh` will do. |
+
+All inputs pass through the one process, in and out. At ten times the load that is 149 MB/s for each second replayed, so a link of 250 MB/s allows about 1.7 times real time.
+Crossings overtake epochs in its queues. It has been run with up to seven processes on one machine, and through the benchmark's sites over TLS, but not timed on separate machines.

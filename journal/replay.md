@@ -172,3 +172,5 @@ At ten times the load, the check took 14 to 17 minutes on one machine of 8 cores
 
 All inputs pass through the one process, in and out. At ten times the load that is 149 MB/s for each second replayed, so a link of 250 MB/s allows about 1.7 times real time.
 Crossings overtake epochs in its queues. It has been run with up to seven processes on one machine, and through the benchmark's sites over TLS, but not timed on separate machines.
+
+One stream reads a lane at 175 to 320 MB/s, and `corvane` on a single lane writes over 20. So a replay with fewer than four lanes reads each chunk in several streams. We did not time that either.

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// laneChunkBytes is about how much is read at a time, for each data lane.
-	laneChunkBytes   = 8 << 20
+	// One stream reads about ten times as fast as a busy lane is written. So a chunk
+	// is read in at least minStreams, each of which takes about streamBytes.
+	minStreams       = 4
+	streamBytes      = 4 << 20
 	maxChunkBytes    = 64 << 20
 	firstChunkEpochs = 8
 	maxChunkEpochs   = 512
@@ -143,13 +145,15 @@ func (r *reader) read(ctx context.Context) ([]epochInputs, error) {
 	for i := range epochs {
 		epochs[i].lanes = make([]laneInputs, r.dataLanes())
 	}
-	sizes := make([]int, 1+r.dataLanes())
-	err := r.each(ctx, len(sizes)+1, func(ctx context.Context, lane int) (err error) {
-		if lane == len(sizes) {
+	streams := r.streamsOf(len(epochs))
+	sizes := make([]int, len(streams))
+	err := r.each(ctx, len(streams)+1, func(ctx context.Context, i int) (err error) {
+		if i == len(streams) {
 			return r.readHashes(ctx, first, epochs)
 		}
-		if sizes[lane], err = r.readLane(ctx, model.LaneID(lane), first, epochs); err != nil {
-			return fmt.Errorf("read lane %d from epoch %d: %w", lane, first, err)
+		s, from := streams[i], first+model.Epoch(streams[i].lo)
+		if sizes[i], err = r.readLane(ctx, s.lane, from, epochs[s.lo:s.hi]); err != nil {
+			return fmt.Errorf("read lane %d from epoch %d: %w", s.lane, from, err)
 		}
 		return nil
 	})
@@ -167,8 +171,25 @@ func (r *reader) read(ctx context.Context) ([]epochInputs, error) {
 	}
 	r.chunkBytes = size
 	r.next += model.Epoch(len(epochs))
-	r.chunkEpochs = model.Epoch(max(min(len(epochs)*min(laneChunkBytes*max(r.dataLanes(), 1), maxChunkBytes)/size, 2*len(epochs), maxChunkEpochs), 1))
+	r.chunkEpochs = model.Epoch(max(min(len(epochs)*min(streamBytes*max(r.dataLanes(), minStreams), maxChunkBytes)/size, 2*len(epochs), maxChunkEpochs), 1))
 	return epochs, nil
+}
+
+// stream is one lane's part of some of a chunk's epochs.
+type stream struct {
+	lane   model.LaneID
+	lo, hi int
+}
+
+func (r *reader) streamsOf(epochs int) []stream {
+	streams := []stream{{model.ControlLane, 0, epochs}}
+	for lane := range r.dataLanes() {
+		pieces := min((minStreams+r.dataLanes()-1)/r.dataLanes(), epochs)
+		for i := range pieces {
+			streams = append(streams, stream{model.LaneID(lane + 1), i * epochs / pieces, (i + 1) * epochs / pieces})
+		}
+	}
+	return streams
 }
 
 func (r *reader) readHashes(ctx context.Context, first model.Epoch, epochs []epochInputs) error {

@@ -38,18 +38,31 @@ func (g *Group) tellHeld(index uint64) {
 	}
 }
 
+// noteHeld believes a leader only while its run is the latest that this replica has heard from. A later run may
+// have lost the disk, and have been told by this replica that the entry is not here either. A late
+// message from an earlier run looks like one more restart, but only the latest can answer a probe after it.
 func (g *Group) noteHeld(p *peer, m *meshpb.ReplicaMessage) {
-	if at := (position{m.GetTerm(), m.GetHeld()}); at.index != 0 && g.held.before(at) && at.term == g.term && p.node == g.leader {
-		g.held = at
+	at := position{m.GetTerm(), m.GetHeld()}
+	switch {
+	case at.index == 0 || !p.held.before(at):
+	case p.reportedSince(p.runSince).GetFromRun() == p.run:
+		p.held = at
+	case g.now >= p.probeAt:
+		p.probeAt = g.now + probeInterval
+		g.probe(p)
 	}
 }
 
 // commitHeld advances a follower's commit index over what both it and its leader have on disk.
 func (g *Group) commitHeld() {
-	if g.role != raft.StateFollower || g.leader == 0 || g.held.term != g.term || g.held.index <= g.commit || !g.guard.proven || g.lostSuffix() {
+	if g.role != raft.StateFollower || g.leader == 0 || !g.guard.proven || g.lostSuffix() {
 		return
 	}
-	if both := g.durable(min(g.held.index, g.config.Log.Last(g.config.Lane))); both.term == g.term && both.index > g.commit {
+	held := g.peer(g.leader).held
+	if held.term != g.term || held.index <= g.commit {
+		return
+	}
+	if both := g.durable(min(held.index, g.config.Log.Last(g.config.Lane))); both.term == g.term && both.index > g.commit {
 		g.step(&raftpb.Message{
 			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(g.leader)), To: new(uint64(g.self)),
 			Term: new(g.term), Commit: new(both.index), Context: ownCommit,

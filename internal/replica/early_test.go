@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
 )
 
@@ -68,5 +71,48 @@ func TestAnEarlyCommitSurvivesItsLeader(t *testing.T) {
 		c.sim.Node(witness).Start()
 		c.settle(5*time.Second, c.founders...)
 		c.check()
+	})
+}
+
+// A leader's word that it holds an entry may outlive its disk. By then the follower has told the
+// leader's next run that it lacks the entry, and others may have been elected on the strength of that.
+func TestALateWordFromAWipedLeaderCommitsNothing(t *testing.T) {
+	eachSeed(t, 10, func(t *testing.T, seed uint64) {
+		c := warm(t, seed, 3)
+		leader := c.leader(0).self
+		late := c.others(leader)[0]
+		var delayed []*meshpb.ReplicaMessage
+		c.sim.Filter = func(from, to actor.Addr, msg any) bool {
+			m := msg.(*meshpb.ReplicaMessage)
+			if from.Node != leader || to.Node != late {
+				return from.Node != leader
+			}
+			// In half the runs the word arrives in time, and only the entries are late.
+			if m.GetHeld() != 0 && seed%2 == 0 {
+				return true
+			}
+			delayed = append(delayed, proto.CloneOf(m))
+			return false
+		}
+		c.sim.Run(50 * ms)
+		c.sim.Filter = func(from, to actor.Addr, msg any) bool {
+			return from.Node != late && to.Node != late || msg.(*meshpb.ReplicaMessage).GetRaft() == nil
+		}
+		c.sim.Node(leader).Crash()
+		c.sim.Node(leader).Disk().Wipe()
+		c.sim.Node(leader).Start()
+		c.settle(5*time.Second, c.others(late)...)
+
+		before := c.host(late, 0).last
+		c.on(late, 0, func(h *host) {
+			for _, m := range delayed {
+				h.Receive(actor.Addr{Node: leader, Port: actor.LanePort(0)}, m)
+			}
+		})
+		if c.sim.Run(20 * ms); !before.before(c.host(late, 0).last) {
+			t.Fatal("no late entry was taken")
+		}
+		c.sim.Filter = nil
+		c.settle(5*time.Second, c.founders...)
 	})
 }

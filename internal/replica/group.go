@@ -91,7 +91,6 @@ type Group struct {
 	applied   uint64   // as Raft counts it
 	delivered uint64   // as the machine does, which may start further on
 	committed position // durable here and known to be committed
-	held      position // the last entry that a leader has said to be on its disk
 	members   *journalpb.Members
 	wanted    []model.NodeID
 

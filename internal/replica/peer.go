@@ -20,6 +20,8 @@ import (
 type peer struct {
 	node model.NodeID
 	run  uint64
+	// runSince is when a message last came from another run than the one before it.
+	runSince time.Duration
 	// justRestarted holds until the messages that Raft made for the previous run are out of the way.
 	justRestarted bool
 
@@ -39,6 +41,10 @@ type peer struct {
 	followedAt time.Duration // when it last sent anything through Raft
 	unfitAt    time.Duration // when it last seemed a poor leader
 	snapshotAt time.Duration
+
+	// Kept by a follower.
+	held    position      // the last entry that this run has said, as leader, to be on its disk
+	probeAt time.Duration // when it may next be asked to show that this run is its latest
 
 	// confirmed is the last index that this replica has confirmed to it.
 	confirmed uint64
@@ -127,7 +133,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 			p.justRestarted = true
 			g.forgetProgress(p.node)
 		}
-		p.run, p.unfitAt = m.GetFromRun(), g.now
+		p.run, p.runSince, p.unfitAt, p.held = m.GetFromRun(), g.now, g.now, position{}
 		g.guard.probeAt = 0
 	}
 	p.heardAt, p.stamp, p.founded = g.now, time.Duration(m.GetStamp()), m.GetFounded()

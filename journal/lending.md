@@ -35,6 +35,8 @@ soon as the fault's epoch ends:
 The price is one more round trip before voided time can be lent, and that a released loan stays spare. On `corvane` at scale 0.25,
 with its outage, devices were idle 0.37% and 0.46% of the time in two runs, of 12 and 20 s.
 
+A released loan that is [movable](movable-windows.md) is the one exception, and goes to the calendar.
+
 The weak spot is a long window. A job that fails while it holds an hour leaves that hour to heirs alone. Giving it back to the
 calendar would pass the first test, since a release is a crossing too, but would put everyone on the device on an exposure path.
 

@@ -27,18 +27,9 @@ There were three causes.
 3. A granted window never moves, so a job that ends in mid-window leaves a gap that no whole window fits. That costs half a window
    for each lifetime, and the format allows lifetimes of four windows.
 
-For the third we considered moving the next window forward, which gives up what makes the calendar blind to faults, and letting a
-finished job keep its window, which only renames lost results as rejected ones. We added `book(..., at_least=)`, so that a job can
-say that a shorter, earlier window is of use to it.
-
-The format calls a reservation `window_ms` long, so **using it is a liberty**. At first the benchmark took it by itself, for any class
-that would otherwise leave over 1% in gaps, and that included most of `small`. But a check that passes because the workload was changed
-is not the format's check. It now needs `--short-windows`. Without that flag the middle column stands: three of these workloads fail
-check 5. The other runs on this page were made with it.
-
-What remains is the lead of 50 ms and two or three epochs, for each holder that ends and each device that returns. The lead also
-covers the agents' clock skew, so we left it. A workload in which that happens to a device more often than every 2 s or so will
-still fail, and `unreliable` is at the edge.
+For the third we first added `book(..., at_least=)`, which takes a shorter, earlier window. But the format calls a reservation `window_ms` long, and a
+check that passes because the workload was changed is not the format's check. [Movable windows](movable-windows.md) replaced it, and made the first
+fix needless. The table at the end of this page is from before that.
 
 ## A checkpoint that never ended
 
@@ -61,16 +52,41 @@ checkpoint of 20,000 jobs went from a median of 21.3 s to 15.5 s.
 | `tiny-jobs` | The run was given up. The generator's agents lost their connections, as thousands of open calls starved its process. | At most 2,048 replacements at once |
 | `one-huge-job` | Passed in one part, with a p99 of 1.2 s and a job replay of 20 s | Wide jobs get a part for each 32,768 processes: 0.38 s and 3.4 s |
 
+## Random workloads
+
+Twenty files cover only what we thought of. `workloads/draw.py` draws legal ones, favouring the ends of each range. RANDOMRUNS
+Again no answer was wrong and no replay diverged.
+
+| Found | Cause | Change |
+|---|---|---|
+| 6.8% idle, against 1.5% in logical time | A hold also kept back its devices' failures and returns, so a device that returned during one had no window until its end | They are reported on time: 1.6% |
+| A route p99 of 33 s | A pipeline split so that every other hop crossed | [Runs of stages](spread-results.md#how-many-parts): 0.2 s |
+| Out of memory with 70,000 windows (a file made by hand) | The job asked for no room for them | It does, and gets a part for each 32,768 |
+| A seed over 2⁶⁴ was refused (by hand) | | Its low bits are used |
+| A stall of 5 s | One journal node was paused 0.1 s after another had restarted, which waits for both its peers | None; see [stale-disks](stale-disks.md) |
+
+## Three hundred providers
+
+`many-providers` with `--node-faults` had idled 43 and 87%, and we blamed its 900 proxied connections. They were 31% of the generator's processor time, but not the cause.
+One run each, on 14 processors with a load average near 100, which is why any extra work shows:
+
+| Run | Idle | Generator's cores |
+|---|---|---|
+| As it was | 69% | 1.8 |
+| Providers sleep until their next result, not for 1 ms | 81%, 35% | 1.3, 2.0 |
+| And no proxies, as its only fault is a kill | 32% | 1.0 |
+| The same without its 500 replays | 19%, 16% | 0.9, 1.0 |
+| The same without its 1,500 readers, but with the replays | 0.5% | 0.7 |
+| With both, and readers that share 2,000 looks a second | 19% | 1.0 |
+
+Each reader looked at the journal 20 times a second, and starved the journal nodes. MANYPROV
+
 ## Still open
 
-- `backlog` is at the edge of check 5. It idled 4.5%, 6.3% with a node fault, and 8 to 10% as a class of another file, which failed.
-  A cell takes its inputs in order, so while it works off 6 s of them, it is late to learn
-  that its windows have ended, and its 0.6 s of queue runs dry. A program can hold a longer queue, but the workload fixes that.
+- Check 5 fails if the busiest devices' holders are interrupted more than once or twice a second.
 - Every job's start carries its program through a data lane. 30,000 tiny jobs wrote 730 MB to each journal node before the clock
   had run for long, and their whole-grid replay runs at about real time.
-- `many-providers` with `--node-faults` passes, but idled 43 and 87%. Its 900 connections then go through proxies in the generator's
-  process, which we suspect and did not confirm.
-- Limits that a legal file can still pass: a payload of 4 MiB, a step of 2 s, 16 GiB in one part, and 65,536 reservations in one part.
+- Limits that a legal file can still pass: a payload of 4 MiB, a step of 2 s, 16 GiB in one part, and 65,536 reservations in a job of one or two processes.
 
 ## After the fixes
 

@@ -75,13 +75,19 @@ def draw_class(d: Dice, shape: str, duration: float, linked: bool) -> JobClass:
 
 def draw_event(d: Dice, duration: float, providers: int) -> Event:
     kind, length = d.choice(EVENTS), d.spread(0.05, duration / 2)
-    args = {"burst": d.spread(0.1, 20), "churn": d.spread(0.05, 1), "readers": d.count(1, 100), "replay": d.count(1, 20)}
+    args = {
+        "burst": d.spread(0.1, 20),
+        "churn": d.spread(0.05, 1),
+        "readers": d.count(1, 100),
+        "replay": d.count(1, 20),
+    }
     start = math.floor(d.uniform(0, duration - length) * 100) / 100
     return Event(start, length, kind, args.get(kind, d.randrange(providers)))
 
 
 def draw_node_faults(d: Dice, duration: float) -> list[Event]:
-    faults, free_at = [], 0.0
+    faults: list[Event] = []
+    free_at = 0.0
     while True:
         start, length = round(free_at + d.spread(0.01, duration / 3), 3), d.spread(0.2, duration / 3)
         if (free_at := start + length) > duration:
@@ -103,7 +109,7 @@ def affordable(w: Workload, share: float) -> bool:
         sum(p.devices * 1000 / c.window_ms for c in cs for p in c.pools) / 5000,
         sum(n * c.reservations * p.per_job for n, c in zip(turnover, cs, strict=True) for p in c.pools) / 10_000,
     )
-    return max(needs) <= share
+    return all(need <= share for need in needs)
 
 
 def crashes(c: JobClass) -> float:

@@ -40,6 +40,15 @@ cgroup `io.max` needs cgroup 2 and privileges, and nodes on one machine share a 
 the fsyncs of the others. Tracing system calls would slow every call. Neither was built. The node takes a flag instead, which wraps its disk
 layer, and the benchmark creates a file to switch it on. This is the one fault that is not wholly outside the node.
 
+## The benchmark's own cost
+
+- In large clusters `system_cores` missed workers. They do not listen, and a gateway has links only to those that dialled its node. The control leader
+  now relays the question. With seven journal nodes, one gateway had listed 8 of 10 nodes.
+- Of the checks on `corvane` at scale 0.5 for 30 s, the grid's log took 0.1 s, every job's inputs 0.3 s, the sample 3.4 s and the replay nearly 10 s. So the log checks were left alone.
+- Providers woke every millisecond. They now sleep until their next result, and wake on whole milliseconds, so as to share wake-ups. That cannot help devices that have
+  a result in every millisecond: side by side on `corvane` at scale 0.25, the generator took 0.41 cores before and 0.43 after. With node faults it went from 0.50 to 0.37,
+  since only the links that a fault can touch now have proxies. Longer ticks would save frames, but add to the waits.
+
 ## Wrong guesses
 
 - An answer was assumed to carry the tag that the service replied with. It carries the call's. Comparing the handler with the oracle on the

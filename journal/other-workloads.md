@@ -54,16 +54,18 @@ checkpoint of 20,000 jobs went from a median of 21.3 s to 15.5 s.
 
 ## Random workloads
 
-Twenty files cover only what we thought of. `workloads/draw.py` draws legal ones, favouring the ends of each range. RANDOMRUNS
+Twenty files cover only what we thought of. `workloads/draw.py` draws legal ones, favouring the ends of each range. They ran for 12 s each, on 14 processors with a load average of 50 to 170.
+Of the first 30, four failed check 5: two for the hold below, one that passed on a quieter machine, and one whose jobs are aborted five times a second.
+The next 30 ran with their node faults, and all passed. After the changes, 30 of 30 new ones passed without node faults.
 Again no answer was wrong and no replay diverged.
 
 | Found | Cause | Change |
 |---|---|---|
 | 6.8% idle, against 1.5% in logical time | A hold also kept back its devices' failures and returns, so a device that returned during one had no window until its end | They are reported on time: 1.6% |
 | A route p99 of 33 s | A pipeline split so that every other hop crossed | [Runs of stages](spread-results.md#how-many-parts): 0.2 s |
-| Out of memory with 70,000 windows (a file made by hand) | The job asked for no room for them | It does, and gets a part for each 32,768 |
+| Out of memory with 70,000 windows of 20 ms (a file made by hand) | The job asked for no room for them | It does, and gets a part for each 32,768. With windows of 100 ms the file passes. |
 | A seed over 2⁶⁴ was refused (by hand) | | Its low bits are used |
-| A stall of 5 s | One journal node was paused 0.1 s after another had restarted, which waits for both its peers | None; see [stale-disks](stale-disks.md) |
+| A stall of 5 s | One journal node was paused 0.1 s after another had restarted, which probably still waited for both its peers | None; see [stale-disks](stale-disks.md) |
 
 ## Three hundred providers
 
@@ -79,13 +81,12 @@ One run each, on 14 processors with a load average near 100, which is why any ex
 | The same without its 1,500 readers, but with the replays | 0.5% | 0.7 |
 | With both, and readers that share 2,000 looks a second | 19% | 1.0 |
 
-Each reader looked at the journal 20 times a second, and starved the journal nodes. MANYPROV
+So the readers were the cause: each looked at the journal 20 times a second. A last run, at a load average near 60 and with cheaper commits, idled 0.4%.
 
 ## Still open
 
 - Check 5 fails if the busiest devices' holders are interrupted more than once or twice a second.
-- Every job's start carries its program through a data lane. 30,000 tiny jobs wrote 730 MB to each journal node before the clock
-  had run for long, and their whole-grid replay runs at about real time.
+- One agent with 35,000 windows a second fell silent for 5 s on the busy machine, which is a fault that check 4 does not allow. We did not profile it.
 - Limits that a legal file can still pass: a payload of 4 MiB, a step of 2 s, 16 GiB in one part, and 65,536 reservations in a job of one or two processes.
 
 ## After the fixes

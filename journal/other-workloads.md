@@ -55,7 +55,7 @@ checkpoint of 20,000 jobs went from a median of 21.3 s to 15.5 s.
 ## Random workloads
 
 Twenty files cover only what we thought of. `workloads/draw.py` draws legal ones, favouring the ends of each range. They ran for 12 s each, on 14 processors with a load average of 50 to 170.
-Of the first 30, four failed check 5: two for the hold below, one that passed on a quieter machine, and one whose jobs are aborted five times a second.
+Of the first 30, four failed check 5: two for the hold below, one that passed later, on a quieter machine, and one whose jobs are aborted five times a second.
 The next 30 ran with their node faults, and all passed. After the changes, 30 of 30 new ones passed without node faults.
 Again no answer was wrong and no replay diverged.
 

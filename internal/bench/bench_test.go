@@ -129,9 +129,9 @@ func plants(ctx context.Context, r *run) []plant {
 				event.End--
 			}
 		})},
-		{"a window that moves onto another", check.Devices, "overlaps", inRecords(func(r *reprisev1.Record) {
+		{"a window that moves too far", check.Devices, "overlaps", inRecords(func(r *reprisev1.Record) {
 			if event := r.GetReservation(); event.GetKind() == reprisev1.ReservationEvent_KIND_MOVED {
-				event.Start, event.End = event.Start-1, event.End-1
+				event.Start, event.End = event.Start-2e9, event.End-2e9
 			}
 		})},
 		{"idle devices", check.Devices, "idle", func(e *check.Evidence) { e.NodeFaults, e.Outcome.Idle = false, e.Outcome.Results/19 }},

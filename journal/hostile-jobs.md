@@ -41,7 +41,7 @@ one of three workers. The cap is `RLIMIT_DATA`, at first 1,365 MiB. The design p
 | With the budget taken away, and a cap of 2,048 MiB | A worker died before any job ended. |
 
 In the passing runs the address space came within 6 MiB of the cap, since that cap also counts what Go has given back. The test now
-demands a resident peak within the budget itself, and keeps the kernel's cap at twice that. No cgroup was tried.
+demands a resident peak within the budget itself. The kernel's cap was for a time twice that. It is 1,365 MiB again, and passed 4 of 4, holding up to 764 MiB. No cgroup was tried.
 
 Journal nodes replay jobs for `replay`, `inspect`, `why` and missing records. Those requests took turns, but nothing bounded their memory.
 They now stop, even within an operation, when the heap would pass half of the budget. A job of 16 parts of 100 MiB replayed in 563 MiB,
@@ -137,6 +137,26 @@ the four readers that never read kept their blocks. The collector tripled that.
 A derivation now waits after a block of over 256 KiB until the next is wanted. Such a block is handed on and not copied, and it is sent in pieces
 in every encoding. With the default budget and the seed that had failed, the largest node went from 2,883 MiB to 1,585, before the
 [collector's headroom](memory-limits.md#memory-over-half-an-hour) was changed. The scenario has its original limit again, and no budget.
+
+## What routes waited in the end
+
+The `hostile` scenario on 18 cores that did nothing else, in milliseconds. Other parts of the system changed between the two builds too.
+
+| Beside | Before, one run | After, four runs |
+|---|---|---|
+| A huge join | 351 | 9 |
+| A string of 120 MB | 432 | 9 to 10 |
+| An array of 120 MB | 33 | 10 to 12 |
+| 500,000 processes | 179 | 11 to 17 |
+| A storm of telemetry in one step; in many | 381; 50 | 20 to 33; 9 to 56 |
+| A storm of bookings | 61 | 9 to 11 |
+| A storm of crossings, whose bytes had become cheaper | 27 | 61 to 72 |
+| The largest program | not tried | 76 to 107 |
+| A flood of client messages | 73 | 84 to 195 |
+| The largest node, in MiB | 2,465 | 811 to 941 |
+
+The audit now allows a hostile program 200 ms, where it allowed a second. The largest program's 7 MB must pass through two lanes. The flood's rise
+is not explained. On a machine with seven runnable threads for each core, even harmless programs showed 100 ms and more, so nothing could be measured there.
 
 ## Takeovers and lanes that are down
 

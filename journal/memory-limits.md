@@ -85,3 +85,13 @@ Heap profiles every two minutes showed no leak, and three causes:
 | The collector let any heap triple | 1,150 MB resident for 320 live. A collection during a checkpoint or an archive upload set a new peak, which the process was slow to give back. | Headroom is four times the part of the heap that has pointers, since only that takes long to mark, and at most twice the heap. It is set after each collection, not each second. |
 
 A plain `GOGC=100` was not tried again: a worker's heap is mostly pointers, and marking it twice as often slows routes.
+
+One run each, on an overloaded machine. Resident memory is the largest journal node's, in MB; the heap is the median of the three.
+
+| Minutes | 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+|---|---|---|---|---|---|---|
+| Before: resident / heap | 410 / 168 | 797 / 243 | 1,032 / 355 | 1,153 / 308 | 1,055 / 308 | 1,149 / 321 |
+| With these changes | 315 / 146 | 406 / 150 | 421 / 170 | 426 / 156 | 423 / 157 | 428 / 164 |
+| At `a1dd4cd`, with other work merged | 296 / 117 | 378 / 146 | 398 / 144 | 402 / 143 | 407 / 142 | 413 / 147 |
+
+All three runs were replayed, but were stopped during the benchmark's check of the logs, which derives most records from the archive and was slow on that machine.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/audit/judge"
 	"github.com/reprise-grid/reprise/internal/audit/trace"
 )
 
@@ -139,6 +140,11 @@ var plants = []plant{
 	{"a payload is delivered in part", trace.Telemetry, "but the deliveries give", func(t *trace.Trace) { ownRecord(t, telemetry("link")).GetTelemetry().Ints[2]++ }},
 	{"a gap is refilled wrongly", trace.Telemetry, "a gap or a wrong value", func(t *trace.Trace) { drop(t, telemetry(trace.Bulk)) }},
 	{"an input waits for ever", trace.Recovery, "never acknowledged", func(t *trace.Trace) { own(t.Inputs, acknowledged).Acknowledged = 0 }},
+	{"a job stalls another's route", trace.Timing, "planted () stalled a route", func(t *trace.Trace) {
+		in := own(t.Inputs, acknowledged)
+		in.Acknowledged = in.Sent + judge.MaxStall/2
+		t.Faults = []*trace.Fault{{Name: "planted", Single: true, Program: true, Start: in.Sent, Settled: in.Sent}}
+	}},
 	{"one node stalls a route", trace.Timing, "planted () stalled a route", func(t *trace.Trace) {
 		t.Faults = []*trace.Fault{{Name: "planted", Single: true, Settled: time.Hour}}
 		own(t.Inputs, func(in *trace.Input) bool { return in.Reservation != 0 }).Acknowledged = time.Hour

@@ -23,7 +23,7 @@ const (
 	// No node may ever hold more than its budget. The kernel's cap is higher, because it
 	// also counts the address space that Go has given back.
 	budgetMiB = 1024
-	capMiB    = 2 * budgetMiB
+	capMiB    = budgetMiB * 4 / 3
 
 	// hoarder keeps args["mib"] in each part, well within a part's limit.
 	hoarder = `

@@ -7,8 +7,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/audit/trace"
 )
 
-// MaxStall is the longest that one node's fault may delay any route.
-const MaxStall = time.Second
+const (
+	// MaxStall is the longest that one node's fault may delay any route.
+	MaxStall = time.Second
+	// MaxProgramStall is the longest that a hostile job may delay another's.
+	MaxProgramStall = 200 * time.Millisecond
+)
 
 // Stall is the worst of one fault, or of one hold-up that no injected fault explains.
 type Stall struct {
@@ -64,8 +68,12 @@ func (j *judge) measureStalls() {
 		stall := j.stall(f.Name, f.Start, f.Settled, longest)
 		stall.Node, stall.Single, stall.SettleMs = f.Node, f.Single, (f.Settled - f.End).Milliseconds()
 		j.verdict.Stalls = append(j.verdict.Stalls, stall)
+		limit := MaxStall
+		if f.Program {
+			limit = MaxProgramStall
+		}
 		if f.Single {
-			j.expect(trace.Timing, longest <= MaxStall, "%s (%s) stalled a route for %v", f.Name, f.Node, longest.Round(time.Millisecond))
+			j.expect(trace.Timing, longest <= limit, "%s (%s) stalled a route for %v", f.Name, f.Node, longest.Round(time.Millisecond))
 		}
 	}
 

@@ -120,7 +120,9 @@ type Fault struct {
 	Name, Node          string
 	Start, End, Settled time.Duration
 	// Single marks the failure of one node, which must not stall others.
-	Single   bool
+	Single bool
+	// Program marks a hostile job, which may stall others still less.
+	Program  bool
 	Silences []Silence
 }
 

@@ -72,15 +72,17 @@ var Programs = []Program{
 	{Name: "large_census", End: succeeded},
 }
 
-// Hostile runs programs one after another. Each counts as the fault of one node: it may stall no other job.
+// Hostile runs programs one after another. None may stall another job.
 func Hostile(ctx context.Context, recorder *trace.Recorder, operator *client.Client, programs []Program, say func(string, ...any)) {
 	user := operator.As(newName("hostile"))
 	for _, p := range programs {
 		say("%s", p.Name)
-		disturbance(recorder, p.Name, func() { recorder.Must(trace.Limits, "running "+p.Name, p.run(ctx, recorder, user)) })
+		disturbance(recorder, &trace.Fault{Name: p.Name, Program: true}, func() { recorder.Must(trace.Limits, "running "+p.Name, p.run(ctx, recorder, user)) })
 	}
 	say("large_program")
-	disturbance(recorder, "large_program", func() { recorder.Must(trace.Limits, "running a large program", runLargeProgram(ctx, recorder, user)) })
+	disturbance(recorder, &trace.Fault{Name: "large_program", Program: true}, func() {
+		recorder.Must(trace.Limits, "running a large program", runLargeProgram(ctx, recorder, user))
+	})
 	for what, source := range map[string]string{
 		"a huge source":    strings.Repeat("x = 1\n", 1<<18),
 		"a long chain":     "def main(args): return " + strings.Repeat("1+", 1<<18) + "1",
@@ -103,8 +105,8 @@ func runLargeProgram(ctx context.Context, recorder *trace.Recorder, user *client
 	return err
 }
 
-func disturbance(recorder *trace.Recorder, name string, disturb func()) {
-	fault := &trace.Fault{Name: name, Start: recorder.Now(), Single: true}
+func disturbance(recorder *trace.Recorder, fault *trace.Fault, disturb func()) {
+	fault.Start, fault.Single = recorder.Now(), true
 	disturb()
 	fault.End, fault.Settled = recorder.Now(), recorder.Now()
 	recorder.Edit(func(t *trace.Trace) { t.Faults = append(t.Faults, fault) })
@@ -160,8 +162,8 @@ func Overload(ctx context.Context, recorder *trace.Recorder, operator, oneNode *
 	if !recorder.Must(trace.Limits, "submitting the flood's job", err) {
 		return
 	}
-	disturbance(recorder, "log streams", func() { holdStreams(ctx, recorder, user, oneNode, job) })
-	disturbance(recorder, "message flood", func() {
+	disturbance(recorder, &trace.Fault{Name: "log streams"}, func() { holdStreams(ctx, recorder, user, oneNode, job) })
+	disturbance(recorder, &trace.Fault{Name: "message flood"}, func() {
 		var refusals atomic.Int64
 		var senders sync.WaitGroup
 		for session := range floodSessions {

@@ -94,4 +94,5 @@ One run each, on an overloaded machine. Resident memory is the largest journal n
 | With these changes | 315 / 146 | 406 / 150 | 421 / 170 | 426 / 156 | 423 / 157 | 428 / 164 |
 | At `a1dd4cd`, with other work merged | 296 / 117 | 378 / 146 | 398 / 144 | 402 / 143 | 407 / 142 | 413 / 147 |
 
-All three runs were replayed, but were stopped during the benchmark's check of the logs, which derives most records from the archive and was slow on that machine.
+The second run passed all six checks. The others were stopped during the check of the logs, which took a quarter of an hour on that machine.
+Workers held 56 to 64 MB in the second, and 58 to 70 in the third.

@@ -141,7 +141,7 @@ var plants = []plant{
 	{"a gap is refilled wrongly", trace.Telemetry, "a gap or a wrong value", func(t *trace.Trace) { drop(t, telemetry(trace.Bulk)) }},
 	{"an input waits for ever", trace.Recovery, "never acknowledged", func(t *trace.Trace) { own(t.Inputs, acknowledged).Acknowledged = 0 }},
 	{"a job stalls another's route", trace.Timing, "planted () stalled a route", func(t *trace.Trace) {
-		in := own(t.Inputs, acknowledged)
+		in := own(t.Inputs, func(in *trace.Input) bool { return in.Reservation != 0 })
 		in.Acknowledged = in.Sent + judge.MaxStall/2
 		t.Faults = []*trace.Fault{{Name: "planted", Single: true, Program: true, Start: in.Sent, Settled: in.Sent}}
 	}},

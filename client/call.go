@@ -21,6 +21,8 @@ const (
 	probeOneIn = 16
 	minBackoff = 5 * time.Millisecond
 	maxBackoff = 250 * time.Millisecond
+	// plainPatience is as long as pings take to show that a connection is dead.
+	plainPatience = 3 * time.Second
 )
 
 // Method is a unary method of the API, such as API.ListJobs.
@@ -38,6 +40,19 @@ func Call[Req, Res any](ctx context.Context, c *Client, method Method[Req, Res],
 // CallSlow is Call for a request that a healthy node may take that long to answer.
 func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
 	return callAny(ctx, c, c.apis(), expected, method, req)
+}
+
+// callPlain is Call over HTTP/1.1. That cannot tell a slow answer from a dead connection, and
+// the idle ones may have died with it. So a call that takes long goes on over HTTP/2.
+func callPlain[Req, Res any](ctx context.Context, c *Client, method Method[Req, Res], req *Req) (*Res, error) {
+	patience, cancel := context.WithTimeout(ctx, plainPatience)
+	defer cancel()
+	response, err := callAny(patience, c, c.endpoints.Load().plain, 0, method, req)
+	if err == nil || patience.Err() == nil || ctx.Err() != nil {
+		return response, err
+	}
+	c.plainTransport.CloseIdleConnections()
+	return Call(ctx, c, method, req)
 }
 
 func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {

@@ -25,10 +25,12 @@ import (
 // node is one endpoint. Each test sets the methods that it needs.
 type node struct {
 	reprisev1connect.UnimplementedRepriseServiceHandler
-	submit  func(context.Context, *connect.Request[reprisev1.SubmitRequest]) error
-	send    func(*reprisev1.SendRequest) error
-	logs    func(*reprisev1.LogsRequest, func(*reprisev1.LogsResponse) error) error
-	replies func(context.Context, func(*reprisev1.RepliesResponse) error) error
+	submit func(context.Context, *connect.Request[reprisev1.SubmitRequest]) error
+	send   func(*reprisev1.SendRequest) error
+	// sendFrom, if set, is first told the address of a Send's connection.
+	sendFrom func(peer string)
+	logs     func(*reprisev1.LogsRequest, func(*reprisev1.LogsResponse) error) error
+	replies  func(context.Context, func(*reprisev1.RepliesResponse) error) error
 }
 
 func (n *node) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
@@ -36,6 +38,9 @@ func (n *node) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRe
 }
 
 func (n *node) Send(_ context.Context, r *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error) {
+	if n.sendFrom != nil {
+		n.sendFrom(r.Peer().Addr)
+	}
 	return connect.NewResponse(&reprisev1.SendResponse{}), n.send(r.Msg)
 }
 
@@ -262,5 +267,32 @@ func TestConfigSavedByAWindowsEditor(t *testing.T) {
 	t.Setenv(ConfigEnv, "")
 	if _, err := LoadConfig(""); err == nil || !strings.Contains(err.Error(), ConfigEnv) {
 		t.Errorf("with no configuration: %v", err)
+	}
+}
+
+// A connection that a firewall has forgotten takes requests and never answers. HTTP/1.1 has no ping to show that.
+func TestSessionOutlivesAConnectionThatFallsSilent(t *testing.T) {
+	var silent atomic.Value
+	over := make(chan struct{})
+	defer close(over)
+	c, _ := serve(t, &node{
+		send: func(*reprisev1.SendRequest) error { return nil },
+		sendFrom: func(peer string) {
+			if silent.CompareAndSwap(nil, peer); silent.Load() == peer {
+				<-over
+			}
+		},
+	})
+	s, err := c.RetryingFor(3*plainPatience).OpenSession(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	saved := make(chan error, 1)
+	if err := s.Post(Message{Job: 1}, func(err error) { saved <- err }); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-saved; err != nil {
+		t.Error(err)
 	}
 }

@@ -224,7 +224,7 @@ func (s *Session) save(runs []run) error {
 			})
 		}
 	}
-	response, err := callAny(s.ctx, s.client, s.client.endpoints.Load().plain, 0, API.Send, req)
+	response, err := callPlain(s.ctx, s.client, API.Send, req)
 	if err != nil && s.ctx.Err() != nil {
 		return s.Err()
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -134,18 +135,20 @@ func (m *Mem) Kill() {
 }
 
 // FlipBit damages one bit, chosen evenly among the files whose names start with
-// prefix. It returns where, or false if they are all empty.
+// prefix. Zeros at a file's end are spared, as they may only be room. It returns
+// where, or false if there is nothing else.
 func (m *Mem) FlipBit(prefix string) (name string, offset int64, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	names := slices.DeleteFunc(m.names(), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	content := func(name string) []byte { return bytes.TrimRight(m.files[name].data, "\x00") }
 	total := 0
 	for _, name := range names {
-		total += len(m.files[name].data)
+		total += len(content(name))
 	}
 	at := m.rand.IntN(max(total, 1))
 	for _, name := range names {
-		data := m.files[name].data
+		data := content(name)
 		if at < len(data) {
 			data[at] ^= 1 << m.rand.IntN(8)
 			return name, int64(at), true

@@ -167,24 +167,40 @@ func TestOffersInFlightAreBounded(t *testing.T) {
 }
 
 func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
-	env := actortest.NewEnv(actor.Addr{Node: agent})
-	p := New(env, topology(1, 1))
-	offersAfter := func(wait time.Duration) int {
-		env.Clock += wait
-		p.Add(&model.Input{Kind: model.KindControl})
-		p.Flush()
-		return len(actortest.Take[*meshpb.Offer](env))
-	}
-	if offersAfter(time.Second) != 1 {
-		t.Fatal("an input waited although no offer had left lately")
-	}
-	for range 10 {
-		if offersAfter(unhurriedGap/2) != 0 {
-			t.Error("an input did not wait for company")
-		}
-		if offersAfter(unhurriedGap/2) != 1 {
-			t.Error("an input waited past the gap")
-		}
+	worker, job := model.NodeOf(model.Worker, 1), model.CellOf(1, 0, 1)
+	for name, c := range map[string]struct {
+		node model.NodeID
+		cell model.CellID
+		add  func(*Producer, *model.Input) uint64
+		gap  time.Duration
+	}{
+		"a worker's crossing":  {worker, job, (*Producer).Add, 250 * time.Microsecond},
+		"an agent's result":    {agent, job, (*Producer).Add, 1900 * time.Microsecond},
+		"a standby's crossing": {worker, job, (*Producer).AddUnhurried, 5 * time.Millisecond},
+		"a control input":      {agent, 0, (*Producer).Add, 5 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			env, lanes := actortest.NewEnv(actor.Addr{Node: c.node}), topology(1, 1)
+			lanes.Lanes = append(lanes.Lanes, lanes.Lanes[0])
+			p := New(env, lanes)
+			offersAfter := func(wait time.Duration) int {
+				env.Clock += wait
+				c.add(p, &model.Input{Kind: model.KindControl, Cell: c.cell})
+				p.Flush()
+				return len(actortest.Take[*meshpb.Offer](env))
+			}
+			if offersAfter(time.Second) != 1 {
+				t.Fatal("an input waited although no offer had left lately")
+			}
+			for range 10 {
+				if offersAfter(c.gap/2) != 0 {
+					t.Error("an input did not wait for company")
+				}
+				if offersAfter(c.gap/2) != 1 {
+					t.Error("an input waited past the gap")
+				}
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"path"
 
 	"github.com/reprise-grid/reprise/internal/actor"
@@ -85,7 +86,9 @@ func (f *filler) write(m zeroing) error {
 	if m.from == 0 {
 		// What an earlier run left may hold records, if a power cut undid its renaming. Truncating it
 		// could harm a segment, as the power cut may also have left the file under both names.
-		_ = f.fs.Remove(spareName)
+		if err := f.fs.Remove(spareName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		open = f.fs.Create
 	}
 	file, err := open(spareName)

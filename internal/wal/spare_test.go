@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -55,5 +56,19 @@ func TestLargeBatchesAreNotWrittenTwice(t *testing.T) {
 	}
 	if fills > 0 || w.confirmed != 30 {
 		t.Errorf("%d fills for %d large batches", fills, w.confirmed)
+	}
+}
+
+// keepsFiles is a disk on which nothing can be removed.
+type keepsFiles struct{ disk.FS }
+
+func (keepsFiles) Remove(string) error { return errors.New("planted") }
+
+func TestASpareThatMayBeASegmentIsNeverOverwritten(t *testing.T) {
+	fs := disk.NewMem(1)
+	must(t, disk.WriteFile(fs, spareName, []byte("records")))
+	err := (&filler{fs: keepsFiles{fs}}).write(zeroing{to: 4096})
+	if data, _ := disk.ReadFile(fs, spareName); err == nil || string(data) != "records" {
+		t.Errorf("the fill ended in %v, and left %d bytes", err, len(data))
 	}
 }

@@ -48,18 +48,18 @@ the request id, at 32 bytes, is always kept for the ten minutes. A late retry st
 At ten times `corvane` a seal took 2 to 3 ms on a cluster, and the outage's took 200 to 300. The benchmark above was too kind: its outage revoked 3,336
 windows, and the real one revokes ten times that. `speed_test.go` now plays 33,000 or 49,500 jobs with churn, and takes one provider of six down.
 
-These are a thread's processor times in milliseconds. Before and after ran side by side on 14 cores at a load average of 60 to 90, where every cache is
-shared and cold. The later code also moves windows, which is a sixth of its ordinary seal. We have no figures from a quiet machine.
+These are a thread's processor times in milliseconds, before and after side by side on nine free cores. A machine at a load average of 90 gave about the same.
+The later code also moves windows, which is a sixth of its ordinary seal.
 
 | Work | Before | After: until the markers leave | After: the rest |
 |---|---|---|---|
-| ×10, 90 bookings and 5 replacements | 1.78 | 0.93 | 0.08 |
-| ×15 | 2.37 | 1.49 | 0.14 |
-| ×10, an outage of 33,456 windows and 6,828 jobs | 177 | 58 (38 to 51 in other runs) | 11 |
-| ×15, of 49,854 and 11,685 | 318 | 58 (80 in another) | 14 |
-| ×10, 256 replacements | 22.8 | 11.8 | 1.5 |
+| ×10, 90 bookings and 5 replacements | 1.50 | 0.87 | 0.07 |
+| ×15 | 2.45 | 1.44 | 0.14 |
+| ×10, an outage of 33,456 windows and 6,828 jobs | 187 | 53 (38 to 58 in other runs) | 10 |
+| ×15, of 49,854 and 11,685 | 326 | 94 (58 and 80 in others) | 18 |
+| ×10, 256 replacements | 22.8 | 11.8 | 1.4 |
 
-The aims were 0.5 and 30 ms. **Neither is shown.** We expected encoding to be the cost, and it was the smaller half. The rest was cache misses.
+The aims were 0.5 and 30 ms. **Both are missed.** We expected encoding to be the cost, and it was the smaller half. The rest was cache misses.
 
 | Change | Why |
 |---|---|
@@ -79,7 +79,7 @@ a part may hold 65,536 windows and release them in any order, which would stall 
 
 All three hosts save at the same seal, so none can cover for another. Saving a little in each epoch, and a job just before it changes, needs a hook at every
 change; one that is missed gives a wrong checkpoint on which all hosts agree. Instead the jobs are saved in steps of 1,024, on all cores. The markers of the
-checkpoint's own epoch leave first, and the next ones still wait. On the crowded machine no core was free, and it took as long as on one (287 against 233 ms), so the gain is not measured.
+checkpoint's own epoch leave first, and the next ones still wait. At ×10 that is 47 ms on nine cores, against 119 before. On one core it is now 151, as changed jobs are encoded here.
 
 ### What waits for a late grid
 

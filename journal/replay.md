@@ -134,7 +134,7 @@ With that, all 14 pass. A change planted in an ended caller that no answer reach
 
 ## The grid was a barrier after all
 
-`heavy-work` replayed at about real time, though its work is spread over several cells. Each seal needs the requests that are stamped before it, every
+`heavy-work` replayed at one to two times real time, though its work is spread over several cells. Each seal needs the requests that are stamped before it, every
 busy cell books a window about every ten epochs, and no cell got an epoch before its seal. So all cells waited for the slowest of each 100 ms, and the
 replay took the sum of those waits. We had looked for one busy station, and there was none.
 
@@ -146,8 +146,17 @@ With that, a window of 32 epochs would have been the next barrier. A worker may 
 
 Running further ahead exposed an old race. A stamp that repeats one that is still waiting took its place, so the epoch that was blamed depended on timing. `TestOutboxCannotVouchForAStamp` caught it.
 
-The only machine that we had was at a load average near 100 on 14 cores, so its wall times say little: `heavy-work` took 32 s before, and 22 and 14 after, for the same 11 s of CPU.
-We therefore timed each station's thread. With enough cores, a stretch takes at least as long as its busiest.
+| On free cores, seconds of wall time | Before | After |
+|---|---|---|
+| `heavy-work`, 16 s, 9 cores | 8.6 | 3.8, 3.6 |
+| `corvane`, 15 s, 18 cores | 5.7 | 5.2, 5.2 |
+| Another recording of it | 4.1, 5.1 | 6.2, 4.5, 5.3 |
+
+So it more than doubled the speed of `heavy-work`, and **did nothing for a short `corvane`**, where the share with the wide cell runs for 3.2 s or more whatever the others do.
+Loading the checkpoint and the 15 quiet seconds of its upload take another 1.2 s. That share also waited 0.9 s for a thread, but letting the stations that are furthest
+behind go first gave 4.6, 5.2 and 4.9 s, which is no gain that we can see ([patch](experiments/replay-laggards-first.patch)). The larger window costs about 2 s of CPU in fresh pages.
+
+We also timed each station's thread, on a crowded machine. With enough cores, a stretch takes at least as long as its busiest.
 
 | Run | All stations, s | The busiest, s | It is | At best, times real time |
 |---|---|---|---|---|

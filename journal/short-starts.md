@@ -35,4 +35,4 @@ A start of a 15 KB program with no arguments takes under 100 bytes, which `TestP
 `tiny-jobs` at half scale, 15,000 live jobs, left 203 MB of log on a journal node after the whole run, with its results and checkpoints.
 
 The limit is now 256 requests an epoch. Lanes no longer set it; the grid does. Ending 256 jobs, admitting their replacements and
-booking six windows for each took 9 to 13 ms on a crowded machine, which is a whole epoch. So an outage that ends 6,800 jobs takes 270 ms to replace them all.
+booking six windows for each takes the grid 12 ms, which is a whole epoch. So an outage that ends 6,800 jobs takes about 300 ms to replace them all.

@@ -287,7 +287,9 @@ func (r *run) replayGrid(ctx context.Context, source history.Source) {
 		what = "sites"
 	}
 	r.say("replaying epochs %d to %d on %d %s", grid.From+1, r.evidence.Through, r.replayWorkers, what)
-	options := replay.Options{From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through), Workers: r.replayWorkers}
+	options := replay.Options{
+		From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through), Workers: r.replayWorkers, WithoutCarried: true,
+	}
 	if options.Machines = r.replayMachines; r.ReplayWorkers > 0 {
 		options.Command = append([]string{r.Binary}, r.ReplayWorker...)
 	}

@@ -26,11 +26,12 @@ import (
 )
 
 type replayOptions struct {
-	from    string
-	through uint64
-	workers int
-	archive string
-	on      []string
+	withoutCarried bool
+	from           string
+	through        uint64
+	workers        int
+	archive        string
+	on             []string
 }
 
 func newReplayCommand() *cobra.Command {
@@ -51,7 +52,7 @@ func newReplayCommand() *cobra.Command {
 		} else if job == 0 {
 			return o.replayGrid(ctx, r.printer, operator.History(r.api))
 		}
-		for _, name := range []string{"from", "through", "workers", "on"} {
+		for _, name := range []string{"from", "through", "workers", "on", "without-carried"} {
 			if r.command.Flags().Changed(name) {
 				return fmt.Errorf("--%s is for a replay of the whole grid; leave out either it or the job", name)
 			}
@@ -72,6 +73,7 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
 	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
 	flags.IntVar(&o.workers, "workers", 0, "share the cells among `N` processes (default: among threads, one for each core)")
+	flags.BoolVar(&o.withoutCarried, "without-carried", false, "read no carried bytes, not even to run ahead")
 	flags.StringArrayVar(&o.on, "on", nil, "share the cells among machines, each named by the `command` that runs reprise there; repeat it for each")
 	command.MarkFlagsMutuallyExclusive("on", "workers")
 	return command
@@ -115,6 +117,7 @@ func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src histor
 	if err != nil {
 		return err
 	}
+	options.WithoutCarried = o.withoutCarried
 	from, err := o.checkpoint(ctx, src)
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ type Options struct {
 	Machines []Machine
 	// Progress, if set, is called as epochs are verified, one call at a time.
 	Progress func(verified, total uint64)
+	// WithoutCarried reads no carried bytes even as predictions, as if the history had dropped them all.
+	WithoutCarried bool
 	// Carried, if set, gets every derived decision and crossing, one call at a
 	// time and in no fixed order. The input is valid during the call.
 	Carried func(*model.Input)

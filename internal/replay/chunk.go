@@ -49,6 +49,8 @@ type reader struct {
 	from, through model.Epoch
 	// carried keeps the bodies of all crossings, not only the control lane's and those that count as recorded.
 	carried bool
+	// bare leaves out the control lane's too.
+	bare bool
 	// serial starts no goroutines.
 	serial bool
 	bins   int
@@ -87,7 +89,7 @@ func newReader(ctx context.Context, src history.Source, from, through model.Epoc
 
 // span returns a reader of some of the epochs, which sees the same head.
 func (r *reader) span(from, through model.Epoch) *reader {
-	return &reader{src: r.src, head: r.head, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs}
+	return &reader{src: r.src, head: r.head, bare: r.bare, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs}
 }
 
 func (r *reader) dataLanes() int { return max(len(r.head.Topology.GetLanes())-1, 0) }
@@ -236,7 +238,7 @@ func (r *reader) readLane(ctx context.Context, lane model.LaneID, first model.Ep
 		return 0, nil
 	}
 	due := from // the next seal or marker
-	carried := r.carried || lane == model.ControlLane
+	carried := r.carried || lane == model.ControlLane && !r.bare
 	err = r.src.Lane(ctx, lane, from, last, carried, eachInput(func(in *model.Input, packed []byte) error {
 		size += len(packed)
 		if in.Kind == model.KindCrossing && len(in.Body) > 0 && !carried && !r.recorded(in) {

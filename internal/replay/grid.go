@@ -61,6 +61,7 @@ func Grid(ctx context.Context, src history.Source, options Options) (*Report, er
 	if err != nil {
 		return nil, err
 	}
+	whole.bare = options.WithoutCarried
 	cuts, err := chooseCuts(ctx, whole, options)
 	if err != nil {
 		return nil, err

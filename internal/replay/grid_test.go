@@ -106,6 +106,30 @@ func TestPredictedRequestMustBeDerived(t *testing.T) {
 	}
 }
 
+func TestWithoutCarriedReadsNoPrediction(t *testing.T) {
+	j := eventful(t, 2)
+	verify(t, j, replay.Options{Workers: 3, WithoutCarried: true})
+	asked := false
+	spy := spying{j, func(carried bool) { asked = asked || carried }}
+	if report, err := replay.Grid(t.Context(), spy, replay.Options{WithoutCarried: true}); err != nil || report.Divergence != nil || asked {
+		t.Errorf("%v, %v; carried bytes were asked for: %v", report, err, asked)
+	}
+	if _, err := replay.Grid(t.Context(), spy, replay.Options{}); err != nil || !asked {
+		t.Errorf("%v; by default, carried bytes were asked for: %v", err, asked)
+	}
+}
+
+// spying tells whether each read of a lane asks for carried bytes.
+type spying struct {
+	*journaltest.Journal
+	tell func(carried bool)
+}
+
+func (s spying) Lane(ctx context.Context, lane model.LaneID, from, through model.Epoch, carried bool, yield func([]byte) error) error {
+	s.tell(carried)
+	return s.Journal.Lane(ctx, lane, from, through, carried, yield)
+}
+
 func TestDeadWorkerIsAnError(t *testing.T) {
 	j := eventful(t, 2)
 	for want, command := range map[string][]string{"exit status 3": {os.Args[0], "dying-worker"}, "start worker process": {t.TempDir()}} {

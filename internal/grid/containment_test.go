@@ -373,7 +373,11 @@ func TestSchedulesAddUp(t *testing.T) {
 			d.apply(e.inputs...)
 			for _, change := range d.seal(e.after).Schedules {
 				known[change.Agent] = append(slices.DeleteFunc(known[change.Agent], func(w *journalpb.Window) bool {
-					return slices.ContainsFunc(slices.Concat(change.Removed, change.Added), func(r *journalpb.Window) bool { return r.Cell == w.Cell && r.Id == w.Id })
+					same := func(r *journalpb.Window) bool { return r.Cell == w.Cell && r.Id == w.Id }
+					moved := func(r *journalpb.Window) bool {
+						return same(r) && r.Device == w.Device && r.Start < w.Start && r.End-r.Start == w.End-w.Start
+					}
+					return slices.ContainsFunc(change.Removed, same) || slices.ContainsFunc(change.Added, moved)
 				}), change.Added...)
 			}
 			for _, agent := range d.Agents() {

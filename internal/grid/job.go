@@ -143,7 +143,7 @@ func (g *Grid) withdraw(j *job) {
 	}
 }
 
-// snapshot returns the job as it is now. It shares the spec, the result and the times, which never change.
+// snapshot returns the job as it is now. It shares the spec, the result and the times, which are replaced and never changed.
 func (j *job) snapshot() *reprisev1.Job {
 	i := j.info
 	return &reprisev1.Job{

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/grid"
@@ -154,5 +156,28 @@ func TestSaveStepsMayRunAtOnce(t *testing.T) {
 	atOnce := c.SaveWith(sideBySide)
 	if c.reload(t); !bytes.Equal(atOnce, c.Save()) {
 		t.Error("the bytes differ")
+	}
+}
+
+// The catalog and the gateway read an outcome on other goroutines, while the grid goes on.
+func TestLaterEpochsLeaveOutcomesAlone(t *testing.T) {
+	for seed := range uint64(5) {
+		d, encoded := newDriver(), map[proto.Message][]byte{}
+		for _, e := range randomLane(seed) {
+			d.apply(e.inputs...)
+			d.apply(control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Share{Share: &journalpb.Share{Job: 1, With: []string{fmt.Sprint(d.Epoch())}}}}))
+			outcome := d.seal(e.after)
+			for _, job := range outcome.Jobs {
+				encoded[job] = model.Marshal(job)
+			}
+			for _, fault := range outcome.Faults {
+				encoded[fault] = model.Marshal(fault)
+			}
+		}
+		for msg, was := range encoded {
+			if !bytes.Equal(model.Marshal(msg), was) {
+				t.Fatalf("seed %d: this has changed since it was reported: %.200v", seed, msg)
+			}
+		}
 	}
 }

@@ -38,8 +38,16 @@ type Program struct {
 	err error
 }
 
-// decodeFuel is about the time that decoding takes for each byte. It is not charged.
-const decodeFuel = 45
+const (
+	// decodeFuel is about the time that decoding takes for each byte. It is not charged.
+	decodeFuel = 45
+	// decodedBytes is about the memory that each byte then takes: from 7 to 13, as measured.
+	decodedBytes = 10
+)
+
+// Footprint returns about how much memory the program takes once it is decoded.
+// No cell's Footprint includes it, as many cells may share it.
+func (p *Program) Footprint() int64 { return int64(len(p.bytecode)) * decodedBytes }
 
 // decode sets compiled or err, for good. The largest programs take a quarter of a second.
 func (p *Program) decode() error {
@@ -63,9 +71,9 @@ func (c *Cell) Provide(program *Program) {
 	}
 }
 
-// maxCachedBytecode bounds a Programs. Cells hold their own programs, so
+// maxCachedBytes bounds the footprints in a Programs. Cells hold their own programs, so
 // forgetting them costs only decoding again.
-const maxCachedBytecode = 32 << 20
+const maxCachedBytes = 64 << 20
 
 // Programs lets cells share decoded programs. It is keyed by the bytecode
 // itself, so what it holds changes no result. The zero value is ready, and is
@@ -73,7 +81,7 @@ const maxCachedBytecode = 32 << 20
 type Programs struct {
 	mu      sync.Mutex
 	decoded map[string]*Program
-	bytes   int
+	bytes   int64
 }
 
 // Decode returns the program with that bytecode, if it can run.
@@ -86,17 +94,22 @@ func (ps *Programs) Decode(bytecode []byte) (*Program, error) {
 }
 
 // Get returns the program with that bytecode, whether or not it can run.
-func (ps *Programs) Get(bytecode []byte) *Program {
+func (ps *Programs) Get(bytecode []byte) *Program { return programIn(ps, bytecode) }
+
+// Recall is Get for what Program.Bytecode returned.
+func (ps *Programs) Recall(bytecode string) *Program { return programIn(ps, bytecode) }
+
+func programIn[T string | []byte](ps *Programs, bytecode T) *Program {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.decoded[string(bytecode)]; p != nil {
 		return p
 	}
-	if ps.decoded == nil || ps.bytes > maxCachedBytecode {
+	if ps.decoded == nil || ps.bytes > maxCachedBytes {
 		ps.decoded, ps.bytes = make(map[string]*Program), 0
 	}
 	p := &Program{bytecode: string(bytecode)}
 	ps.decoded[p.bytecode] = p
-	ps.bytes += len(bytecode)
+	ps.bytes += p.Footprint()
 	return p
 }

@@ -21,6 +21,7 @@ func (c *Cell) share(news *journalpb.Shared) {
 	if !known {
 		w = &sharedWindow{id: news.Id}
 		c.shared.Set(w.id, w)
+		c.m.Note(entryBytes)
 	}
 	w.agent, w.revoked = model.NodeID(news.Agent), news.Revoked
 	if news.End == 0 {

@@ -28,6 +28,8 @@ type Account interface {
 	Scarce(allocating int64) bool
 	// Note records the cell's size. One that is not exact may include garbage.
 	Note(bytes int64, exact bool)
+	// Hold says that the cell holds something that others may share. Repeats do nothing.
+	Hold(shared any, bytes int64)
 	// Room returns how far the cell may grow before it asks again, or 0 if it must wait.
 	Room() int64
 	// Doomed reports whether the cell's job has been picked to make room.
@@ -216,6 +218,11 @@ func (s *Set) weigh(sl *slot) {
 	s.fuel += fuel
 	sl.credit, sl.weighDue = reweighAfter*fuel, false
 	sl.weight = sl.cell.Footprint()
+	if program := sl.cell.Program(); program != nil {
+		s.accountOf(sl).Hold(program, program.Footprint())
+	} else {
+		sl.credit = 0 // it may be about to start
+	}
 	s.accountOf(sl).Note(sl.weight, true)
 }
 

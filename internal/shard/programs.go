@@ -15,7 +15,7 @@ func (s *Set) Overhear(in *model.Input) { s.keepProgram(starts.Of(in)) }
 
 func (s *Set) keepProgram(start *journalpb.Start) {
 	if start.GetKeepProgram() {
-		s.kept[string(start.ProgramHash)] = s.env.Programs.Get(start.Program.GetBytecode())
+		s.kept[string(start.ProgramHash)] = s.env.Programs.Get(start.Program.GetBytecode()).Bytecode()
 	}
 }
 
@@ -26,8 +26,8 @@ func (s *Set) programFor(in *model.Input) (*cell.Program, error) {
 	if s.keepProgram(start); start.GetProgramFrom() == nil {
 		return nil, nil
 	}
-	if program := s.kept[string(start.ProgramHash)]; program != nil {
-		return program, nil
+	if bytecode, kept := s.kept[string(start.ProgramHash)]; kept {
+		return s.env.Programs.Recall(bytecode), nil
 	}
 	return nil, fmt.Errorf("the start of %v needs the program that came in epoch %d, which was not read", in.Cell, start.ProgramFrom.Epoch)
 }

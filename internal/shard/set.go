@@ -44,7 +44,9 @@ type Set struct {
 	current  *marker     // nil once its epoch is closed
 	deciding bool        // nothing but decisions has followed the marker
 
-	kept map[string]*cell.Program // by hash: those that starts have brought since the last checkpoint
+	// kept is the bytecode, by hash, that starts have brought since the last checkpoint.
+	// Decoded, it would be many times the size, and in no cell's account.
+	kept map[string]string
 
 	bodies  map[stamp]*body // of crossings that are pushed or supplied, but not both
 	backlog int
@@ -85,7 +87,7 @@ type body struct {
 func New(programs *cell.Programs, sink Sink) *Set {
 	return &Set{
 		env: &cell.Env{Programs: programs, Sink: sink}, sink: sink,
-		byID: make(map[model.CellID]*slot), bodies: make(map[stamp]*body), kept: make(map[string]*cell.Program),
+		byID: make(map[model.CellID]*slot), bodies: make(map[stamp]*body), kept: make(map[string]string),
 	}
 }
 

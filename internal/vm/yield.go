@@ -44,7 +44,10 @@ func (m *Machine) Pace(fuel int64) {
 }
 
 // Footprint returns the live bytes when they were last counted, plus all allocated since.
-func (m *Machine) Footprint() int64 { return m.used - m.garbage }
+func (m *Machine) Footprint() int64 { return m.used - m.garbage + int64(len(m.globals))*valueBytes }
+
+// Note adds to Footprint, until the next count, memory that the host has taken unasked by the program.
+func (m *Machine) Note(bytes int64) { m.garbage -= bytes }
 
 // Weigh counts the live bytes for Footprint, and returns the fuel that this
 // would cost. It is for observers, and must not be called during a save.

@@ -53,6 +53,7 @@ type Pool struct {
 	// reserved is the sum of loading, which is what each owner has set aside for a checkpoint.
 	reserved int64
 	loading  map[any]int64
+	shared   map[any]*holding
 	// judged is the total when the doomed were last picked.
 	judged int64
 	// runner is the one doomed cell that may grow.
@@ -64,7 +65,7 @@ type Pool struct {
 // New returns the pool of a worker with that much memory. Cells are weighed
 // only while the heap is large. If it is nil, they always are, and their sizes alone decide.
 func New(memory int64, heap Heap) *Pool {
-	return &Pool{share: memory / shareOf, heap: heap, loading: map[any]int64{}}
+	return &Pool{share: memory / shareOf, heap: heap, loading: map[any]int64{}, shared: map[any]*holding{}}
 }
 
 // Share returns what the cells may hold together.
@@ -83,6 +84,11 @@ type Account struct {
 	owner any
 	index int
 
+	// held is what the cell shares with others, if anything, and place its position among them.
+	held  *holding
+	place int
+
+	// size includes what is held, if this account pays for it.
 	size int64
 	// admitted was the size when the pool last had room for it.
 	admitted int64
@@ -108,6 +114,9 @@ func (a *Account) Note(bytes int64, exact bool) {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if a.pays() {
+		bytes += a.held.bytes
+	}
 	p.total += bytes - a.size
 	a.size, a.exact = bytes, exact
 	if p.total <= p.share {
@@ -152,6 +161,7 @@ func (a *Account) Close() {
 	p.accounts[a.index].index = a.index
 	p.accounts = slices.Delete(p.accounts, last, last+1)
 	p.total -= a.size
+	a.letGo()
 	if p.runner == a && p.heap != nil && a.size > p.share/16 {
 		p.collecting.Add(1)
 		p.heap.Collect(func() { p.collecting.Add(-1) })

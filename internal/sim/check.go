@@ -19,6 +19,7 @@ func (w *world) check() {
 	w.checkSaved(past)
 	w.checkDelivery(past)
 	w.checkWindows(past)
+	w.checkResults(past)
 	w.checkReplay(past)
 	w.checkContainment(past)
 	w.checkTelemetry(past)
@@ -29,6 +30,7 @@ func (w *world) check() {
 // arrival is a result or client message in the journal.
 type arrival struct {
 	cell  model.CellID
+	epoch model.Epoch
 	order int
 	count int
 }
@@ -49,7 +51,7 @@ func (p *past) arrivals() map[int64]*arrival {
 					continue
 				}
 				if byTag[item.Tag] == nil {
-					byTag[item.Tag] = &arrival{cell: in.Cell, order: len(byTag)}
+					byTag[item.Tag] = &arrival{cell: in.Cell, epoch: in.in, order: len(byTag)}
 				}
 				byTag[item.Tag].count++
 			}
@@ -178,7 +180,57 @@ func (w *world) checkWindows(p *past) {
 					w.violated(Containment, "jobs %d and %d hold %s at the same time", h.Job, e.Job, e.Device)
 				}
 			}
-			held = append(held, e)
+			if held = append(held, e); moved {
+				w.result.Coverage.Moves++
+			}
+		}
+	}
+}
+
+// checkResults demands that every part judges a device's result as the grid's records say: it is
+// never delivered once its window has been revoked, and never rejected for its window before.
+func (w *world) checkResults(p *past) {
+	type window struct {
+		job model.JobID
+		id  uint64 // from model.SharedReservation
+	}
+	revoked, released := map[window]model.Epoch{}, map[window]bool{}
+	for _, b := range p.blocks {
+		for _, r := range b.records {
+			switch e := r.GetReservation(); {
+			case b.Cell == model.Grid && e.GetKind() == reprisev1.ReservationEvent_KIND_REVOKED:
+				id := window{model.JobID(e.Job), model.SharedReservation(int(e.Part), e.Id)}
+				revoked[id] = cmp.Or(revoked[id], b.Epoch)
+			case b.Cell != model.Grid && (e.GetKind() == reprisev1.ReservationEvent_KIND_RELEASED || e.GetKind() == reprisev1.ReservationEvent_KIND_ENDED):
+				released[window{b.Cell.Job(), model.SharedReservation(b.Cell.Part(), e.Id)}] = true
+			}
+		}
+	}
+	arrivals := p.arrivals()
+	for _, b := range p.blocks {
+		for _, r := range b.records {
+			d, rejected := r.GetDelivery(), r.GetRejection()
+			tag := cmp.Or(d.GetTag(), rejected.GetTag())
+			if b.Cell == model.Grid || cmp.Or(d.GetKind(), rejected.GetKind()) != reprisev1.MessageKind_MESSAGE_KIND_RESULT || tag < firstDeviceTag {
+				continue
+			}
+			id := window{b.Cell.Job(), cmp.Or(d.GetSender(), rejected.GetSender())}
+			spread := model.IsShared(id.id)
+			if !spread {
+				id.id = model.SharedReservation(b.Cell.Part(), id.id)
+			}
+			late := revoked[id] != 0 && revoked[id] <= arrivals[tag].epoch
+			switch reason := rejected.GetReason(); {
+			// A holder that had let go of the window is past being told that it is revoked.
+			case d != nil && late && (spread || !released[id]):
+				w.violated(Delivery, "%s delivered result %d, which came after its window was revoked", b.Cell, tag)
+			case reason == reprisev1.Reason_REASON_UNKNOWN_RESERVATION, reason == reprisev1.Reason_REASON_RESERVATION_REVOKED && !late:
+				w.violated(Delivery, "%s rejected result %d, which came from an open window, as %s", b.Cell, tag, reason)
+			case spread && d != nil:
+				w.result.Coverage.Spread++
+			case spread && late:
+				w.result.Coverage.Revoked++
+			}
 		}
 	}
 }

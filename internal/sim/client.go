@@ -169,6 +169,9 @@ func (c *client) act() {
 }
 
 func (c *client) message(j *clientJob) {
+	if j.job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+		return // it has no cells, and a gateway passes nothing on
+	}
 	r := c.env.Rand()
 	part := r.IntN(max(1, int(j.job.Spec.GetParts())))
 	c.lastTag++

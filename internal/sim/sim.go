@@ -59,6 +59,9 @@ type Coverage struct {
 	Blocks       int `json:"blocks_queried"`
 	Divergences  int `json:"divergences_recorded"`
 	Shed         int `json:"jobs_shed"`
+	Moves        int `json:"windows_moved"`
+	Spread       int `json:"results_spread"`
+	Revoked      int `json:"spread_results_revoked"`
 }
 
 // Add sums the coverage of runs.
@@ -73,6 +76,9 @@ func (c *Coverage) Add(other Coverage) {
 	c.Blocks += other.Blocks
 	c.Divergences += other.Divergences
 	c.Shed += other.Shed
+	c.Moves += other.Moves
+	c.Spread += other.Spread
+	c.Revoked += other.Revoked
 }
 
 // Run runs one seed. log, if not nil, receives the faults and the nodes' logs.

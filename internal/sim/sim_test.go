@@ -24,7 +24,7 @@ func TestSeeds(t *testing.T) {
 		t.Errorf("seed %d breaks %s: %s\nrerun with: reprise sim --first-seed %d --seeds 1 --verbose", v.Seed, v.Promise, v.Detail, v.Seed)
 	}
 	c := summary.Coverage
-	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Shed}, 0) {
+	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Shed, c.Moves, c.Spread, c.Revoked}, 0) {
 		t.Errorf("some check had nothing to check: %+v", c)
 	}
 }
@@ -144,6 +144,35 @@ func TestEachCheckerFires(t *testing.T) {
 				t.Errorf("the planted bug went unnoticed; violations: %v", violations)
 			}
 		})
+	}
+}
+
+func TestMisjudgedResultsAreNoticed(t *testing.T) {
+	for want, misread := range map[string]func(r *reprisev1.Record){
+		"after its window was revoked": func(r *reprisev1.Record) {
+			if e := r.GetReservation(); e != nil {
+				e.Kind = reprisev1.ReservationEvent_KIND_REVOKED
+			}
+		},
+		"from an open window": func(r *reprisev1.Record) {
+			if d := r.GetDelivery(); d != nil {
+				r.Kind = &reprisev1.Record_Rejection{Rejection: &reprisev1.Rejection{
+					Kind: d.Kind, Sender: d.Sender, Tag: d.Tag, Command: d.Command, Reason: reprisev1.Reason_REASON_RESERVATION_REVOKED,
+				}}
+			}
+		},
+	} {
+		w := newWorld(1, nil)
+		w.misread = func(p *past) {
+			for _, b := range p.blocks {
+				for _, r := range b.records {
+					misread(r)
+				}
+			}
+		}
+		if violations := w.run().Violations; !slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Detail, want) }) {
+			t.Errorf("no result came %s; violations: %v", want, violations)
+		}
 	}
 }
 

@@ -67,6 +67,19 @@ and 40 processes, split as the benchmark would:
 So a legal workload can starve. With few rounds the cause is the fixed cost of a message, which no price can remove. With large
 messages it is mostly the price of crossing bytes. That price was left alone: it is what keeps one job from flooding a shared lane.
 
+## A second reading, after the work on speed
+
+| Found | Fix |
+|---|---|
+| Outcomes came to share a job's spec with the grid, and `share` still changed it in place, while the catalog and the gateway read it on other goroutines | It is replaced. A test encodes every reported job and fault again at the end of a random lane. |
+| No account held decoded programs, which take 7 to 13 times their bytecode (41 MB for one of the largest), so jobs with distinct programs could fill a worker unseen. Nor did one hold the globals' slots, arguments before `main`, or other parts' windows. | All count. A program counts once on a worker, for one of its holders. |
+| A shard kept the programs that it was brought decoded: 159 MiB in a test with no job left | It keeps bytecode, and the cache is bounded by decoded size |
+| Nothing checked how a part judges a spread result | The simulator holds each delivery and rejection against the grid's revocations. 200 seeds had 671 moves and 10,461 spread results, but only 3 after a revocation. |
+| The simulator's client sent messages to refused jobs, which no gateway does, and then missed them in the logs | It does not. The seeds that are short of memory got room for their program on top of what they had. |
+| The test of schedules let any window be added twice | Only one that has moved earlier, whole |
+
+Reading found nothing wrong in the inner loop's operands and fuel, in overlapped mixes, in trips to other threads, in short starts, or in how the catalog joins live and derived changes.
+
 ## Left open
 
 - While one data lane has no majority, nothing settles, so outboxes and the grid's decisions grow until it returns.

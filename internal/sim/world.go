@@ -172,7 +172,7 @@ func (w *world) watch() {
 // workerMemory is unlimited, but for one seed in eleven leaves room for only a few jobs.
 func (w *world) workerMemory() int64 {
 	if w.seed%11 == 10 {
-		return 128 << 10
+		return 248 << 10 // of which 120 KiB go to the one program that all of them run
 	}
 	return 0
 }

@@ -62,12 +62,31 @@ type door struct {
 	mu    sync.Mutex
 	total [loads]int
 	// held has only the callers with something open.
-	held    map[access.Caller]*[loads]int
-	buckets *uplink.Recent[string, *[flows]*rate.Limiter]
+	held       map[access.Caller]*[loads]int
+	allowances *uplink.Recent[string, *allowance]
+}
+
+// allowance is what one researcher may still spend, and how soon it may enter the lanes.
+type allowance struct {
+	buckets [flows]*rate.Limiter
+	pace    *rate.Limiter
 }
 
 func newDoor() *door {
-	return &door{held: map[access.Caller]*[loads]int{}, buckets: uplink.NewRecent[string, *[flows]*rate.Limiter](1 << 14)}
+	return &door{held: map[access.Caller]*[loads]int{}, allowances: uplink.NewRecent[string, *allowance](1 << 14)}
+}
+
+// allowanceOf needs the lock.
+func (d *door) allowanceOf(caller access.Caller) *allowance {
+	a, ok := d.allowances.Get(caller.User)
+	if !ok {
+		a = &allowance{pace: newPace()}
+		for f, r := range rates {
+			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
+		}
+		d.allowances.Put(caller.User, a)
+	}
+	return a
 }
 
 // hold adds to a caller's load, until release.
@@ -113,14 +132,7 @@ func (d *door) spend(caller access.Caller, f flow, n, bytes int) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	buckets, ok := d.buckets.Get(caller.User)
-	if !ok {
-		buckets = new([flows]*rate.Limiter)
-		for f, r := range rates {
-			buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
-		}
-		d.buckets.Put(caller.User, buckets)
-	}
+	buckets := &d.allowanceOf(caller).buckets
 	var costs [flows]int
 	costs[f], costs[inputBytes] = n, bytes
 	now := time.Now()

@@ -59,7 +59,8 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	if err != nil {
 		return nil, err
 	}
-	inputs, body := map[model.LaneID][]byte{}, []byte(nil)
+	var inputs pieces
+	var body []byte
 	for i, m := range req.Messages {
 		job := jobs[m.Job]
 		item, err := itemOf(m, job)
@@ -71,9 +72,9 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 			Kind: model.KindClient, Cell: model.CellOf(model.JobID(m.Job), int(m.Part), job.lanes),
 			Source: source, Seq: m.Seq, Prev: m.Acknowledged, Epoch: max(model.Epoch(req.AfterEpoch), job.start), Body: body,
 		}
-		inputs[in.Cell.Lane()] = in.Append(inputs[in.Cell.Lane()])
+		inputs.add(&in)
 	}
-	epoch, err := g.uplink.Save(ctx, inputs)
+	epoch, err := g.save(ctx, inputs)
 	return respond(&reprisev1.SendResponse{Epoch: uint64(epoch)}, err)
 }
 

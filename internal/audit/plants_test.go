@@ -75,7 +75,21 @@ func lastSighting(t *trace.Trace, state reprisev1.JobState) trace.Sighting {
 	return s
 }
 
+// afterGrant has the grid log a changed copy of its first grant, which is of a fixed window.
+func afterGrant(change func(*reprisev1.ReservationEvent)) func(*trace.Trace) {
+	return func(t *trace.Trace) {
+		granted := func(r trace.Record) bool {
+			return r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_GRANTED && r.GetReservation().End-r.GetReservation().Start > int64(time.Second)
+		}
+		i := find(t, granted)
+		original := t.Log[i]
+		change(ownRecord(t, granted).GetReservation())
+		t.Log = slices.Insert(t.Log, i, original)
+	}
+}
+
 const (
+	moved      = reprisev1.ReservationEvent_KIND_MOVED
 	fromClient = reprisev1.MessageKind_MESSAGE_KIND_CLIENT
 	fromDevice = reprisev1.MessageKind_MESSAGE_KIND_RESULT
 )
@@ -117,6 +131,26 @@ var plants = []plant{
 	{"a command has no outcome", trace.Delivery, "command ", func(t *trace.Trace) {
 		drop(t, func(r trace.Record) bool { return r.GetDelivery().GetCommand() != 0 })
 	}},
+	{"a job runs another's program", trace.Telemetry, "but the deliveries give", func(t *trace.Trace) {
+		t.Jobs = slices.Clone(t.Jobs)
+		own(t.Jobs, func(job *trace.Job) bool { return job.Salt != 0 }).Salt = 0
+	}},
+	{"results are not spread", trace.Delivery, "came as one of", func(t *trace.Trace) {
+		ownRecord(t, func(r trace.Record) bool { return delivery(fromDevice)(r) && r.GetDelivery().Sender >= 1<<48 }).GetDelivery().Sender &= 1<<48 - 1
+	}},
+	{"a part does not know of a spread window", trace.Delivery, "was rejected with REASON_UNKNOWN_RESERVATION", func(t *trace.Trace) {
+		t.Log = slices.DeleteFunc(t.Log, func(e trace.Entry) bool {
+			return e.Record.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_REVOKED
+		})
+		r := ownRecord(t, delivery(fromDevice))
+		r.Kind = &reprisev1.Record_Rejection{Rejection: &reprisev1.Rejection{
+			Kind: fromDevice, Tag: r.GetDelivery().Tag, Reason: reprisev1.Reason_REASON_UNKNOWN_RESERVATION,
+		}}
+	}},
+	{"a device is booked twice", trace.Calendar, "two windows overlap", afterGrant(func(r *reprisev1.ReservationEvent) { r.Id = 0 })},
+	{"a window is granted too late", trace.Calendar, "without notice", afterGrant(func(r *reprisev1.ReservationEvent) { r.Start = 0 })},
+	{"a fixed window moves", trace.Calendar, "not movable", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind = moved })},
+	{"a move stretches a window", trace.Calendar, "earlier and whole", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind, r.Start = moved, r.Start-1 })},
 	{"a reply comes from a run that was undone", trace.Answers, "the reply to input", func(t *trace.Trace) { t.Replies[0].Chain++ }},
 	{"a stale read", trace.Answers, "which is stale", func(t *trace.Trace) {
 		s := lastSighting(t, reprisev1.JobState_JOB_STATE_SUCCEEDED)

@@ -110,17 +110,25 @@ func (s *Stage) flipBytes(id model.NodeID) error {
 	})
 }
 
+// flipIn damages what has been written in a file, and the zeros after that.
 func (s *Stage) flipIn(path string) error {
 	content, err := os.ReadFile(path)
-	if content = bytes.TrimRight(content, "\x00"); err != nil || len(content) == 0 {
+	if err != nil {
 		return err
+	}
+	var places []int
+	written := len(bytes.TrimRight(content, "\x00"))
+	for range min(written, flipsPerFile) {
+		places = append(places, s.Random.IntN(written))
+	}
+	if zeros := len(content) - written; zeros > 0 {
+		places = append(places, written+s.Random.IntN(zeros))
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	for range flipsPerFile {
-		at := s.Random.IntN(len(content))
+	for _, at := range places {
 		_, writeErr := file.WriteAt([]byte{content[at] ^ 1<<s.Random.IntN(8)}, int64(at))
 		err = errors.Join(err, writeErr)
 	}

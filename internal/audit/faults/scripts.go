@@ -53,6 +53,7 @@ var ofOneNode = map[string]struct {
 	"cut-link":  {(*Stage).cutLink, []string{dataLeader, follower, worker}},
 	"slow-disk": {injected(workload.SlowDisk), storing},
 	"wipe":      {(*Stage).wipe, []string{leader, dataLeader, follower, worker, agent}},
+	"blink":     {(*Stage).blink, storing},
 	"roll-back": {(*Stage).rollBack, storing},
 	"flip":      {(*Stage).flip, storing},
 	"rot":       {(*Stage).rot, storing},
@@ -171,6 +172,12 @@ func (s *Stage) restartAfter(ctx context.Context, change func(model.NodeID) erro
 
 func (s *Stage) wipe(ctx context.Context, id model.NodeID) error {
 	return s.restartAfter(ctx, s.empty, id)
+}
+
+// blink brings a node back empty at once, while its peers still act on what it last told them.
+func (s *Stage) blink(ctx context.Context, id model.NodeID) error {
+	defer s.hold(ctx)
+	return forEach([]model.NodeID{id}, s.Cluster.Kill, s.empty, s.Cluster.StartNode)
 }
 
 func (s *Stage) wipeWorkers(ctx context.Context) error {

@@ -26,6 +26,16 @@ func entryOf(in *trace.Input) message {
 	return message{in.Tag, kindClient}
 }
 
+// destination returns the part that an input is for, and the id by which that part knows a result's reservation.
+func (j *judge) destination(in *trace.Input) (at cell, reservation uint64) {
+	if job := j.jobs[in.Job]; job != nil && job.Spread && in.Reservation != 0 {
+		if part := uint32(trace.Key(in.Tag) % uint64(job.Parts)); part != in.Part {
+			return cell{in.Job, part}, uint64(in.Part+1)<<48 | in.Reservation
+		}
+	}
+	return cell{in.Job, in.Part}, in.Reservation
+}
+
 // outcome is a logged delivery or rejection.
 type outcome struct {
 	cell
@@ -53,7 +63,7 @@ func (j *judge) readCells() {
 		}
 		at := cell{e.Job, e.Part}
 		if j.ledgers[at] == nil {
-			j.ledgers[at] = &ledger{terminated: map[uint64]bool{}}
+			j.ledgers[at] = &ledger{chain: j.jobs[e.Job].Salt, terminated: map[uint64]bool{}}
 		}
 		l := j.ledgers[at]
 		switch r := e.Record.Kind.(type) {
@@ -92,7 +102,8 @@ func (j *judge) deliver(l *ledger, o outcome, d *reprisev1.Delivery) {
 		return
 	}
 	if d.Kind == kindResult {
-		j.expect(trace.Delivery, d.Sender == in.Reservation, "result %d of reservation %d came as one of %d", m.tag, in.Reservation, d.Sender)
+		_, known := j.destination(in)
+		j.expect(trace.Delivery, d.Sender == known, "result %d of reservation %d came as one of %d", m.tag, known, d.Sender)
 	}
 	o.reason = d.Error
 	if d.Error == 0 && (m.kind != kindClient || trace.OpOf(m.tag) != trace.Crash) {
@@ -108,13 +119,18 @@ func (j *judge) deliver(l *ledger, o outcome, d *reprisev1.Delivery) {
 // checkInputs follows every input, and every message that it causes, to exactly one outcome.
 func (j *judge) checkInputs() {
 	for _, in := range j.Inputs {
-		at, job := cell{in.Job, in.Part}, j.jobs[in.Job]
+		job := j.jobs[in.Job]
+		at, _ := j.destination(in)
+		if at.part != in.Part {
+			j.verdict.Spread++
+		}
 		entry, op := j.once(entryOf(in), at, len(in.Epochs) > 0), trace.OpOf(in.Tag)
 		taken := entry != nil && entry.reason == 0
 		if entry != nil && !taken {
 			j.verdict.Rejected++
-			j.expect(trace.Delivery, entry.reason == reprisev1.Reason_REASON_JOB_ENDED || in.Reservation != 0,
-				"message %d to job %d was rejected with %v", in.Tag, in.Job, entry.reason)
+			revoked := j.revoked[window{cell{in.Job, in.Part}, in.Reservation}]
+			j.expect(trace.Delivery, entry.reason == reprisev1.Reason_REASON_JOB_ENDED || revoked,
+				"input %d to job %d was rejected with %v", in.Tag, in.Job, entry.reason)
 		}
 		if taken {
 			// These jobs never run out of fuel, so nothing but the journal decides the epoch, however late the input.

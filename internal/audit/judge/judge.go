@@ -28,6 +28,9 @@ type Verdict struct {
 	Inputs      int `json:"inputs"`
 	Rejected    int `json:"rejected"`
 	LostReplies int `json:"lost_replies"`
+	// Spread counts the results for another part than their window's, and Moves the windows that moved.
+	Spread int `json:"spread_results"`
+	Moves  int `json:"moved_windows"`
 	// Records counts each element of telemetry as one.
 	Records int `json:"records"`
 	Faults  int `json:"logged_faults"`
@@ -56,6 +59,8 @@ type judge struct {
 	// outcomes holds what the log says became of each message, and ledgers each part's state at the end.
 	outcomes map[message][]outcome
 	ledgers  map[cell]*ledger
+	// revoked holds the windows that the grid logged as lost to a fault.
+	revoked map[window]bool
 	// final holds each job's final state, as first seen.
 	final map[uint64]trace.Sighting
 }
@@ -64,7 +69,7 @@ type judge struct {
 func Judge(t *trace.Trace) *Verdict {
 	j := &judge{
 		Trace: t, verdict: &Verdict{Inputs: len(t.Inputs)}, jobs: map[uint64]*trace.Job{}, inputs: map[int64]*trace.Input{},
-		outcomes: map[message][]outcome{}, ledgers: map[cell]*ledger{}, final: map[uint64]trace.Sighting{},
+		outcomes: map[message][]outcome{}, ledgers: map[cell]*ledger{}, revoked: map[window]bool{}, final: map[uint64]trace.Sighting{},
 	}
 	for _, check := range trace.Checks {
 		j.verdict.Result(check)
@@ -84,7 +89,7 @@ func Judge(t *trace.Trace) *Verdict {
 		return j.verdict
 	}
 	for _, step := range []func(){
-		j.readCells, j.checkSaved, j.checkInputs, j.checkOrder, j.checkCommands, j.checkReplies, j.checkResults,
+		j.readCells, j.checkCalendar, j.checkSaved, j.checkInputs, j.checkOrder, j.checkCommands, j.checkReplies, j.checkResults,
 		j.checkScopes, j.checkWhatIfs, j.checkViews, j.checkBulk, j.checkReplays, j.measureStalls,
 	} {
 		step()

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -112,19 +113,39 @@ func (l *Load) probeWrites(ctx, sending context.Context, endpoint int) {
 	}
 }
 
-// probeReads asks one node about the job that changed last.
+// probeReads asks one node about the job that changed last, in turn by its id and from the list of jobs.
 func (l *Load) probeReads(sending context.Context, endpoint int) {
-	for Sleep(sending, probeEvery) {
-		job, asked := l.sighted.Load(), l.Recorder.Now()
+	for n := 0; Sleep(sending, probeEvery); n++ {
+		id, asked, read := l.sighted.Load(), l.Recorder.Now(), getJob
+		if n%2 == 1 {
+			read = listJob
+		}
 		_ = l.probe(sending, endpoint, false, func(ctx context.Context, api client.API) error {
-			answer, err := api.GetJob(ctx, connect.NewRequest(&reprisev1.GetJobRequest{Job: job}))
-			if connect.CodeOf(err) == connect.CodeNotFound {
-				answer, err = connect.NewResponse(&reprisev1.GetJobResponse{Job: &reprisev1.Job{Id: job}}), nil
-			}
+			job, err := read(ctx, api, id)
 			if err == nil {
-				l.sight(answer.Msg.Job, asked)
+				l.sight(cmp.Or(job, &reprisev1.Job{Id: id}), asked)
 			}
 			return err
 		})
 	}
+}
+
+// getJob and listJob return nil for a job that the node does not know.
+func getJob(ctx context.Context, api client.API, id uint64) (*reprisev1.Job, error) {
+	answer, err := api.GetJob(ctx, connect.NewRequest(&reprisev1.GetJobRequest{Job: id}))
+	switch {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return answer.Msg.Job, nil
+}
+
+func listJob(ctx context.Context, api client.API, id uint64) (*reprisev1.Job, error) {
+	answer, err := api.ListJobs(ctx, connect.NewRequest(&reprisev1.ListJobsRequest{Before: id + 1, Limit: 1}))
+	if err != nil || len(answer.Msg.Jobs) == 0 || answer.Msg.Jobs[0].Id != id {
+		return nil, err
+	}
+	return answer.Msg.Jobs[0], nil
 }

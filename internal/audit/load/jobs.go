@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	talkers = 8
+	talkers        = 8
+	sharedPrograms = 3
 	// The holders' windows lie far enough ahead to be there when their provider fails.
 	heldSeconds, usedSeconds = 60, 0.2
 )
@@ -27,13 +28,17 @@ type args struct {
 	Device   string  `json:"device"`
 	Seconds  float64 `json:"seconds"`
 	Service  string  `json:"service"`
+	Movable  bool    `json:"movable"`
+	Spread   bool    `json:"spread"`
+	// salt makes the job's program one of its own, or one of a few that jobs share.
+	salt uint64
 }
 
 func (l *Load) owner() *client.Client { return l.API.As(l.name) }
 
 // submit starts a job. It sends the request twice, as a client does that missed the answer.
 func (l *Load) submit(ctx context.Context, spec *reprisev1.JobSpec, a args) (*trace.Job, error) {
-	job := &trace.Job{Parts: int(max(spec.Parts, 1))}
+	job := &trace.Job{Parts: int(max(spec.Parts, 1)), Salt: a.salt, Movable: a.Movable, Spread: a.Spread}
 	if a.Service != "" {
 		spec.Links, job.Service = []string{a.Service}, l.service.ID
 	}
@@ -42,7 +47,7 @@ func (l *Load) submit(ctx context.Context, spec *reprisev1.JobSpec, a args) (*tr
 		return nil, err
 	}
 	spec.ArgsJson = string(text)
-	req := &reprisev1.SubmitRequest{Filename: "ledger.star", Source: program, Spec: spec}
+	req := &reprisev1.SubmitRequest{Filename: "ledger.star", Source: fmt.Sprintf("%s\nSALT = %d\n", program, a.salt), Spec: spec}
 	for range 2 {
 		asked := l.Recorder.Now()
 		answer, err := l.owner().Submit(ctx, req)
@@ -98,11 +103,13 @@ func (l *Load) kind(slot int) (*reprisev1.JobSpec, args) {
 	case 0:
 		return &reprisev1.JobSpec{Parts: 3}, args{Service: l.name}
 	case 1:
-		using.Service = l.name
+		using.Service, using.Movable, using.Spread = l.name, true, true
 		return &reprisev1.JobSpec{Parts: 2, SpareTime: slot > 6}, using
 	case 2:
-		return &reprisev1.JobSpec{Parts: 2, OnFault: reprisev1.OnFault_ON_FAULT_ABORT}, using
+		using.Spread = slot < 6
+		return &reprisev1.JobSpec{Parts: 3, OnFault: reprisev1.OnFault_ON_FAULT_ABORT}, using
 	case 3:
+		using.Movable = slot < 6
 		return &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT_OWNER, Group: "group"}, using
 	case 4:
 		return &reprisev1.JobSpec{}, args{Commands: provider.device(commanded)}
@@ -116,6 +123,9 @@ func (l *Load) churn(ctx, sending context.Context, slot int) {
 	random := l.random("slot", slot)
 	for sending.Err() == nil {
 		spec, a := l.kind(slot)
+		if a.salt = random.Uint64N(sharedPrograms); random.IntN(2) == 0 {
+			a.salt = uint64(random.Uint32())
+		}
 		job, err := l.submit(ctx, spec, a)
 		if err != nil {
 			l.Recorder.Must(trace.Recovery, "a submission", err)

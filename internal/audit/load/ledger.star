@@ -31,6 +31,9 @@ def talker(per_second):
             emit_each("bulk", word.stream(n, done))
             done += n
 
+def book_next(args):
+    book(args["device"], args["seconds"], wait = False, movable = args["movable"], spread = args["spread"])
+
 def main(args):
     listen([me(), spawn(fragile, supervisor = supervisor(restarts = 1))])
     for _ in range(args["idlers"]):
@@ -40,15 +43,15 @@ def main(args):
     if args["commands"]:
         spawn(commander, args["commands"], domain = "quantum")
     for _ in range(args["windows"]):
-        book(args["device"], args["seconds"], wait = False)
+        book_next(args)
 
-    count, chain = 0, 0
+    count, chain = 0, SALT  # the load defines it below, so that jobs have different programs
     while True:
         m = recv()
         if m.kind == "finish":
             return "%d %s" % (count, word.hex(chain))
         if m.kind == "window":
-            book(args["device"], args["seconds"], wait = False)
+            book_next(args)
         if m.kind not in ("client", "result", "message", "call", "answer") or m.error:
             continue
         count, chain = count + 1, mix(chain ^ words(m.value).sum())

@@ -168,7 +168,7 @@ func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 func (d *driver) produce(device int, report agent.Reporter) {
 	tag := d.load.newTag(trace.Plain)
 	payload, _ := trace.Payload(tag)
-	if w := report.Result(device, &agent.Result{At: d.next, Flags: model.FlagWantReply, Tag: tag, Payload: payload}); w != nil {
+	if w := report.Result(device, &agent.Result{At: d.next, Flags: model.FlagWantReply, Key: trace.Key(tag), Tag: tag, Payload: payload}); w != nil {
 		in := &trace.Input{Tag: tag, Job: uint64(w.Cell.Job()), Part: uint32(w.Cell.Part()), Sender: d.Name, Reservation: w.Reservation}
 		d.unsaved[w] = append(d.unsaved[w], d.load.offer(in))
 	}

@@ -34,3 +34,6 @@ func Payload(tag int64) (payload []byte, sum uint64) {
 	}
 	return payload, sum
 }
+
+// Key returns a result's key. With up to 3 parts it may pick any of them, and there always the first of two listeners.
+func Key(tag int64) uint64 { return []uint64{0, 1, 8, 12, 13, 20}[Mix(^uint64(tag))%6] }

@@ -19,6 +19,7 @@ const (
 	Delivery    Check = "delivery"
 	Containment Check = "containment"
 	Telemetry   Check = "telemetry"
+	Calendar    Check = "calendar"
 	Answers     Check = "answers"
 	Recovery    Check = "recovery"
 	Limits      Check = "limits"
@@ -27,7 +28,7 @@ const (
 )
 
 // Checks lists them in the order of a report.
-var Checks = []Check{Saved, Replay, Delivery, Containment, Telemetry, Answers, Recovery, Limits, Access, Timing}
+var Checks = []Check{Saved, Replay, Delivery, Containment, Telemetry, Calendar, Answers, Recovery, Limits, Access, Timing}
 
 // Trace is one run. Its times count from Began, on one monotonic clock; 0 means never.
 type Trace struct {
@@ -67,6 +68,10 @@ type Job struct {
 	Parts     int
 	// Service is the job that it calls, if any.
 	Service uint64
+	// Salt is the start of its parts' chains, which is written in its program.
+	Salt uint64
+	// Movable and Spread say how it books.
+	Movable, Spread bool
 	// Finished and Cancelled say that this was asked for.
 	Finished, Cancelled bool
 }
@@ -74,7 +79,8 @@ type Job struct {
 // Input is a client's message or a device's result.
 type Input struct {
 	// Tag is unique, grows within a stream, and determines the payload.
-	Tag  int64
+	Tag int64
+	// Part is the one that a message names, or that holds a result's window.
 	Job  uint64
 	Part uint32
 	// Sender is a session or a provider. Reservation is 0 for a message.

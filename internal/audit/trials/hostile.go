@@ -147,6 +147,8 @@ const (
 	counter = "def main(args):\n    n = 0\n    while recv().kind == 'client':\n        n += 1\n    return n\n"
 	// floodSessions of 50,000 messages are twice a researcher's burst.
 	floodSessions = 8
+	// The flood of bytes has largeMessages in each session. In place of 50,000 messages, each has a megabyte.
+	largeMessages, bytesPerMessage = 7, 20
 	// logStreams is as many as one researcher may have open at a node.
 	logStreams = 128
 )
@@ -163,32 +165,45 @@ func Overload(ctx context.Context, recorder *trace.Recorder, operator, oneNode *
 		return
 	}
 	disturbance(recorder, &trace.Fault{Name: "log streams"}, func() { holdStreams(ctx, recorder, user, oneNode, job) })
-	disturbance(recorder, &trace.Fault{Name: "message flood"}, func() {
-		var refusals atomic.Int64
-		var senders sync.WaitGroup
-		for session := range floodSessions {
-			req := &reprisev1.SendRequest{Session: fmt.Sprint(session)}
-			for seq := range uint64(flood) {
-				req.Messages = append(req.Messages, &reprisev1.ClientMessage{Job: job.Id, Seq: seq + 1})
+	disturbance(recorder, &trace.Fault{Name: "message flood"}, func() { sendFlood(ctx, recorder, operator.As(name), user, job, flood, 0) })
+	if job, err = user.Submit(ctx, &reprisev1.SubmitRequest{Filename: "counter.star", Source: counter}); recorder.Must(trace.Limits, "submitting it again", err) {
+		disturbance(recorder, &trace.Fault{Name: "byte flood"}, func() {
+			sendFlood(ctx, recorder, operator.As(name), user, job, largeMessages, flood*bytesPerMessage)
+		})
+	}
+}
+
+// sendFlood sends one request from each session to one node, all at once, and repeats those that it refuses at any.
+func sendFlood(ctx context.Context, recorder *trace.Recorder, anyNode, oneNode *client.Client, job *reprisev1.Job, messages, size int) {
+	var refusals atomic.Int64
+	var senders sync.WaitGroup
+	payload := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, size)}}
+	if size == 0 {
+		payload = nil
+	}
+	for session := range floodSessions {
+		req := &reprisev1.SendRequest{Session: fmt.Sprint(session)}
+		for seq := range uint64(messages) {
+			req.Messages = append(req.Messages, &reprisev1.ClientMessage{Job: job.Id, Seq: seq + 1, Payload: payload})
+		}
+		senders.Go(func() {
+			_, err := oneNode.API().Send(ctx, connect.NewRequest(req))
+			if hinted(err) {
+				refusals.Add(1)
 			}
-			senders.Go(func() {
-				_, err := user.API().Send(ctx, connect.NewRequest(req))
-				if hinted(err) {
-					refusals.Add(1)
-				}
-				if err != nil {
-					recorder.Must(trace.Limits, "repeating a refused flood", call(ctx, operator.As(name), client.API.Send, req))
-				}
-			})
-		}
-		senders.Wait()
-		if _, err = user.Finish(ctx, job.Id); err == nil {
-			job, err = user.Wait(ctx, job.Id)
-		}
-		recorder.Must(trace.Limits, "finishing the flood's job", err)
-		recorder.Try(trace.Limits, fmt.Sprintf("the messages that arrived of a flood, with %d requests refused at first", refusals.Load()),
-			floodSessions*flood, job.GetResult().GetJson())
-	})
+			if err != nil {
+				recorder.Must(trace.Limits, "repeating a refused flood", call(ctx, anyNode, client.API.Send, req))
+			}
+		})
+	}
+	senders.Wait()
+	_, err := oneNode.Finish(ctx, job.Id)
+	if err == nil {
+		job, err = oneNode.Wait(ctx, job.Id)
+	}
+	recorder.Must(trace.Limits, "finishing the flood's job", err)
+	recorder.Try(trace.Limits, fmt.Sprintf("the messages that arrived of a flood, with %d requests refused at first", refusals.Load()),
+		floodSessions*messages, job.GetResult().GetJson())
 }
 
 func hinted(err error) bool {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/actor"
@@ -14,6 +15,8 @@ import (
 const (
 	// heartbeatInterval paces WatchSchedule, whose absence the grid takes for silence.
 	heartbeatInterval = 250 * time.Millisecond
+	// askNothing is an epoch that no grid reaches, so a WatchSchedule that names it is only a heartbeat.
+	askNothing = model.Epoch(math.MaxUint64)
 	// maxUnsavedBytes is how far the journal may fall behind before the agent
 	// stops taking results from its driver.
 	maxUnsavedBytes = 128 << 20
@@ -45,6 +48,12 @@ type Agent struct {
 	// The schedule is held as of this epoch, which was sealed at gridTime.
 	epoch    model.Epoch
 	gridTime model.Time
+	// newest is the latest epoch that any update has named, and changed says that one
+	// has changed the schedule since the last heartbeat.
+	newest  model.Epoch
+	changed bool
+	// watchedAt is the uptime of the latest WatchSchedule.
+	watchedAt time.Duration
 	// inCharge says that the schedule names this incarnation, and applied how
 	// many of its control inputs the grid has taken into account.
 	inCharge bool
@@ -61,7 +70,7 @@ type Agent struct {
 // New starts a new incarnation of the agent that env belongs to.
 func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
-		env: env, driver: driver, started: env.Uptime(),
+		env: env, driver: driver, started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{},
 	}
@@ -82,6 +91,10 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 func (a *Agent) Receive(from actor.Addr, msg any) {
 	if a.stopped {
 		return
+	}
+	// The heartbeat's timer waits behind all other mail, and an agent that works through that is not silent.
+	if _, timer := msg.(heartbeat); !timer && a.env.Uptime()-a.watchedAt > 2*heartbeatInterval {
+		a.watch(askNothing)
 	}
 	if a.outbox.producer.Receive(from, msg) {
 		a.outbox.collectSaved(a.resultsSaved)
@@ -139,11 +152,15 @@ func (*Agent) Brief() bool { return true }
 const refreshInterval = time.Second
 
 func (a *Agent) heartbeat() {
-	topology := a.outbox.producer.Topology()
-	watch := &meshpb.WatchSchedule{Epoch: uint64(a.epoch)}
-	for _, replica := range topology.GetLanes()[model.ControlLane].GetReplicas() {
-		a.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, watch)
+	// While changes arrive without a gap, the rest are on their way. Asking would
+	// bring them again from every replica, or the whole schedule, to an agent that is only slow.
+	if a.inCharge && a.changed && a.epoch >= a.newest {
+		a.watch(askNothing)
+	} else {
+		a.watch(a.epoch)
 	}
+	a.changed = false
+	a.forgetClosed()
 	// A journal node that has restarted feeds workers at once, and drops their outputs until it hears this.
 	a.listen()
 	if now := a.env.Uptime(); now >= a.refreshAt {
@@ -153,6 +170,15 @@ func (a *Agent) heartbeat() {
 	// This also bounds how long a step of the wall clock goes unnoticed.
 	a.due = true
 	a.env.After(heartbeatInterval, heartbeat{})
+}
+
+// watch tells the grid that the agent lives, and asks for the schedule's changes after an epoch.
+func (a *Agent) watch(after model.Epoch) {
+	a.watchedAt = a.env.Uptime()
+	watch := &meshpb.WatchSchedule{Epoch: uint64(after)}
+	for _, replica := range a.outbox.producer.Topology().GetLanes()[model.ControlLane].GetReplicas() {
+		a.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, watch)
+	}
 }
 
 func (a *Agent) listen() {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/reprise-grid/reprise/internal/model"
 )
@@ -18,6 +19,8 @@ type device struct {
 	// Both lists are in order of start. begun holds the windows that have not
 	// been closed: a driver may still be holding their results.
 	upcoming, begun []*window
+	// fedStart is the start of the latest window that has had a result.
+	fedStart model.Time
 	// acquired is the window that the driver has open, if any.
 	acquired *window
 }
@@ -146,12 +149,19 @@ func (a *Agent) offerResults(d *device, through model.Time) {
 	// A cell gets one device's results in order, so its job's later windows wait behind a deferred one.
 	var waiting []model.JobID
 	defers := func(w *window) bool {
-		if a.outbox.defers(w) {
+		if slices.Contains(waiting, w.Cell.Job()) {
+			return true
+		}
+		deferred := a.outbox.defers(w)
+		if deferred {
 			waiting = append(waiting, w.Cell.Job())
 		}
-		return slices.Contains(waiting, w.Cell.Job())
+		return deferred
 	}
-	d.begun = slices.DeleteFunc(d.begun, func(w *window) bool {
+	// Later windows have nothing to offer yet. A driver that is behind has many, and
+	// looking through them after each poll would put it further behind.
+	ripe := sort.Search(len(d.begun), func(i int) bool { return d.begun[i].Start > max(through, d.fedStart) })
+	open := slices.DeleteFunc(d.begun[:ripe], func(w *window) bool {
 		// A cell must hear why a window was cut short before it hears that it
 		// closed, or it would take a failure for the end of its time. So the
 		// closing item waits for the grid, and is placed after its decision.
@@ -181,4 +191,8 @@ func (a *Agent) offerResults(d *device, through model.Time) {
 		a.closed = append(a.closed, w)
 		return true
 	})
+	closed := ripe - len(open)
+	copy(d.begun[closed:], open)
+	clear(d.begun[:closed])
+	d.begun = d.begun[closed:]
 }

@@ -54,6 +54,8 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 	}
 	out.batch = item.Append(out.batch)
 	w.results++
+	d := r.devices[w.Device]
+	d.fedStart = max(d.fedStart, w.Start)
 	if len(out.batch) >= batchBytes {
 		r.outbox.results(w)
 	}

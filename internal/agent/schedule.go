@@ -21,6 +21,7 @@ func (w *Window) id() windowID { return windowID{w.Cell, w.Reservation} }
 // updateSchedule applies an update, if it leads on from the epoch held.
 func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 	epoch := model.Epoch(update.GetEpoch())
+	a.newest = max(a.newest, epoch)
 	if epoch <= a.epoch || !update.GetWhole() && model.Epoch(update.GetSince()) > a.epoch {
 		return
 	}
@@ -28,18 +29,23 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 	if schedule := update.GetSchedule(); schedule != nil || update.GetWhole() {
 		a.updateWindows(schedule, update.GetWhole(), model.Time(update.GetTime()))
 		a.updateStanding(schedule)
-		a.due = true
+		a.due, a.changed = true, true
 	}
 	a.gridTime = model.Time(update.GetTime())
+	if saved, ok := a.outbox.startSaved(); ok && !a.inCharge && epoch > saved {
+		a.stop()
+	}
+}
+
+// forgetClosed drops the closed windows that no update can name any more. The further
+// the schedule lags the more there are to look through, so this is not done for each update.
+func (a *Agent) forgetClosed() {
 	a.closed = slices.DeleteFunc(a.closed, func(w *window) bool {
 		if w.End <= a.gridTime {
 			delete(a.windows, w.id())
 		}
 		return w.End <= a.gridTime
 	})
-	if saved, ok := a.outbox.startSaved(); ok && !a.inCharge && epoch > saved {
-		a.stop()
-	}
 }
 
 // updateStanding takes in who is in charge, and which devices the grid holds to be down.

@@ -52,7 +52,9 @@ type queues struct {
 	// devices are by number, and numbers finds them by name.
 	devices []queueDevice
 	numbers map[string]int
-	lastJob uint64
+	// deviceOf finds a window's device by its cell and id.
+	deviceOf map[[2]uint64]int
+	lastJob  uint64
 }
 
 type queueSlot struct {
@@ -74,7 +76,7 @@ func newQueues(t *testing.T, w *workload.Workload) *queues {
 		c.Fanout, c.StateBytes = min(c.Fanout, 1), 8
 		c.Processes = 1 + 3*c.Fanout
 	}
-	q := &queues{random: rand.New(rand.NewPCG(w.Seed, 0)), numbers: map[string]int{}}
+	q := &queues{random: rand.New(rand.NewPCG(w.Seed, 0)), numbers: map[string]int{}, deviceOf: map[[2]uint64]int{}}
 	plan := NewPlan(w, "test")
 	for class := range plan.Layouts {
 		plan.Layouts[class].Parts = 1
@@ -124,8 +126,11 @@ func (q *queues) idleShare() float64 {
 		from := model.Time(q.epoch) * model.Time(epochLength)
 		for number := range q.devices {
 			if d := &q.devices[number]; !d.down && now >= q.plan.WarmUp() {
-				rate := q.plan.Devices[number].Pool.ResultsPerS
-				results, idle = results+rate, idle+rate*(1-d.held(int64(from), int64(from)+int64(epochLength)))
+				rate, held := q.plan.Devices[number].Pool.ResultsPerS, d.held(int64(from), int64(from)+int64(epochLength))
+				if held > 1.000001 {
+					q.Fatalf("windows overlap on device %d at %v", number, now)
+				}
+				results, idle = results+rate, idle+rate*(1-held)
 			}
 		}
 	}
@@ -136,7 +141,11 @@ func (q *queues) idleShare() float64 {
 func (q *queues) advance() {
 	for _, schedule := range q.seal().Schedules {
 		for i, w := range slices.Concat(schedule.Removed, schedule.Added) {
-			d := &q.devices[q.numbers[w.Device]]
+			name := [2]uint64{w.Cell, w.Id}
+			if i >= len(schedule.Removed) { // a removal does not name its device
+				q.deviceOf[name] = q.numbers[w.Device]
+			}
+			d := &q.devices[q.deviceOf[name]]
 			d.windows = slices.DeleteFunc(d.windows, func(old *journalpb.Window) bool { return old.Cell == w.Cell && old.Id == w.Id })
 			if i >= len(schedule.Removed) {
 				d.windows = append(d.windows, w)

@@ -13,7 +13,7 @@ const (
 	Lead = model.Time(50 * time.Millisecond)
 	// Handover is the lead of a movable window, and how soon time that is given up is free. It is short
 	// because the device is idle meanwhile, whereas an agent that hears late loses only the window's start.
-	Handover = model.Time(20 * time.Millisecond)
+	Handover = model.Time(10 * time.Millisecond)
 	// MaxWindow is the longest reservation.
 	MaxWindow = model.Time(7 * 24 * time.Hour)
 	// Horizon is how far ahead a window may start.

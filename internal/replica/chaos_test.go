@@ -10,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/wal"
 )
@@ -39,6 +41,41 @@ func TestChaosFromTheFirstMoment(t *testing.T) {
 	eachSeed(t, *chaosSeeds, func(t *testing.T, seed uint64) {
 		t.Parallel()
 		runFaults(t, seed, slices.Concat(slices.Repeat([]time.Duration{2 * ms}, 6), slices.Repeat([]time.Duration{300 * ms}, 14)))
+	})
+}
+
+// Here the messages of a run often arrive after those of the next, whose disk has forgotten them.
+func TestChaosOfLateMessages(t *testing.T) {
+	eachSeed(t, *chaosSeeds/4, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		c := &chaos{cluster: warm(t, seed, []int{3, 3, 3, 5}[seed%4])}
+		c.random = c.sim.Rand()
+		for range 10 {
+			victim, late := c.pick(), c.pick()
+			if c.random.IntN(4) > 0 {
+				victim = c.leader(0).self
+			}
+			n := c.sim.Node(victim)
+			backup := n.Disk().Clone()
+			for _, id := range c.others(victim) {
+				c.sim.SetRoute(victim, id, simnet.Conditions{Latency: ms, Reorder: 1, Straggle: 2 * time.Second})
+			}
+			c.sim.Run(time.Duration(c.random.Int64N(int64(100 * ms))))
+			n.Crash()
+			n.Disk().Restore(backup)
+			c.sim.Heal()
+			n.Start()
+			// A replica that only answers probes stays in the old term.
+			c.sim.Filter = func(from, to actor.Addr, msg any) bool {
+				return from.Node != late && to.Node != late || msg.(*meshpb.ReplicaMessage).GetRaft() == nil
+			}
+			for range 10 {
+				c.on(c.pick(), 0, (*host).read)
+				c.sim.Run(time.Duration(c.random.Int64N(int64(200 * ms))))
+			}
+			c.sim.Filter = nil
+			c.settle(20*time.Second, c.founders...)
+		}
 	})
 }
 

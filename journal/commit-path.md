@@ -62,6 +62,7 @@ worker. A linked route loses three of its fourteen hops, and the leader sends it
 
 We expected to limit this to data lanes, since a read at the leader could miss what a follower had shown. The replicas' chaos test found
 exactly that within its first seeds. A leader now answers a read with the last index that it has announced, so all lanes commit early.
+A leader's word can also outlive its disk, which the [review](review.md#the-shorter-commit-path) found.
 With five replicas a follower and the leader are no majority, and the leader feeds the first copy.
 
 `corvane` ×10 on 46 virtual machines, 24 s, one run each, unchecked but for the first:

@@ -80,6 +80,23 @@ messages it is mostly the price of crossing bytes. That price was left alone: it
 
 Reading found nothing wrong in the inner loop's operands and fuel, in overlapped mixes, in trips to other threads, in short starts, or in how the catalog joins live and derived changes.
 
+## The shorter commit path
+
+[That work](commit-path.md) was read in the same way. Each fault has a test that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| **Two replicas could apply different entries after one disk was lost.** A leader said that it held an entry, and came back wiped. A follower told the new run that it lacked the entry, so another was elected without it. Then the old run's late messages arrived, and the follower committed. Before early commits, its acknowledgement would have gone to a run that no longer existed. | A follower forgets a leader's word at any sign of a restart, and believes it again only from a run that has since answered a probe. That costs one round trip for each restart, and needs no clock |
+| A session's send waited out its whole time on a connection that had silently died, if no other node answered. HTTP/1.1 has no pings. | After 3 s it drops the idle connections and goes on over HTTP/2 |
+| If an old `.spare` could not be removed it was truncated, though it may also be a segment. | The log does without zeros |
+
+Random faults had not found the first, as it needs a wipe within a message's delay. `TestChaosOfLateMessages` aims there: 44 of 60
+seeds fail without the fix, and none of 400 with it. Ordering runs by their start times would have saved the probe, but a clock may step back.
+
+Two tests had lost strictness. The producer's gap test covered only the control lane's 5 ms, and now covers all four paces. Flipped bits
+could land in the log's unused zeros, and now cannot. The changes to the chaos test and to the replacement of members are stricter:
+the power cut at the instant that a leaver is let go is now in `TestReplicasAreReplacedUnderLoad`.
+
 ## Left open
 
 - While one data lane has no majority, nothing settles, so outboxes and the grid's decisions grow until it returns.

@@ -75,9 +75,14 @@ func findInputs(ctx context.Context, source history.Source, t *trace.Trace) erro
 	if err != nil {
 		return err
 	}
-	byTag := map[int64]*trace.Input{}
+	// Another audit of the same cluster may use the same tags.
+	type name struct {
+		job uint64
+		tag int64
+	}
+	byName := map[name]*trace.Input{}
 	for _, in := range t.Inputs {
-		byTag[in.Tag], in.Epochs = in, nil
+		byName[name{in.Job, in.Tag}], in.Epochs = in, nil
 	}
 	for lane := 1; lane < len(head.Topology.Lanes); lane++ {
 		var epoch uint64
@@ -92,8 +97,9 @@ func findInputs(ctx context.Context, source history.Source, t *trace.Trace) erro
 					if err != nil {
 						return err
 					}
-					if body = body[n:]; byTag[item.Tag] != nil {
-						byTag[item.Tag].Epochs = append(byTag[item.Tag].Epochs, epoch)
+					body = body[n:]
+					if sent := byName[name{uint64(in.Cell.Job()), item.Tag}]; sent != nil {
+						sent.Epochs = append(sent.Epochs, epoch)
 					}
 				}
 			}

@@ -95,6 +95,10 @@ func Check(name string) error {
 // NeedsMounts reports whether a fault fills disks, for which each node needs one of its own.
 func NeedsMounts(name string) bool { return strings.HasPrefix(name, "full") }
 
+func restartsSeveral(name string) bool {
+	return name == "restart-all" || strings.HasPrefix(name, "forget")
+}
+
 func parse(name string) (script, error) {
 	if run := ofSeveral[name]; run != nil {
 		return run, nil
@@ -185,7 +189,7 @@ func (s *Stage) wipeWorkers(ctx context.Context) error {
 }
 
 func (s *Stage) restartAll(ctx context.Context) error {
-	return s.restartAfter(ctx, func(model.NodeID) error { return nil }, s.Cluster.Nodes()...)
+	return s.restartAfter(ctx, unchanged, s.Cluster.Nodes()...)
 }
 
 func (s *Stage) rollBack(ctx context.Context, id model.NodeID) error {
@@ -202,8 +206,20 @@ func (s *Stage) flip(ctx context.Context, id model.NodeID) error {
 
 func (s *Stage) rot(ctx context.Context, id model.NodeID) error {
 	defer s.hold(ctx)
+	if id.Role() == model.Journal && !slices.Contains(s.rotten, id) {
+		s.rotten = append(s.rotten, id)
+	}
 	return s.flipBytes(id)
 }
+
+// restartRotten has one node read its damaged log, and repair it from its peers.
+func (s *Stage) restartRotten(ctx context.Context) error {
+	id := s.rotten[0]
+	s.rotten, s.fault.Node, s.fault.Single = s.rotten[1:], id.String(), true
+	return s.restartAfter(ctx, unchanged, id)
+}
+
+func unchanged(model.NodeID) error { return nil }
 
 // forget is the case that defeats plain Raft. Inputs are saved on two replicas of
 // three; one of those goes down, and the other comes back without them. With the

@@ -38,6 +38,8 @@ type Stage struct {
 
 	// fault is the one in progress.
 	fault *trace.Fault
+	// rotten holds the journal nodes whose files were damaged while they ran, which they may not have noticed.
+	rotten []model.NodeID
 }
 
 // Run injects a fault, undoes it, and waits until the cluster is healthy. An error means that the run cannot go on.
@@ -46,9 +48,19 @@ func (s *Stage) Run(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	// Unnoticed damage still counts as a stale disk, so these would leave a majority stale, and the lanes would rightly stop.
+	for restartsSeveral(name) && len(s.rotten) > 0 {
+		if err := s.play(ctx, "restart after rot", (*Stage).restartRotten); err != nil {
+			return err
+		}
+	}
+	return s.play(ctx, name, script)
+}
+
+func (s *Stage) play(ctx context.Context, name string, script script) error {
 	recorder := s.Load.Recorder
 	s.fault = &trace.Fault{Name: name, Start: recorder.Now()}
-	err = script(s, ctx)
+	err := script(s, ctx)
 	s.fault.End = recorder.Now()
 	if err == nil {
 		err = s.Settle(ctx)

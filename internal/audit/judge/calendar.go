@@ -8,7 +8,7 @@ import (
 )
 
 // leastNotice is how soon a window may start after the seal that grants or moves it.
-const leastNotice = 20 * time.Millisecond
+const leastNotice = 10 * time.Millisecond
 
 // window names a reservation by its holder.
 type window struct {

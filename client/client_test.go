@@ -296,3 +296,16 @@ func TestSessionOutlivesAConnectionThatFallsSilent(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestLargeProgramIsNotSentToEveryNodeWhileItCompiles(t *testing.T) {
+	var copies atomic.Int32
+	compiling := &node{submit: func(context.Context, *connect.Request[reprisev1.SubmitRequest]) error {
+		copies.Add(1)
+		time.Sleep(5 * minHedge)
+		return nil
+	}}
+	c, _ := serve(t, compiling, compiling, compiling)
+	if _, err := c.Submit(t.Context(), &reprisev1.SubmitRequest{Source: strings.Repeat("#", 4<<20)}); err != nil || copies.Load() != 1 {
+		t.Errorf("%d nodes got it: %v", copies.Load(), err)
+	}
+}

@@ -10,8 +10,12 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// waitPoll bounds how long a paused node can hide a job's end from Wait.
-const waitPoll = 2 * time.Second
+const (
+	// waitPoll bounds how long a paused node can hide a job's end from Wait.
+	waitPoll = 2 * time.Second
+	// A node gets compileTime for each compileBytes of source before another is tried, which would compile and save the program again.
+	compileTime, compileBytes = 50 * time.Millisecond, 64 << 10
+)
 
 // Submit returns the job once it is saved and admitted, or refused. However
 // often the request is retried, there is one job. An empty RequestId is filled
@@ -23,7 +27,7 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 	if req.RequestId == "" {
 		req.RequestId = rand.Text()
 	}
-	response, err := CallSlow(ctx, c, minHedge, API.Submit, req)
+	response, err := CallSlow(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)
 	if err != nil {
 		return nil, err
 	}

@@ -95,6 +95,9 @@ func (c *Cluster) StartNode(id model.NodeID) error {
 	command := exec.Command(c.Binary, "node", id.String(), "--cluster", c.Path())
 	// Nodes that each took every core for their own would stall one another at each collection.
 	share := max(2, 3*runtime.GOMAXPROCS(0)/2/(len(c.Journals)+c.Workers))
+	if id.Role() == model.Worker {
+		share += share / 2 // under heavy load, workers do two thirds of the work
+	}
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ()...)
 	for _, j := range c.Journals {
 		if c.Dial != nil && config.ID(j.Name) != id {

@@ -53,7 +53,7 @@ type cluster struct {
 
 // lanesFor sizes a local cluster as an operator would, by docs/operations.md. On one machine, more than a few lanes only add commits.
 func lanesFor(w *workload.Workload) int {
-	const messagesPerLane, handlerCoresPerLane, bytesPerLane, mostLanes = 400_000, 2, 25e6, 4
+	const messagesPerLane, handlerCoresPerLane, bytesPerLane, mostLanes = 400_000, 2, 25e6, 3
 	load := max(w.MessagesPerS()/messagesPerLane, w.HandlerCores()/handlerCoresPerLane, w.EnteringBytesPerS()/bytesPerLane)
 	return min(1+int(load), mostLanes)
 }

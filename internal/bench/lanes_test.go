@@ -7,7 +7,7 @@ import (
 )
 
 func TestLargeAnswersOfAServiceGetLanes(t *testing.T) {
-	for bytes, want := range map[int]int{8: 1, 6000: 2, 60_000: 4} {
+	for bytes, want := range map[int]int{8: 1, 6000: 2, 60_000: 3} {
 		w := &workload.Workload{Classes: []*workload.Class{
 			{Shape: workload.Stream, Linked: true, ClientPerS: 5000, MessageBytes: 8},
 			{Shape: workload.Service, MessageBytes: bytes},

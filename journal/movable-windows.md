@@ -31,10 +31,27 @@ where a terminated job's successor comes an epoch or two later. The cluster runs
 | The worst of them | 45% | | 13% | | |
 
 The lead lets an agent hear of a window in time. An agent that hears late loses the window's start, which a longer lead would have left idle anyway.
-So movable windows have 20 ms. Others keep 50, since a program that books 50 ms for a command needs all of it.
+So movable windows got 20 ms, and [later 10](#a-shorter-lead). Others keep 50, since a program that books 50 ms for a command needs all of it.
 
 The nine that still fail have a job that is aborted about three times a second or more, or devices that are down for much of the run. Each interruption costs the
 lead, and the format puts no bound on crashes, so some legal file defeats any system.
+
+### A shorter lead
+
+The same argument holds for any lead down to the time that an agent takes to hear, so we tried less on the twelve worst of the 300 files. First the test needed mending: removals had
+stopped naming their device, so it kept revoked windows, reported as little as -991% idle, and passed. It now refuses overlaps.
+
+| Idle | 20 ms | 10 ms | 5 ms |
+|---|---|---|---|
+| Files over 5%, in logical time | 9 | 3 | 1 |
+| The worst | 13.1% | 8.8% | 6.6% |
+| Seed 139 on a cluster | 9.8% | 4.7% | |
+| Seed 240 | 6.7% | 4.4% | |
+| Seed 43 | 5.8% | 3.2% | |
+| Seed 257 | 8.4% | 5.3% | |
+
+The cluster runs were single pairs, side by side, at a load average near 100. We chose 10 ms. In logical time an agent hears at once, which flatters 5 ms: a real one needs a commit and two
+hops, so it would often miss the start of a window that its job has paid for. Submitting a successor before its job is terminated would gain more, but the format does not allow it.
 
 ## Voided time
 

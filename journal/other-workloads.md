@@ -83,15 +83,58 @@ One run each, on 14 processors with a load average near 100, which is why any ex
 
 So the readers were the cause: each looked at the journal 20 times a second. A last run, at a load average near 60 and with cheaper commits, idled 0.4%.
 
+## An agent that could not catch up
+
+One agent with 35,000 windows a second (700 devices, 20 ms each) was once taken for silent on the busy machine, which is a fault that check 4 does not allow.
+To force it, we made the generator share one processor with ten busy loops for 11 s. We did not see that fault again, but something worse: the agent never recovered, and the job ran out of memory for windows that were never closed.
+
+Our first guesses were the heartbeat's place behind other mail, and windows closing one for each acknowledgement. With both changed, the run still did not end. A profile showed 92% of the time in
+one loop. After each poll the agent looked through every window that had begun, and a driver that is behind catches up only 50 ms in a poll. So once a pass took 50 ms, each
+pass was longer than the last, and the heartbeat waits for the pass.
+
+| Change | Effect |
+|---|---|
+| A pass stops at the first window that the driver has not reached | With 100,000 windows waiting, 0.4 µs instead of 4.8 ms (`BenchmarkPollFarBehind`). The starved run passes all checks, with no idle time. |
+| Any message sends a heartbeat that is overdue | An agent that is working through its mail is heard. One whose driver hangs is still found silent, which a heartbeat on a thread of its own would hide. |
+| A heartbeat asks for nothing while changes arrive without a gap | A slow agent is not sent its backlog again by three replicas |
+| Closed windows are forgotten at each heartbeat, not at each update | That search also grew with the lag |
+| One epoch for all the windows that wait to close | Taken out again, as it had not helped |
+
+Only the first was shown to matter in that run. The next three remove, by reading, other ways for lag to feed on itself.
+
+## Lanes
+
+One lane became the default, so we ran pairs side by side, at a load average of 30 to 75. Each figure is one run, or two.
+
+| Workload | Route p99 with 1 lane, ms | With 4 | Cores with 1 | With 4 |
+|---|---|---|---|---|
+| `heavy-work` | 689 | 1,015 | 3.0 | 3.1 |
+| `big-payloads` | 291 | 276 | 1.7 | 2.2 |
+| `big-state` | 41 | 34 | 1.8 | 2.4 |
+| `tiny-jobs` | 731 | 582 | 3.9 | 4.7 |
+| `one-huge-job` | 343 | 384 | 2.7 | 3.5 |
+| 105 MB/s of results, one run after the other | 23, 10 | 12, 12 | 4.0, 4.3 | 6.1, 6.2 |
+
+More lanes cost cores and gained nothing clear. We were about to leave bytes out of the sizing when two of 40 new random files fell 30 s behind. Both
+pass about 60 KB between a job and its service, thousands of times a second, and every such message is journaled. The benchmark now counts those bytes, at the 25 MB/s a lane that the operations guide names.
+
+| Seed | Bytes | 1 lane, beside other runs | 4 lanes, beside other runs | 4 lanes, alone |
+|---|---|---|---|---|
+| 415 | 480 MB/s | 49% idle, p99 36 s | 29%, 15 s | 14%, 17 s |
+| 409 | 310 MB/s | 2.6%, 31 s | 2.6%, 27 s | 0%, 2.9 s |
+
+So lanes helped one of the two, and sharing the machine and its disk hurt both. We did not run them alone on one lane, or find which resource ran out.
+
 ## Still open
 
-- Check 5 fails if the busiest devices' holders are interrupted more than once or twice a second.
-- One agent with 35,000 windows a second fell silent for 5 s on the busy machine, which is a fault that check 4 does not allow. We did not profile it.
+- Check 5 fails if the busiest devices' holders are interrupted more than two or three times a second; see [movable-windows](movable-windows.md#a-shorter-lead).
+- It also fails when a file's bytes overload the cluster, as seed 415's do.
+- A process that is not scheduled at all for 5 s is silent, however busy it would have been.
 - Limits that a legal file can still pass: a payload of 4 MiB, a step of 2 s, 16 GiB in one part, and 65,536 reservations in a job of one or two processes.
 
-## After the fixes
+## After the first fixes
 
-One run each, at commit `f0b0783`, two at a time. All six checks passed in each. They also passed in each with `--node-faults`, in
+[The manual](../docs/bench.md#results) has the current figures. One run each, at commit `f0b0783`, two at a time. All six checks passed in each. They also passed in each with `--node-faults`, in
 `node-faults` itself (longest stall 251 ms), and in `soak`; most of those runs were a few commits earlier.
 
 | Workload | Messages/s | Route p99, ms | Idle | Cores | GB | Replay speed-up |

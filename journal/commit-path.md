@@ -63,6 +63,10 @@ worker. A linked route loses three of its fourteen hops, and the leader sends it
 We expected to limit this to data lanes, since a read at the leader could miss what a follower had shown. The replicas' chaos test found
 exactly that within its first seeds. A leader now answers a read with the last index that it has announced, so all lanes commit early.
 A leader's word can also outlive its disk, which the [review](review.md#the-shorter-commit-path) found.
+
+What we did not foresee was a leader that is wiped while its word is still on the way. A follower could then commit an entry that the next
+leader never had. No seed found that, and a [close reading](review.md) did. A follower now believes only the leader's latest run.
+
 With five replicas a follower and the leader are no majority, and the leader feeds the first copy.
 
 `corvane` ×10 on 46 virtual machines, 24 s, one run each, unchecked but for the first:
@@ -77,6 +81,26 @@ With five replicas a follower and the leader are no majority, and the leader fee
 
 Standbys are used only where the journal nodes share a host. Elsewhere a racing twin hides one machine's hiccups, and costs other machines' cores.
 The two first rows are too noisy to show that gain, so it rests on the argument.
+
+## Settling the paces
+
+A second round, with early commit, again interleaved on an idle machine. The first four rows are `corvane` without events.
+
+| Variant | Linked p99 | Cores |
+|---|---|---|
+| Default, six runs | 18.1 to 20.1 | 8.0 to 8.5 |
+| 0.9 ms of shards for each thread | 19.9, 20.1, 21.6 | 7.1, 7.3, 7.6 |
+| Standbys fed every 20 ms | 18.8, 19.7, 19.9 | 7.6, 7.8, 8.1 |
+| Four threads in every process | 15.7, 15.9, 16.5 | 7.8, 7.8, 8.2 |
+| With events: default | 18.2, 18.8, 25.3 | 8.1, 8.1, 9.3 |
+| With events: four threads in the generator and the journal nodes | 19.0, 19.7, 23.9 | 8.2, 8.4, 9.0 |
+
+Both targets lie at the edge, and the first two variants only trade one for the other or for a slower takeover by the twin. The gain from four threads
+did not come back when the workers kept theirs, and workers need them at four times the load. So the defaults stayed.
+
+At four times the load nothing brought the p99 near 50 ms. Sixteen runs with events, with two to four lanes, larger parts, and more work for each thread, gave
+147 to 2,747 ms for the linked route, at 22.6 to 24.4 cores. Three lanes and 1.2 to 1.5 ms for each thread were best. In six more runs on a contended host,
+with eight threads for each worker, waits grew to seconds for a few percent of the inputs. That fits one shard that never got enough of a thread, so local workers now get half as many threads again.
 
 ## What lost
 

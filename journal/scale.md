@@ -69,13 +69,32 @@ Together these took the p99 of `stream` from 189 to 51 ms, of `sweep` from 201 t
 Lanes still drifted 20 to 60 ms apart in the outage, which holds up crossings. One cause was visible in the code: an actor's first eight peers were written to at the end of its turn and the rest at once,
 and the grid's turn can last 200 ms. The grid host is now `actor.Lengthy`. That change was not measured alone.
 
-## What is left
+## What was left after the first round
 
 A route pays for each lane that it passes: a hop to the leader, a commit, and a hop to the worker. That is 9 to 10 ms at ×1 on this network and 15 at ×10. A linked `loop` passes three lanes.
 A split `wide` job passes four: its result goes to the part that holds the window, then to the entry, then out and on. So at ×10 its median is already over 50 ms.
 Shorter gaps make it worse, as above. It needs either a faster network or one commit fewer on the route: results addressed to the entry's part, or crossings inside a job that are not stamped.
 
 The second limit is the grid, one thread on each control replica. At ×10 a seal takes 2 to 3 ms of the epoch's 10, and the outage's takes 200 to 300 ms.
+
+## A second round
+
+[commit-path](commit-path.md) took a hop from each lane on a route, [starts](short-starts.md) lost their programs, results now go straight to their part, and the grid's outage takes a quarter of the time.
+The first run after most of that had a linked p99 of 80 ms, where it had been 279. These trials were ×10 for 40 s, unchecked, one run each, on 12 lanes with a 4-core machine for each replica and 16 workers:
+
+| Variant | `loop` p50 | p99 | `wide` p50 | p99 |
+|---|---|---|---|---|
+| Default: offers 3 ms apart | 23.6 | 54 | 32 | 98 |
+| Offers 1.4 ms apart | 26.1 | 91 | 39 | 143 |
+| Offers 1.9 ms apart, less work for each thread, and `GOGC=400` | 25.3 | 91 | 37 | 113 |
+| A quarter fewer threads than cores, to leave room for the tunnel | 25.8 | 58 | 34 | 78 |
+
+We expected shorter gaps to shorten the median. They lengthened it, since the tunnel's delay grows with the packets that it carries.
+We also blamed the collector for single turns of 30 to 150 ms on the workers. With less collection those turns were about as long, and the p99 was no better. In most runs the waits fell
+over the first 20 s, to 35 to 50 ms a second in the first, so the likelier cause is the first touch of fresh memory, which is slow on these machines.
+
+`wide` waits for the slowest of 16 branches, so each of its two crossings meets the worst lane of that moment. One leader on a machine that loses time to
+its host is enough: such a leader committed in 7 ms (p99 17) where others took 2 (4). That is far below the 50 ms at which followers take over.
 
 ## Work for each node
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -101,6 +102,12 @@ func (g *Gateway) admit(ctx context.Context, submit *journalpb.Submit) (*reprise
 	pushed, stop := g.uplink.Jobs.Await(uplink.JobKey{Owner: submit.Owner, Request: submit.RequestId})
 	defer stop()
 	if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: submit}}); err != nil {
+		// A busy lane cannot tell a new submission from the retry of one that was admitted.
+		if errors.Is(err, uplink.ErrBusy) {
+			if job, _ := g.admitted(ctx, submit); job != nil { // otherwise the lane's refusal is the better error
+				return job, nil
+			}
+		}
 		return nil, err
 	}
 	select {
@@ -110,6 +117,11 @@ func (g *Gateway) admit(ctx context.Context, submit *journalpb.Submit) (*reprise
 		}
 	case <-time.After(pushWait):
 	}
+	return g.admitted(ctx, submit)
+}
+
+// admitted asks the grid for a submission's job, and returns nil if it has none.
+func (g *Gateway) admitted(ctx context.Context, submit *journalpb.Submit) (*reprisev1.Job, error) {
 	answer, err := g.uplink.Query(ctx, &journalpb.Query{Viewer: submit.Owner, Kind: &journalpb.Query_RequestId{RequestId: submit.RequestId}})
 	if err != nil || len(answer.Jobs) == 0 {
 		return nil, err

@@ -21,6 +21,12 @@ func TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled(t *testing.T) {
 	isWorker := func(id model.NodeID) bool { return id.Role() == model.Worker }
 	c.Start(slices.DeleteFunc(c.Nodes(), isWorker)...)
 
+	first := &reprisev1.SubmitRequest{RequestId: "first", Source: source}
+	admitted, err := c.Client.Submit(t.Context(), first)
+	if err != nil {
+		t.Fatal(err)
+	}
+
 	// Each part's start has a copy of the arguments.
 	large := &reprisev1.JobSpec{Parts: 20, ArgsJson: `{"text": "` + strings.Repeat("x", 1_000_000) + `"}`}
 	var last *reprisev1.Job
@@ -32,9 +38,13 @@ func TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled(t *testing.T) {
 		if connect.CodeOf(err) == connect.CodeResourceExhausted && strings.Contains(err.Error(), "no job can start") {
 			break
 		}
-		if err != nil || submitted > 20_000 { // each takes an epoch at least
+		// This call does not retry, and a node that is held up for a second answers that it has no majority.
+		if err != nil && connect.CodeOf(err) != connect.CodeUnavailable || submitted > 20_000 { // each takes an epoch at least
 			t.Fatalf("after %d more jobs: %v", submitted, err)
 		}
+	}
+	if again, err := c.Client.Submit(t.Context(), first); err != nil || again.Id != admitted.Id {
+		t.Fatalf("the retry of job %d got job %d: %v", admitted.Id, again.GetId(), err)
 	}
 	if _, err := c.Client.Cancel(t.Context(), last.Id); err != nil {
 		t.Fatalf("cancelling meanwhile: %v", err)

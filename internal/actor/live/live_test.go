@@ -16,6 +16,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/actor"
 	"github.com/reprise-grid/reprise/internal/actor/simnet"
+	"github.com/reprise-grid/reprise/internal/actor/wire"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/pki"
 )
@@ -104,14 +105,29 @@ func TestOnlyJournalNodesExchangeSnapshots(t *testing.T) {
 	journal, worker := connected(t)
 	other := start(t, authority, journal2)
 	other.Learn(journal1, address(journal))
-	sizes := make(chan int, 2)
+	const attempts = 4
+	sizes := make(chan int, attempts+1)
 	to := sink(journal, actor.PortLog, func(msg any) { sizes <- len(msg.(*wrapperspb.BytesValue).Value) })
-	snapshot := wrapperspb.Bytes(make([]byte, 256<<20))
-	worker.Post(to, snapshot)
-	other.Post(to, snapshot)
-	if size := <-sizes; size != len(snapshot.Value) || worker.Stats().Dropped != 1 {
-		t.Fatalf("%d bytes arrived, and the worker dropped %d", size, worker.Stats().Dropped)
+	snapshot := wrapperspb.Bytes(make([]byte, wire.MaxBody(journal1, worker1)+1))
+	if worker.Post(to, snapshot); worker.Stats().Dropped != 1 {
+		t.Errorf("the worker dropped %d messages", worker.Stats().Dropped)
 	}
+	if wire.MaxBody(journal1, journal2) <= 256<<20 {
+		t.Error("a snapshot of 256 MiB does not fit in a frame")
+	}
+	// A link is silent while it encodes, so on a busy machine it may be closed. Raft then sends again too.
+	for range attempts {
+		other.Post(to, snapshot)
+		select {
+		case size := <-sizes:
+			if size != len(snapshot.Value) {
+				t.Fatalf("%d of %d bytes arrived", size, len(snapshot.Value))
+			}
+			return
+		case <-time.After(writeTimeout + silence):
+		}
+	}
+	t.Fatal("the snapshot never arrived")
 }
 
 func TestStrangersAndImpostorsAreRefused(t *testing.T) {

@@ -23,11 +23,7 @@ import (
 const (
 	// readBytes is how much of the log is read at once.
 	readBytes = 1 << 20
-	// Once it has caught up, the indexer rests for longestRest, so that it wakes for many
-	// entries at a time. A reader cuts that short, but not below pace.
-	pace        = 20 * time.Millisecond
-	longestRest = time.Second
-	// retryAfter is its rest after a failure.
+	// retryAfter is the indexer's rest after a failure.
 	retryAfter = time.Second
 
 	cachedSegments = 8
@@ -275,52 +271,6 @@ func (l *Lane) advance(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (l *Lane) rest(ctx context.Context) {
-	began := time.Now()
-	l.mu.Lock()
-	l.failure, l.caughtUpAt = nil, began
-	l.mu.Unlock()
-	select {
-	case <-l.wanted:
-		history.Sleep(ctx, pace-time.Since(began))
-	case <-time.After(pace + history.UntilBeat(longestRest)):
-	case <-ctx.Done():
-	}
-}
-
-// rouse ends the indexer's rest.
-func (l *Lane) rouse() {
-	select {
-	case l.wanted <- struct{}{}:
-	default:
-	}
-}
-
-// freshen gives a resting indexer the time to take in what has been committed, so
-// that no answer is older than pace merely because nobody has asked for a while.
-func (l *Lane) freshen(ctx context.Context) {
-	l.mu.RLock()
-	since, index, changed := l.caughtUpAt, l.open.books.Index, l.changed
-	l.mu.RUnlock()
-	if since.IsZero() || time.Since(since) < pace {
-		return
-	}
-	committed, err := l.Journal.Await(ctx, l.Lane, 0)
-	for giveUp := time.After(longestRest); err == nil && index < committed; {
-		l.rouse()
-		select {
-		case <-changed:
-		case <-giveUp:
-			return
-		case <-ctx.Done():
-			return
-		}
-		l.mu.RLock()
-		index, changed, err = l.open.books.Index, l.changed, l.failure
-		l.mu.RUnlock()
-	}
-}
-
 func (l *Lane) closeSegment() error {
 	done := l.open
 	// The index has no use for the streams of uploads, so they need not be carried on.
@@ -384,51 +334,4 @@ func (l *Lane) repair(segment uint64, err error) error {
 		l.interrupt()
 	}
 	return fmt.Errorf("%w: it is rebuilding its index", history.ErrBehind)
-}
-
-// Status says how far the index reaches. It leaves out the list of checkpoints.
-func (l *Lane) Status() *historypb.Status {
-	status, _ := l.status()
-	return status
-}
-
-func (l *Lane) status() (*historypb.Status, <-chan struct{}) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	books := l.open.books
-	return &historypb.Status{Position: l.open.position(), Divergences: books.Divergences, Topology: books.Topology}, l.changed
-}
-
-// Await returns the status once reach is at least want, or history.ErrBehind if
-// that takes too long.
-func (l *Lane) Await(ctx context.Context, reach Measure, want uint64) (*historypb.Status, error) {
-	var giveUp <-chan time.Time
-	for l.freshen(ctx); ; {
-		status, changed := l.status()
-		if reach(status.Position) >= want {
-			return status, nil
-		}
-		l.rouse()
-		if giveUp == nil {
-			giveUp = time.After(history.Patience(model.Time(status.Position.Time)))
-		}
-		select {
-		case <-changed:
-		case <-giveUp:
-			return nil, history.ErrBehind
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-}
-
-// Measure is one measure of how far a position is, such as (*historypb.Position).GetEpoch.
-type Measure func(*historypb.Position) uint64
-
-// Vouched measures the epoch through which a lane holds its digests, or for the control lane, the hashes.
-func Vouched(lane model.LaneID) Measure {
-	if lane == model.ControlLane {
-		return (*historypb.Position).GetChainedEpoch
-	}
-	return (*historypb.Position).GetVerifiedEpoch
 }

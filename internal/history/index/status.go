@@ -1,0 +1,57 @@
+package index
+
+import (
+	"context"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/model"
+)
+
+// Status says how far the index reaches. It leaves out the list of checkpoints.
+func (l *Lane) Status() *historypb.Status {
+	status, _ := l.status()
+	return status
+}
+
+func (l *Lane) status() (*historypb.Status, <-chan struct{}) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	books := l.open.books
+	return &historypb.Status{Position: l.open.position(), Divergences: books.Divergences, Topology: books.Topology}, l.changed
+}
+
+// Await returns the status once reach is at least want, or history.ErrBehind if
+// that takes too long.
+func (l *Lane) Await(ctx context.Context, reach Measure, want uint64) (*historypb.Status, error) {
+	var giveUp <-chan time.Time
+	for l.freshen(ctx); ; {
+		status, changed := l.status()
+		if reach(status.Position) >= want {
+			return status, nil
+		}
+		l.rouse()
+		if giveUp == nil {
+			giveUp = time.After(history.Patience(model.Time(status.Position.Time)))
+		}
+		select {
+		case <-changed:
+		case <-giveUp:
+			return nil, history.ErrBehind
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Measure is one measure of how far a position is, such as (*historypb.Position).GetEpoch.
+type Measure func(*historypb.Position) uint64
+
+// Vouched measures the epoch through which a lane holds its digests, or for the control lane, the hashes.
+func Vouched(lane model.LaneID) Measure {
+	if lane == model.ControlLane {
+		return (*historypb.Position).GetChainedEpoch
+	}
+	return (*historypb.Position).GetVerifiedEpoch
+}

@@ -1,11 +1,11 @@
 package cell
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"sync"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/starts"
 	"github.com/reprise-grid/reprise/internal/vm"
 )
 
@@ -21,11 +21,8 @@ func Compile(filename string, source []byte) (program *journalpb.Program, hash [
 			Pos: vm.Position{File: filename, Line: 1, Col: 1}, Message: `the program has no main; add "def main(args):"`,
 		}
 	}
-	bytecode := compiled.Encode()
-	sum := sha256.New()
-	sum.Write(bytecode)
-	sum.Write(source)
-	return &journalpb.Program{Filename: filename, Source: string(source), Bytecode: bytecode}, sum.Sum(nil), nil
+	program = &journalpb.Program{Filename: filename, Source: string(source), Bytecode: compiled.Encode()}
+	return program, starts.ProgramHash(program), nil
 }
 
 // Program is bytecode, which is decoded when a cell first needs it. It is safe for concurrent use.

@@ -19,10 +19,10 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/record"
 	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 var (
@@ -67,7 +67,7 @@ func Verify(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Publi
 	case err != nil:
 		return nil, err
 	case report.Divergence != nil:
-	case !proto.Equal(src.parts[cells[0]].program, program) || !bytes.Equal(grid.ProgramHash(program), job.ProgramHash):
+	case !proto.Equal(src.parts[cells[0]].program, program) || !bytes.Equal(starts.ProgramHash(program), job.ProgramHash):
 		return nil, errors.New("the program that it shows is not the one that ran")
 	case job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED && !proto.Equal(result, job.Result):
 		return nil, errors.New("the result that it shows is not the one that the replay returns")

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 const (
@@ -76,7 +77,7 @@ func requests(cell model.CellID, list ...*journalpb.Request) model.Input {
 
 func submit(owner, requestID string, p *journalpb.Program, spec *reprisev1.JobSpec) model.Input {
 	return control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
-		Owner: owner, RequestId: requestID, Spec: spec, Program: p, ProgramHash: grid.ProgramHash(p),
+		Owner: owner, RequestId: requestID, Spec: spec, Program: p, ProgramHash: starts.ProgramHash(p),
 	}}})
 }
 

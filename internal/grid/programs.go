@@ -3,7 +3,6 @@ package grid
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -14,17 +13,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/starts"
 )
 
-// ProgramHash returns the name under which a program is stored.
-func ProgramHash(p *journalpb.Program) []byte {
-	h := sha256.New()
-	h.Write(p.GetBytecode())
-	h.Write([]byte(p.GetSource()))
-	return h.Sum(nil)
-}
-
 // resolveProgram returns the submission's program, and keeps it for later submissions if there is room.
 func (g *Grid) resolveProgram(s *journalpb.Submit) (*journalpb.Program, *refusal) {
-	if s.Program != nil && !bytes.Equal(ProgramHash(s.Program), s.ProgramHash) {
+	if s.Program != nil && !bytes.Equal(starts.ProgramHash(s.Program), s.ProgramHash) {
 		return nil, refuse(reprisev1.Reason_REASON_MALFORMED, "the program does not match its hash; submit it again")
 	}
 	stored, known := g.programs.Get(string(s.ProgramHash))

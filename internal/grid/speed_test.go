@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 // The shape of corvane.json. Jobs and devices are for each unit of scale.
@@ -80,7 +81,7 @@ func (c *crowd) submit(i int) {
 	c.inputs = append(c.inputs, control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: submission}}))
 }
 
-var crowdHash = grid.ProgramHash(crowdProgram)
+var crowdHash = starts.ProgramHash(crowdProgram)
 
 func (c *crowd) book(i, windows int) {
 	s := &c.slots[i]

@@ -115,7 +115,7 @@ func parseInput(t *testing.T, command string) model.Input {
 	case "submit":
 		text, bare := strings.CutPrefix(text, "bare")
 		s := parse(t, text, new(journalpb.Submit))
-		s.Owner, s.ProgramHash = who, grid.ProgramHash(program)
+		s.Owner, s.ProgramHash = who, starts.ProgramHash(program)
 		if !bare && s.Program == nil {
 			s.Program = program
 		}

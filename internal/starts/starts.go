@@ -6,6 +6,8 @@
 package starts
 
 import (
+	"crypto/sha256"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +17,14 @@ import (
 
 // startField is the number of Decision.start.
 const startField protowire.Number = 1
+
+// ProgramHash returns the name under which a program is stored, and by which a start covers it.
+func ProgramHash(p *journalpb.Program) []byte {
+	h := sha256.New()
+	h.Write(p.GetBytecode())
+	h.Write([]byte(p.GetSource()))
+	return h.Sum(nil)
+}
 
 // Of returns the start that an input holds, or nil. It costs next to nothing for other inputs.
 func Of(in *model.Input) *journalpb.Start {

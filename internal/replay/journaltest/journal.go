@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/record"
 	"github.com/reprise-grid/reprise/internal/shard"
+	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 const (
@@ -133,7 +134,7 @@ func (j *Journal) Submit(owner, source string, spec *reprisev1.JobSpec) (model.J
 		j.compiled[source] = program
 	}
 	j.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
-		Owner: owner, Spec: spec, ProgramHash: grid.ProgramHash(program), Program: program,
+		Owner: owner, Spec: spec, ProgramHash: starts.ProgramHash(program), Program: program,
 	}}})
 	j.submissions++
 	return j.submissions, nil

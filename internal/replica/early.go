@@ -18,6 +18,7 @@ import (
 const repeatsWithin = 4 * time.Millisecond
 
 // ownCommit marks the heartbeat with which a follower gives Raft that news, so that no answer is sent.
+// The leader's Raft would read the context of one as an eight-byte count of confirmed reads.
 var ownCommit = []byte("own")
 
 // CommitsEarly reports whether this replica leads, and its followers learn of commits before it does.

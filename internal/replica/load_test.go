@@ -158,11 +158,14 @@ func TestWeakMachineLosesTheLeadInTheEnd(t *testing.T) {
 	c.await(retryAfter+5*time.Second, "a new leader", func() bool { return c.leader(0) != nil && c.leader(0) != weak })
 }
 
+// silencers each make a leader miss its heartbeats.
+var silencers = map[string]func(*simnet.Node){
+	"crashed":      (*simnet.Node).Crash,
+	"slow network": func(n *simnet.Node) { n.SendDelay = 200 * ms },
+}
+
 func TestPunctualMachinesReplaceALeaderSooner(t *testing.T) {
-	for name, harm := range map[string]func(*simnet.Node){
-		"crashed":      (*simnet.Node).Crash,
-		"slow network": func(n *simnet.Node) { n.SendDelay = 200 * ms },
-	} {
+	for name, harm := range silencers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var took []time.Duration

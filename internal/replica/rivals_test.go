@@ -8,16 +8,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/reprise-grid/reprise/internal/actor"
-	"github.com/reprise-grid/reprise/internal/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 // On a busy machine followers are held up together, and so stand together.
 func TestFollowersThatStandTogetherSoonAgree(t *testing.T) {
-	for name, harm := range map[string]func(*simnet.Node){
-		"crashed":      (*simnet.Node).Crash,
-		"slow network": func(n *simnet.Node) { n.SendDelay = 200 * ms },
-	} {
+	for name, harm := range silencers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var took []time.Duration

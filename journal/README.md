@@ -94,4 +94,4 @@ from, and *early trials* are the measurements behind it.
 | [independent-check](independent-check.md) | The audit of real processes, from outside |
 | [review](review.md) | What a close reading found that no seed could |
 
-[experiments/](experiments) keeps the code of the designs that lost.
+[experiments/](experiments/README.md) keeps the code of the designs that lost.

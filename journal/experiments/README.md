@@ -1,0 +1,16 @@
+# Experiments
+
+The code of designs that were measured and lost. Each entry named here has the numbers. The patches are records, not finished code:
+check out the commit beside one, and then `git apply` it.
+
+| Item | Tries | Applies to | Entry |
+|---|---|---|---|
+| [lockstep/](lockstep) | Calvin's lockstep against arrival stamps, in virtual time. Run it with `go run ./journal/experiments/lockstep shared`. | The present code | [stamps-or-lockstep](../stamps-or-lockstep.md) |
+| [one-copy/one-copy.patch](one-copy/one-copy.patch) | One copy of each shard, restored from a checkpoint | `99703f2` | [two-copies](../two-copies.md) |
+| [one-copy/kill-worker](one-copy/kill-worker) | Times either design while a worker is killed | Either binary | [two-copies](../two-copies.md) |
+| [replay-laggards-first.patch](replay-laggards-first.patch) | Giving a replay's threads to the stations that are furthest behind | `b718e32` | [replay](../replay.md) |
+| [shared-beats.patch](shared-beats.patch) | Firing all nodes' periodic timers together, to idle more cheaply | `dda7a4a` | [history-index](../history-index.md) |
+| [warm-grid.patch](warm-grid.patch) | Reading the grid's state ahead in batches, so that cache misses overlap | `c9a405c` | [grid](../grid.md) |
+| [warming/objects-and-batches.patch](warming/objects-and-batches.patch) | Reading the next processes' registers and arrays before they run | `8fea529` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
+| [warming/whole-cell.patch](warming/whole-cell.patch) | Reading all processes of a small cell at each batch of results | `92a2d7f` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
+| [warming/one-array.patch](warming/one-array.patch) | Keeping the benchmark program's tally and state in one array | `ced75f2` | [interpreter-and-overlap](../interpreter-and-overlap.md) |

@@ -84,7 +84,7 @@ func newBenchCommand() *cobra.Command {
 			sizing = append(sizing, flag.Name)
 		}
 	})
-	flags.Lookup("lanes").Usage = "data lanes (default: one for every 400,000 messages/s, and at most 3)"
+	flags.Lookup("lanes").Usage = "data lanes (default: one for every 400,000 messages/s, 25 MB/s of inputs or 2 cores of work, and at most 3)"
 	options.Shape.Providers = nil // the workload brings its own
 	for _, name := range sizing {
 		command.MarkFlagsMutuallyExclusive("cluster", name)

@@ -15,9 +15,6 @@ type Program struct {
 	assigned map[string]bool
 }
 
-// Inputs returns the names of the program's inputs as the source spells them.
-func (p *Program) Inputs() []string { return slices.Clone(p.inputs) }
-
 // Parse reads OpenQASM 2 or 3. Text with no version line is version 3.
 func Parse(source string) (*Program, error) {
 	if len(source) > MaxSourceBytes {

@@ -18,6 +18,11 @@ const (
 	standbyWithin = 5 * time.Millisecond
 	// busyWithin is how long the others do, while they follow each other more closely than that.
 	busyWithin = time.Millisecond
+	// A node that has just started can feed copies before its listeners have renewed their leases. For so long,
+	// it keeps that many bytes of outputs for them, as the other copy's worker may die before sending its own.
+	earlyFor, earlyBytes = 2 * time.Second, 8 << 20
+	// outputOverhead is about what an output holds besides its payload.
+	outputOverhead = 128
 )
 
 // relay passes cells' commands and replies to the agents and gateways that
@@ -27,6 +32,18 @@ type relay struct {
 	outgoing  []outgoing
 	// hurriedAt is when the outputs of a first copy last came.
 	hurriedAt time.Duration
+	// early holds the outputs that found no listener, by address. It is nil after earlyUntil.
+	early      map[uint64][]*meshpb.Output
+	earlySize  int
+	earlyUntil time.Duration
+}
+
+func newRelay(now time.Duration) relay {
+	return relay{listeners: map[uint64][]listener{}, early: map[uint64][]*meshpb.Output{}, earlyUntil: now + earlyFor}
+}
+
+func payloadSize(output *meshpb.Output) int {
+	return len(output.Payload.GetRaw()) + len(output.Payload.GetJson())
 }
 
 type listener struct {
@@ -43,9 +60,6 @@ type outgoing struct {
 }
 
 func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
-	if r.listeners == nil {
-		r.listeners = map[uint64][]listener{}
-	}
 	reply := &meshpb.Listening{}
 	for _, address := range addresses {
 		if from.Node.Role() != model.Journal && address != model.AgentAddress(from.Node) {
@@ -54,11 +68,18 @@ func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
 		others := slices.DeleteFunc(r.listeners[address], func(l listener) bool { return l.addr == from })
 		r.listeners[address] = append(others, listener{from, env.Uptime() + listenLease})
 		reply.Addresses = append(reply.Addresses, address)
+		if waiting := r.early[address]; waiting != nil {
+			delete(r.early, address)
+			r.forward(&meshpb.Outputs{Outputs: waiting})
+		}
 	}
 	env.Send(from, reply)
 }
 
 func (r *relay) expire(now time.Duration) {
+	if now > r.earlyUntil {
+		r.early = nil
+	}
 	for address, listeners := range r.listeners {
 		r.listeners[address] = slices.DeleteFunc(listeners, func(l listener) bool { return now > l.expires })
 	}
@@ -67,6 +88,10 @@ func (r *relay) expire(now time.Duration) {
 
 func (r *relay) forward(outputs *meshpb.Outputs) {
 	for _, output := range outputs.Outputs {
+		if r.early != nil && r.earlySize < earlyBytes && len(r.listeners[output.Address]) == 0 {
+			r.early[output.Address] = append(r.early[output.Address], output)
+			r.earlySize += outputOverhead + payloadSize(output)
+		}
 		for _, l := range r.listeners[output.Address] {
 			at := slices.IndexFunc(r.outgoing, func(o outgoing) bool { return o.to == l.addr && o.bytes < outputsBytes })
 			if at < 0 {
@@ -75,7 +100,7 @@ func (r *relay) forward(outputs *meshpb.Outputs) {
 			o := &r.outgoing[at]
 			o.msg.Outputs = append(o.msg.Outputs, output)
 			o.hurried = o.hurried || !outputs.Standby
-			o.bytes += len(output.Payload.GetRaw()) + len(output.Payload.GetJson())
+			o.bytes += payloadSize(output)
 		}
 	}
 }

@@ -39,7 +39,7 @@ type tick struct{}
 
 // Start is the start function of the node's actor at PortMain.
 func (n *Node) Start(env actor.Env) actor.Actor {
-	s := &supervisor{Node: n, env: env, departures: map[model.LaneID]departure{}}
+	s := &supervisor{Node: n, env: env, relay: newRelay(env.Uptime()), departures: map[model.LaneID]departure{}}
 	wal.Start(env, n.log)
 	s.adopt(n.Topology())
 	env.Send(env.Self(), tick{})

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/actor"
@@ -24,7 +25,7 @@ func TestSeeds(t *testing.T) {
 		t.Errorf("seed %d breaks %s: %s\nrerun with: reprise sim --first-seed %d --seeds 1 --verbose", v.Seed, v.Promise, v.Detail, v.Seed)
 	}
 	c := summary.Coverage
-	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Shed, c.Moves, c.Spread, c.Revoked}, 0) {
+	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Shed, c.Moves, c.Spread}, 0) {
 		t.Errorf("some check had nothing to check: %+v", c)
 	}
 }
@@ -144,6 +145,27 @@ func TestEachCheckerFires(t *testing.T) {
 				t.Errorf("the planted bug went unnoticed; violations: %v", violations)
 			}
 		})
+	}
+}
+
+// A result is nearly always saved before its device's failure is, so here results are held back in spells.
+func TestEveryPartRejectsSpreadResultsThatComeAfterARevocation(t *testing.T) {
+	const spell, enough, mostSeeds = 400 * time.Millisecond, 5, 100
+	for seed, rejected := uint64(0), 0; rejected < enough; seed++ {
+		if seed == mostSeeds {
+			t.Fatalf("only %d spread results came after a revocation", rejected)
+		}
+		w := newWorld(seed, nil)
+		w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+			_, offer := msg.(*meshpb.Offer)
+			results := offer && from.Node.Role() == model.Agent && to.Port != actor.LanePort(model.ControlLane)
+			return !results || w.healed || w.net.Now()%spell > spell*3/4
+		})
+		result := w.run()
+		if len(result.Violations) > 0 {
+			t.Errorf("seed %d: %v", seed, result.Violations)
+		}
+		rejected += result.Coverage.Revoked
 	}
 }
 

@@ -43,9 +43,18 @@ func examplesAnswer(u user) {
 	u.json("status", maxcut, "--wait").is("result.cut", 12)
 	u.json("replay", "2").replayed()
 
-	u.json("export", "2", "--out", "vqe.jsonl").is("rows", 41)
+	exported := u.json("export", "2", "--out", "vqe.jsonl")
+	// The job also emits a row each time that it outlasts its window, as it does on a slow machine.
+	rows := 41
+	for line := range strings.Lines(u.read("vqe.jsonl")) {
+		if row := u.lastLine(line); row.text("name") == "retry" {
+			row.is("value", "window_ended")
+			rows++
+		}
+	}
+	exported.is("rows", rows)
 	u.lastLine(u.read("vqe.jsonl")).is("name", "energy", "value", vqe.at("result.energy"))
-	u.json("export", "2", "--out", "vqe.parquet").is("rows", 41, "format", "parquet")
+	u.json("export", "2", "--out", "vqe.parquet").is("rows", rows, "format", "parquet")
 	u.contains(u.read("vqe.parquet")[:4], "PAR1")
 	u.fails("--force", "export", "2", "--out", "vqe.jsonl")
 }

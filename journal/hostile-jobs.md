@@ -155,8 +155,8 @@ The `hostile` scenario on 18 cores that did nothing else, in milliseconds. Other
 | A flood of client messages | 73 | 84 to 195 |
 | The largest node, in MiB | 2,465 | 811 to 941 |
 
-The audit now allows a hostile program 200 ms, where it allowed a second. The largest program's 7 MB must pass through two lanes. The flood's rise
-is not explained. On a machine with seven runnable threads for each core, even harmless programs showed 100 ms and more, so nothing could be measured there.
+The audit now allows a hostile program 200 ms, where it allowed a second. The largest program's 7 MB must pass through two lanes. The flood was
+[taken up later](independent-check.md#what-it-found). On a machine with seven runnable threads for each core, even harmless programs showed 100 ms and more, so nothing could be measured there.
 
 ## Takeovers and lanes that are down
 

@@ -86,7 +86,7 @@ Three runs, 197,708 inputs, and no violation.
 
 The plan of faults on separate machines is not in the repository. It only needs `reprise audit --cluster` to be running.
 
-## The last check
+## The check before the work on speed
 
 Clean builds of two commits, with fresh seeds, on one machine of 32 cores at a load of 14 to 55. No run was repeated, and all passed.
 Stalls are the longest route wait. In `nodes` and `disks` they are for faults of one node, and in `telemetry` for stalled or full storage.
@@ -125,3 +125,79 @@ Every promise has a check. These parts are checked less directly:
   [benchmark's runs](../docs/performance-cluster.md#400-nodes).
 - Gaps between epochs are reported, but only routes' waits are judged.
 - The audit's replays and containment tests use the product's own replay code, including its account of which jobs are exposed.
+
+## After the work on speed
+
+### What the audit had missed
+
+| Change | Was it covered? | Added |
+|---|---|---|
+| Movable windows | No, nor was the calendar | Some jobs book them. The check `calendar` follows the grid's records of windows. Its least notice went from 20 to 10 ms when the grid's did. |
+| Spread results | No | Results have keys, and must reach the part that the key names, under the id that the specification gives. A result may now be rejected only if its job has ended or its window was revoked. |
+| Programs sent once for each shard | No: every job had the same program | Each chain starts from a number in the program's text. Half of the short jobs share three programs. |
+| The catalog, fed from the live grid | Listings only at the end | Every second read probe is a listing. |
+| Zero-filled segments | No: flips spared the zeros | They are flipped too, and so is the spare file. |
+| Followers that commit first | By every reply, but a wiped node was always away for 1.5 s | `blink` brings it back at once. |
+| Standby copies, HTTP/1.1 sessions | By the ordinary load | |
+| One lane | No: the audit defaults to two | Runs with `--lanes 1` |
+
+Seven more planted bugs show that the checks of windows, spread results and programs fire. A stale listing meets the check for stale reads.
+
+### What it found
+
+| Finding | Cause | Change |
+|---|---|---|
+| Neighbours of a flood of messages waited up to 195 ms. A new flood of 56 MB made it 269 ms. | Acknowledgements were as late as replies, so the wait was before the workers. A researcher's whole burst entered the lane at once, ahead of everyone's next input. We did not find out why an earlier run had shown only 73 ms. | Large requests go in pieces, at a pace for each researcher. In three runs each, messages: 92 to 159 ms before, 34 to 61 after; bytes: 144 to 269 before, 18 to 37 after. A window of unsaved messages was rejected, since a dead lane would hold it shut for the others. |
+| The largest program held routes for 206 ms, against the limit of 200 | Compiling it takes about 0.45 s, so the Go client tried all three nodes, and each compiled and offered it. | The client waits in proportion to the source. That saves two thirds of the work, but little of the wait: 126 to 144 ms before, 96 to 144 after, on a busy machine. Its 7 MB still pass through two lanes in one piece. |
+| Four replies came up to 2.2 s late when a worker died | A journal node had restarted 0.4 s before. Its relay drops outputs until gateways renew, every 500 ms, so only a new copy sent them again. Renewing sooner, as was done for agents, only narrows the gap. | For its first 2 s a relay keeps what nobody listens for. The cause is inferred from the times: ten restarts, each followed by a paused worker, did not repeat the stall. A unit test shows the drop. |
+
+**One scenario was wrong.** With seed 910002 both lanes stopped for good in `forget-wiped`. A minute before, `rot` had flipped a bit in the
+newest segment of the node that now had the only copy. We found that bit in the file. So two of three disks were stale, and the lanes rightly refused to go on.
+The audit now restarts rotted nodes in turn before a fault that restarts several, and judges those restarts too. The run shows how long damage can
+lie unnoticed: until a read from the disk, a restart or the daily scrub.
+
+Two audits of one cluster also took each other's inputs for repeats, as their tags overlapped. Inputs are now found by job and tag.
+
+### Runs on one machine
+
+Several ran at once on 18 cores, on a machine at a load of 28 to 80. Stalls are as in the table above.
+
+| Scenario | Before `258b336`: seed | Stall | `258b336`: seed | Inputs | Stall |
+|---|---|---|---|---|---|
+| `nodes`, 59 faults | 910001 | 409 ms | 920001 | 133,779 | **2,173 ms, failed**; 293 ms at `0265dc1` |
+| `nodes`, one lane | 910002; 910007 | **Failed**, and 362 ms with the scenario mended; 289 ms | 920006 | 132,811 | 390 ms |
+| 31 faults on 5 replicas | 910003 | 288 ms | 920007 | 71,795 | 247 ms |
+| `disks` | 910004 | 267 ms | 920002 | 19,337 | 137 ms |
+| `outage`: 3,211 reservations, 59,652 records | 910005 | 190 ms | 920003 | 9,350 | 29 ms |
+| `telemetry`: 38 million records | 910006 | 49 ms | 920004 | 12,051 | 12 ms |
+| `hostile` | 910009 | **206 ms, failed** | 920005 | 17,846 | 85 ms; the floods 18 ms |
+| Six `rot`s before `forget` and `restart-all` | 910008 | Passed | | | |
+
+The three failures are those above, and no run broke one of the five promises. Seed 920001 also lost 1,237 replies to messages that were sent
+during `forget-wiped`, which the promise allows. With the relay's change it lost none.
+
+### Runs on separate machines
+
+Journal nodes and workers had 2 cores each, with round trips of 3 ms or more. Machines' speeds vary by up to a factor of 2. No run had a violation.
+
+| Commit | Cluster | Seeds | Faults | Inputs |
+|---|---|---|---|---|
+| `258b336` | 3 replicas, 1 lane | 930001, 930002 | 21 | 320,834 |
+| `258b336` | 5 replicas, 2 lanes | 930003, 930004 | the same 21 | 336,694 |
+| `0265dc1` | 3 replicas, 1 lane | 930011 | 15 | 115,834 |
+
+The first two clusters shared their machines, and four audits shared another. Routes there waited up to 755 ms before the first fault, and 1,044 ms
+as the load began. We took that for crowding, and made the third run alone. It had no such waits.
+
+| Fault | Longest wait, crowded | Alone |
+|---|---|---|
+| Power loss on a leader, a follower or a worker; a return with an empty disk | 787 ms | under 250 ms |
+| A leader partitioned, both ways or one; one broken link | 797 ms | 254 ms |
+| A leader or a worker paused | 949 ms | under 250 ms |
+| A leader's disk at 10 or 20 operations a second; 200 ms of delay | 830 ms | under 250 ms |
+| 20% packet loss on the data lane's leader | **1,314 ms** | 820 ms |
+| Power loss on every journal node and worker, back after 2 s | 4.8 s | 3.3 s |
+| Power loss on every journal node; on every worker | 4.2 s; 3.0 s | |
+| Three-way partition for 4 s | 5.4 s | |
+
+Packet loss is the one fault of a node that passed 1 s, and it is still open. The audit judges no timing for faults that it did not inject.

@@ -47,3 +47,16 @@ Four directed runs (3 and 5 replicas, a first lane and an added one) crash a fou
 disks as may be lost. All four fail at fce2875 and pass now. They carry the weight, as the nine seeds no longer give their old runs.
 Since then 1,285 new seeds passed at dbf844a and 391 at 8c0a6b9, which is too few to show that a rate of 1 in 10,000 is gone. The replicas' own
 chaos test, at its first strictness, passed 1,500 seeds, and 2,500 more with faults aimed at a lane's first milliseconds.
+
+## After the work on speed
+
+Fresh seeds, on machines of 8 cores, at about 0.6 core-seconds each. None failed, so the list of kept seeds did not grow.
+
+| Commit | Seeds | Node faults | Inputs checked | Epochs replayed | Faults deleted | Divergences recorded |
+|---|---|---|---|---|---|---|
+| 258b336 | 102,000, from 1,000,000 | 563,362 | 65,900,132 | 55,444,750 | 101,720 | 19,026 |
+| 0265dc1 | 28,800, from 1,102,000 | 159,646 | 18,621,051 | 15,576,447 | 28,703 | 5,294 |
+
+At the old rate of 9 in 100,000, about 12 of these would have met the founders' refusal. The first row also had 68,009 changes of topology,
+328,151 moves of windows and 5,097,251 spread results. The rarest thing counted is a spread result that comes after its window was revoked:
+2,624 times, and in only 873 of 4,080 batches of 25 seeds.

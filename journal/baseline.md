@@ -13,7 +13,40 @@ Three runs of `reprise bench workloads/corvane.json --duration 20` on a quiet 32
 
 It carried 299,000 messages/s in 3.7–3.8 GB.
 
-## Against later commits
+## Against the final commit
+
+Run alternately with `3c99322` on one 32-processor AMD EPYC virtual machine, three times each, with seeds 58201 to 58203, the same within a pair.
+The baseline had `--replay-workers 16`; the later commit replayed in its own process, its default. Values are in the order run. No run was dropped, and all passed all six checks.
+
+| Run | Figure | Baseline | `3c99322` |
+|---|---|---|---|
+| `corvane --duration 15` | Route p99, worst class, ms | 548, 155, 150 | 19.6, 18.8, 19.4 |
+| | Linked loop p50, ms | 18.1, 15.4, 13.4 | 11.5, 11.4, 11.5 |
+| | p99 outside the outage's scope, ms | 279, 57, 36 | 21, 20, 21 |
+| | Longest stall, ms | 606, 241, 242 | 30, 32, 32 |
+| | System cores | 16.2, 15.4, 15.9 | 8.4, 8.2, 8.6 |
+| | Of which journal nodes | 7.3, 7.3, 7.5 | 3.9, 3.9, 4.1 |
+| | Peak memory, GB | 3.8, 3.5, 3.8 | 2.7, 2.8, 2.7 |
+| | Devices idle, % | 1.44, 0.53, 0.68 | 0.23, 0.15, 0.17 |
+| | Journal, MB/s | 24.8, 23.6, 22.9 | 21.8, 21.8, 21.9 |
+| | Replay, times real time | 1.7, 1.9, 2.1 | 3.4, 3.6, 3.6 |
+| | Stolen, s | 12, 12, 3 | 1, 1, 1 |
+| `stream --scale 4 --duration 12` | Inputs/s | 1.22M, 1.24M, 1.22M | 1.25M, 1.25M, 1.25M |
+| | Route p50, ms | 30, 18, 24 | 8.6, 7.8, 8.4 |
+| | Route p99, ms | 187, 117, 140 | 28, 24, 24 |
+| | System cores | 21.7, 21.5, 21.6 | 18.2, 18.2, 17.8 |
+| | Peak memory, GB | 6.1, 6.0, 6.1 | 5.2, 5.2, 5.2 |
+| | Replay, times real time | 0.9, 1.1, 0.8 | 1.7, 1.8, 1.7 |
+| | Stolen, s | 5, 4, 31 | 5, 2, 2 |
+
+No range of these figures overlaps the baseline's, but the baseline lost more time to the host in most pairs, which flatters the gain in waits. Its quietest `corvane` run
+still had a p99 of 150 ms. `corvane`'s cores nearly halved: journal nodes gave up about 3.4 ([the commit path](commit-path.md)), and workers about 4. A good part of the workers' gain comes from
+[overlapping `mix` calls](interpreter-and-overlap.md), which helps only programs like the benchmark's. `stream` saved only a sixth.
+
+These short runs meet the 20 ms target, and [those of full length](../docs/performance.md) mostly do not. We did not run the baseline at full length, on `corvane` at larger scales, or
+with node faults against this commit.
+
+## Against commits on the way
 
 Run alternately on the same machine, three times each, with the same seed for each pair. Values are in the order run. The baseline had `--replay-workers 16`.
 "Stolen" is processor time that the host gave to other tenants during the run. Every finished run passed all six checks.

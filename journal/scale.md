@@ -96,6 +96,10 @@ over the first 20 s, to 35 to 50 ms a second in the first, so the likelier cause
 `wide` waits for the slowest of 16 branches, so each of its two crossings meets the worst lane of that moment. One leader on a machine that loses time to
 its host is enough: such a leader committed in 7 ms (p99 17) where others took 2 (4). That is far below the 50 ms at which followers take over.
 
+The checked runs that followed are in [the manual](../docs/performance-cluster.md). Two things went against us. At ×1, the p99 was 39 to 52 ms where the first round had 30 to 36. The machines had
+half the cores and a slower network, but the new paces of agents and the relay also cost more there than on one machine, and we did not separate the two. And ×10 on 14 lanes was no better than the trial on 12.
+We again set time limits too short for the checks, and lost the verdicts of both ×10 runs and both ×3 runs, though this time not their waits.
+
 ## Work for each node
 
 `TestWorkOfANodeUpToAThousand` grows lanes, journal nodes, workers and jobs together, and counts what each node sends and receives. The guess was that the

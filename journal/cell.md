@@ -69,7 +69,7 @@ epoch or a mailbox. Directed tests now catch those three.
 
 ## Speed
 
-`go test ./internal/cell -bench . -cpu 2`. A message here is received, emits seven values, and is sent on; hashing is included.
+`go test ./internal/core/cell -bench . -cpu 2`. A message here is received, emits seven values, and is sent on; hashing is included.
 
 | Benchmark | Time | Allocations |
 |---|---|---|

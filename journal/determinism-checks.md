@@ -8,7 +8,7 @@ off, and on arm64 `x*y+z` differed for 26%.
 
 ## Two checks, since each misses what the other finds
 
-`internal/purity` reads the code, and `internal/golden` replays a recorded journal. We planted faults in copies of the tree:
+`test/purity` reads the code, and `test/golden` replays a recorded journal. We planted faults in copies of the tree:
 
 | Planted | Purity test | Golden journal on another processor |
 |---|---|---|

@@ -44,7 +44,7 @@ revoked: grant and revoke it in one offer.
 
 ## Measured
 
-`go test ./internal/gateway -run '^$' -bench Submit -benchtime 50000x`, and `-bench Send -benchtime 1000000x`, with
+`go test ./internal/api/gateway -run '^$' -bench Submit -benchtime 50000x`, and `-bench Send -benchtime 1000000x`, with
 GOMAXPROCS=4 on a busy shared EPYC. The client, three journal nodes, two workers and an agent share those four cores, over
 TLS, with disks in memory. Two runs each.
 

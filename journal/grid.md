@@ -7,7 +7,7 @@ All that is ever listed or saved lies in B-trees (`tidwall/btree`), which gives 
 out. Reservations expire from a heap that supports removal, since leaving released ones in it would let a book-and-release loop grow
 it for a year. A ledger is a sorted slice of holes: a busy calendar has few, however many windows it has.
 
-At that size, on an AMD EPYC whose 32 cores were mostly busy with other work (`go test ./internal/grid -bench .`):
+At that size, on an AMD EPYC whose 32 cores were mostly busy with other work (`go test ./internal/core/grid -bench .`):
 
 | Work | Time |
 |---|---|

@@ -5,7 +5,7 @@
 [An earlier round](message-cost.md) left a corvane message at about 2.5 µs besides its `mix` rounds, which average 2 µs more.
 The aim was 1 µs besides `mix`. **It is not met.** A whole message now takes about 30% less, and two thirds of that gain come from `mix`.
 
-`go test ./internal/bench/traffic -bench Fleet -cpu 1` with `GOGC=200`, three runs, in µs of processor time for each message.
+`go test ./internal/lab/bench/traffic -bench Fleet -cpu 1` with `GOGC=200`, three runs, in µs of processor time for each message.
 The two versions shared one processor, on a machine with a load average of 80 to 100, so only the ratios carry over.
 
 | | Before | After | Fuel | Allocations |

@@ -18,7 +18,7 @@ collision stops the program at its first send, and so fails every test. An unkno
 
 ## Measured
 
-`go test ./internal/actor/live -bench Stream -cpu 4`, loopback, on a shared 32-core EPYC; ns per message, three
+`go test ./internal/platform/actor/live -bench Stream -cpu 4`, loopback, on a shared 32-core EPYC; ns per message, three
 alternating runs.
 
 | Writer | 64 B | 4 KiB | 256 KiB |

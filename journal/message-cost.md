@@ -7,7 +7,7 @@ The aim for the rest was 1.5 µs among 40,000 processes, and 1 µs in `stream`. 
 about 4.8 to about 2.5 µs in corvane, and from 3.1 to 1.9 µs in `stream`.
 [A later round](interpreter-and-overlap.md) went further, and revised some findings below.
 
-`go test ./internal/bench/traffic -bench Fleet` runs every first job of a workload in one `shard.Set`, with the real
+`go test ./internal/lab/bench/traffic -bench Fleet` runs every first job of a workload in one `shard.Set`, with the real
 grid, real windows and one `mix` round. It counts processor time, so the collector and the grid are included.
 
 All times here come from a 32-thread virtual machine that was running other work, with a load average of 12 to 40 and no

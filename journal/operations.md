@@ -5,7 +5,7 @@
 A change such as "drain journal-2" takes seconds to hours, and the node that serves the request may be the one that goes.
 We considered a controller inside the control lane's leader, with the goal journaled. That is more state to recover and
 to simulate, for a thing that an operator is watching anyway. Instead `ChangeTopology` surveys the lanes, computes one
-step in a pure function (`internal/reshape`), saves it with a compare-and-swap on the version, and says what is still
+step in a pure function (`internal/journal/reshape`), saves it with a compare-and-swap on the version, and says what is still
 awaited. The CLI repeats it. Every request names an end state, so hedged and repeated ones are harmless, and the
 simulator drives the same function.
 

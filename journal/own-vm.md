@@ -49,7 +49,7 @@ These were chosen by reasoning; the alternatives were not built unless a figure 
 ## Speed
 
 On a shared AMD EPYC virtual machine under other load, Go 1.26, three runs each
-(`go test -bench 'Handler|Save|Against' ./internal/vm`):
+(`go test -bench 'Handler|Save|Against' ./internal/core/vm`):
 
 | Program | This VM | starlark-go |
 |---|---|---|

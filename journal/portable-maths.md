@@ -23,7 +23,7 @@ Only the last was built.
 | Floats in software | Needless: the basic operations are already exact |
 | **Series from exact operations, each product in `float64()`** | Chosen |
 
-`internal/detmath` uses Taylor series, whose coefficients can be checked by eye, and keeps the leading
+`internal/core/detmath` uses Taylor series, whose coefficients can be checked by eye, and keeps the leading
 terms in pairs of floats. That costs time, and buys results that are nearly always correctly rounded:
 `pow(10, 22)` and `log(1000, 10)` are exact. Angles are reduced with 192 bits of 2/π in integer
 arithmetic, by one path for every size.
@@ -35,7 +35,7 @@ program's own `x*y+z` cannot be fused.
 ## Measured
 
 Worst error in units of the last place, over 50,000 inputs for each function, against 256-bit series that
-share no table with the package (`go test -run Accuracy -samples 50000 -v ./internal/detmath`):
+share no table with the package (`go test -run Accuracy -samples 50000 -v ./internal/core/detmath`):
 
 | Functions | Worst error |
 |---|---|

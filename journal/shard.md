@@ -10,7 +10,7 @@ sooner; a cell with neither waits in a heap. Which markers a cell sees is thus a
 neighbours. "Complete through e" is the oldest marker that any cell still pins.
 
 A marker in a shard of 10,000 idle jobs costs 390–680 ns, building the marker included (`BenchmarkIdleMarker` in
-`internal/cell`, on a busy AMD EPYC).
+`internal/core/cell`, on a busy AMD EPYC).
 
 ## Decisions come with their marker
 

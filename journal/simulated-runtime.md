@@ -33,5 +33,5 @@ The price is that another actor of the same node can see, through shared memory 
 
 ## Speed
 
-A timer, two encoded messages, a write and a sync take 1.9 µs and 4 allocations (`go test ./internal/actor/simnet -bench .`,
+A timer, two encoded messages, a write and a sync take 1.9 µs and 4 allocations (`go test ./internal/platform/actor/simnet -bench .`,
 one core of a shared EPYC). The event heap holds only times and slot numbers, so sifting needs no write barriers.

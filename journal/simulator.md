@@ -19,7 +19,7 @@ stands in for the first, and a plain scan of the committed entries for the secon
 | Seed 113 | A divergence with no record: [wrong-copies.md](wrong-copies.md) |
 | 165 of 200 seeds | The second containment test matched stamps in the wrong order: [replay.md](replay.md) |
 
-The seeds that found bugs in the system are in `internal/sim/testdata/failed_seeds.txt`. A seed's run changes whenever the code
+The seeds that found bugs in the system are in `internal/lab/sim/testdata/failed_seeds.txt`. A seed's run changes whenever the code
 sends other messages, so an old seed no longer repeats its old failure exactly. Each such bug needs a directed test as well.
 
 ## 100,000 seeds

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/reprise-grid/reprise/internal/cli"
+	"github.com/reprise-grid/reprise/internal/cli/commands"
 )
 
-func main() { os.Exit(cli.Main(os.Args[1:])) }
+func main() { os.Exit(commands.Main(os.Args[1:])) }

@@ -1,8 +1,8 @@
 package history
 
 import (
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // Derivable reports whether replay can make an input's body again. It cannot

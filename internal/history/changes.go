@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // maxChanges bounds what waits for a catalog that is not keeping up. It then derives them itself.

@@ -3,9 +3,9 @@ package history
 import (
 	"context"
 
-	"github.com/reprise-grid/reprise/internal/actor"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 // Journal is a journal node, as its history sees it. It is safe for concurrent use.

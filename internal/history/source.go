@@ -3,8 +3,8 @@ package history
 import (
 	"context"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // Source is the saved past of a cluster, wherever it lies. Epoch ranges are

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 // Tapes is the part of a Source that reads single cells.

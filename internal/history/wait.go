@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // ErrBehind says that a replica has not got as far as the question. Another may have.

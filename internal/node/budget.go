@@ -13,7 +13,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/reprise-grid/reprise/internal/config"
+	"github.com/reprise-grid/reprise/internal/node/config"
 )
 
 // leastLocalBudget keeps a local cluster of many nodes usable: they are seldom all full.

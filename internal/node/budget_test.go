@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/reprise-grid/reprise/internal/config"
+	"github.com/reprise-grid/reprise/internal/node/config"
 )
 
 func TestTheDefaultBudgetIsDividedOnlyOnLoopback(t *testing.T) {

@@ -7,17 +7,17 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/access"
-	"github.com/reprise-grid/reprise/internal/actor"
-	"github.com/reprise-grid/reprise/internal/actor/live"
-	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/journalnode"
-	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/monitor"
-	"github.com/reprise-grid/reprise/internal/pki"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 func (o *Options) members(fs disk.FS) *access.Members {
 	members := access.NewMembers(o.Cluster.Topology())
 	// A journal node stops at the same error. For any other, the file is only a hint.
-	if saved, err := journalnode.LoadTopology(fs); err != nil {
+	if saved, err := server.LoadTopology(fs); err != nil {
 		o.Log.Warn("cannot use the saved topology", "error", err)
 	} else {
 		members.Adopt(saved)
@@ -40,7 +40,7 @@ func (o *Options) members(fs disk.FS) *access.Members {
 // keepIn saves topologies, so that a restart finds the cluster whichever journal nodes it has by then.
 func (o *Options) keepIn(fs disk.FS) func(*journalpb.Topology) {
 	return func(topology *journalpb.Topology) {
-		if err := journalnode.SaveTopology(fs, topology); err != nil {
+		if err := server.SaveTopology(fs, topology); err != nil {
 			o.Log.Warn("cannot save the topology", "error", err)
 		}
 	}

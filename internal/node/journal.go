@@ -10,17 +10,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/access"
-	"github.com/reprise-grid/reprise/internal/actor"
-	"github.com/reprise-grid/reprise/internal/actor/live"
-	"github.com/reprise-grid/reprise/internal/disk"
-	"github.com/reprise-grid/reprise/internal/gateway"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
-	"github.com/reprise-grid/reprise/internal/journalnode"
-	"github.com/reprise-grid/reprise/internal/monitor"
-	"github.com/reprise-grid/reprise/internal/pki"
-	"github.com/reprise-grid/reprise/internal/worker/budget"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
@@ -33,7 +33,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	self := findJournal(members.Topology(), o.ID)
 	settings := o.Cluster.LaneSettings()
 	settings.AcceptLoss = o.AcceptLoss
-	journal, err := journalnode.Open(journalnode.Config{
+	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
 		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) },
 	})

@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/actor"
-	"github.com/reprise-grid/reprise/internal/actor/live"
-	"github.com/reprise-grid/reprise/internal/disk"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
-	"github.com/reprise-grid/reprise/internal/journalnode"
-	"github.com/reprise-grid/reprise/internal/lane"
-	"github.com/reprise-grid/reprise/internal/monitor"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 // journalHealth finds out how a journal node is.
 type journalHealth struct {
 	mesh    *live.Node
-	journal *journalnode.Node
+	journal *server.Node
 	history *keeper.Keeper
 	fs      disk.FS
 	// acceptLoss is the override, which should not outlast the emergency.

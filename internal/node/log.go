@@ -5,7 +5,7 @@ import (
 	"io"
 	"log/slog"
 
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // NewLog returns a node's log: one JSON object on each line, with nodes and cells by name.

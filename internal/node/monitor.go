@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/actor"
-	"github.com/reprise-grid/reprise/internal/actor/live"
-	"github.com/reprise-grid/reprise/internal/disk"
-	"github.com/reprise-grid/reprise/internal/monitor"
-	"github.com/reprise-grid/reprise/internal/worker"
+	"github.com/reprise-grid/reprise/internal/exec/worker"
+	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // defaultMetrics is a free port that only this machine can reach. `reprise cluster --json` shows it.

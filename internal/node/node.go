@@ -10,17 +10,17 @@ import (
 	"os"
 	"slices"
 
-	"github.com/reprise-grid/reprise/internal/access"
-	"github.com/reprise-grid/reprise/internal/actor"
-	"github.com/reprise-grid/reprise/internal/actor/live"
-	"github.com/reprise-grid/reprise/internal/agent"
-	"github.com/reprise-grid/reprise/internal/config"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/simulated"
-	"github.com/reprise-grid/reprise/internal/disk"
-	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/monitor"
-	"github.com/reprise-grid/reprise/internal/pki"
-	"github.com/reprise-grid/reprise/internal/worker"
+	"github.com/reprise-grid/reprise/internal/exec/worker"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 // Options say which node to run, and what only this node needs to know.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/grid"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // epochsPerOrder spares workers a wake-up for each epoch. They also hear of verified epochs in such steps.

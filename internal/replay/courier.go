@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // fate is what becomes of a stamp in a what-if run.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/reprise-grid/reprise/internal/cell"
-	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/record"
-	"github.com/reprise-grid/reprise/internal/shard"
 )
 
 // Derive produces the record blocks of some cells of one shard again, in order

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
-	"github.com/reprise-grid/reprise/internal/starts"
 )
 
 // oneJob holds one job's tapes and digests, and the starts that its own name. Any other call panics on the nil Source.

@@ -3,7 +3,7 @@ package replay
 import (
 	"testing"
 
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // Some differences in a checkpoint would change no record for a long time, or ever.

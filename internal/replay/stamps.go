@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // crossingKey names a crossing. Its number counts within the destination's lane.

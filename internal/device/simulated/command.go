@@ -8,10 +8,10 @@ import (
 	"math"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/analog"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // request is the JSON that a program's run() sends.

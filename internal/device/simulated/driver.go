@@ -13,10 +13,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/agent"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/analog"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/agent"
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
 )
 
 // maxUnreported bounds the answers that wait for a poll. A command that

@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/grid"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/grid"
 )
 
 func (v view) answer(query *journalpb.Query, answer *journalpb.Answer) {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/lane/ledger"
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
 func (l *Lane) cellDigestsSpan(cell model.CellID) span {

@@ -8,10 +8,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/lane/ledger"
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
 // The limits of a segment are part of the format: replicas check the archive against their own segments.

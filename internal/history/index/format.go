@@ -12,8 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // An index file is a summary row, the sections that the summary names, and the

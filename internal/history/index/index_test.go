@@ -12,13 +12,13 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/reprise-grid/reprise/internal/disk"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
-	"github.com/reprise-grid/reprise/internal/lane/ledger"
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const lastEpoch = 310

@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // filter copies the inputs that a reader asked for, with or without their carried bytes.

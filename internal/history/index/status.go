@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // Status says how far the index reaches. It leaves out the list of checkpoints.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // pieceBytes is the size at which a piece of an answer is sent.

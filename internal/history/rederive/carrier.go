@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 

@@ -5,9 +5,9 @@ package rederive
 import (
 	"context"
 
-	"github.com/reprise-grid/reprise/internal/grid"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // Grid visits the outcome of each epoch in a range, waiting for those that are not yet sealed.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/config"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
-	"github.com/reprise-grid/reprise/internal/local"
-	"github.com/reprise-grid/reprise/internal/model"
 	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
 // Cluster is a cluster that stops when its test ends.

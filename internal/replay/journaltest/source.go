@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 var _ history.Source = (*Journal)(nil)

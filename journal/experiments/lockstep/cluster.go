@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/bench/traffic"
-	"github.com/reprise-grid/reprise/internal/bench/workload"
-	"github.com/reprise-grid/reprise/internal/cell"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/grid"
-	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/shard"
+	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
+	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 )
 
 // The model: cloud machines with a round trip of 2 ms. One fuel is a nanosecond.

@@ -11,7 +11,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/bench/workload"
+	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 )
 
 var (

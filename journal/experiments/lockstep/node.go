@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/model"
-	"github.com/reprise-grid/reprise/internal/shard"
 )
 
 const sliceFuel = 500_000

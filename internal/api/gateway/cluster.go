@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
+)
+
+// Checkpoint asks for a checkpoint of the whole grid, and returns its epoch.
+func (g *Gateway) Checkpoint(ctx context.Context, _ *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {
+	if err := operatorOnly(ctx, "take a checkpoint"); err != nil {
+		return nil, err
+	}
+	sealed, err := uplink.AskLeader[*meshpb.Sealed](ctx, g.uplink, model.ControlLane, &meshpb.TakeCheckpoint{})
+	return respond(&reprisev1.CheckpointResponse{Epoch: sealed.GetEpoch()}, err)
+}
+
+// GetCluster returns what the lanes' leaders say of themselves. A lane without one is a problem, not an error.
+func (g *Gateway) GetCluster(ctx context.Context, req *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error) {
+	if req.Msg.WithNodes {
+		if err := operatorOnly(ctx, "list the nodes"); err != nil {
+			return nil, err
+		}
+	}
+	status, _ := g.survey(ctx, req.Msg.WithNodes)
+	return respond(status, ctx.Err())
+}
+
+// survey also returns the topology in force, or nil if the control lane's leader does not answer.
+func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClusterResponse, *journalpb.Topology) {
+	topology := g.uplink.Topology()
+	lanes := make([]*reprisev1.LaneStatus, len(topology.Lanes))
+	var nodes []*reprisev1.NodeStatus
+	var asking sync.WaitGroup
+	for lane := range lanes {
+		asking.Go(func() { lanes[lane] = g.askLane(ctx, model.LaneID(lane), topology) })
+	}
+	if withNodes {
+		asking.Go(func() { nodes = g.askNodes(ctx, topology) })
+	}
+	sealed, _ := uplink.AskLeader[*meshpb.Sealed](ctx, g.uplink, model.ControlLane, &meshpb.GetSealed{}) // A failure shows as lane 0's.
+	asking.Wait()
+	if inForce := sealed.GetTopology(); inForce.GetVersion() > topology.Version {
+		g.uplink.Learn(inForce)
+		return g.survey(ctx, withNodes)
+	}
+
+	status := &reprisev1.GetClusterResponse{
+		Epoch: max(sealed.GetEpoch(), g.uplink.Jobs.Epoch()), VerifiedEpoch: sealed.GetChainedEpoch(), Lanes: lanes,
+		TopologyVersion: topology.Version, Semantics: max(topology.Semantics, 1), LargestPartMib: g.largestPartMiB,
+	}
+	for _, lane := range lanes {
+		if lane.Leader == "" || lane.Lane == 0 && sealed == nil {
+			status.Problems = append(status.Problems,
+				fmt.Sprintf("lane %d has no leader that %s can reach; check the journal nodes and the network between them", lane.Lane, g.node.ID()))
+		} else if withNodes {
+			status.Problems = append(status.Problems, reshape.LaneProblems(lane)...)
+		}
+	}
+	status.Problems = append(status.Problems, sealed.GetProblems()...)
+	if withNodes {
+		addNodes(status, topology, nodes)
+		for _, node := range status.Nodes {
+			status.Problems = append(status.Problems, reshape.NodeProblems(node)...)
+		}
+	} else if g.problems != nil {
+		status.Problems = append(status.Problems, g.problems()...)
+	}
+	return status, sealed.GetTopology()
+}
+
+func (g *Gateway) askLane(ctx context.Context, lane model.LaneID, topology *journalpb.Topology) *reprisev1.LaneStatus {
+	status, err := uplink.AskLeader[*reprisev1.LaneStatus](ctx, g.uplink, lane, &meshpb.GetLaneStatus{})
+	if err != nil {
+		status = &reprisev1.LaneStatus{Lane: uint32(lane)}
+	}
+	for _, id := range topology.Lanes[lane].Replicas {
+		status.WantedReplicas = append(status.WantedReplicas, model.NodeID(id).String())
+	}
+	return status
+}

@@ -1,0 +1,184 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+)
+
+// A load is something that callers hold while their requests are open.
+type load int
+
+const (
+	openRequests load = iota
+	requestBytes
+	openLogs
+	openReplays
+	loads
+)
+
+// ceilings bound each load on one node. An operator may hold twice a researcher's share.
+var ceilings = [loads]struct {
+	what             string
+	researcher, node int
+}{
+	openRequests: {"open requests", 16_384, 65_536},
+	requestBytes: {"bytes of open requests", 128 << 20, 512 << 20},
+	openLogs:     {"open log streams", 128, 1024},
+	openReplays:  {"open replays", 16, 256},
+}
+
+// A flow is something that researchers spend over time.
+type flow int
+
+const (
+	controls flow = iota
+	cancels
+	messages
+	inputBytes
+	flows
+)
+
+// rates bound each flow of one researcher on one node. Every burst exceeds what one request can hold.
+var rates = [flows]struct {
+	what             string
+	perSecond, burst int
+}{
+	controls:   {"submissions and changes to jobs", 2_000, 30_000},
+	cancels:    {"cancellations", 2_000, 60_000},
+	messages:   {"messages", 100_000, 200_000},
+	inputBytes: {"bytes of input", 64 << 20, 256 << 20},
+}
+
+// door refuses overload before it reaches the journal, and only to those who cause it.
+type door struct {
+	mu    sync.Mutex
+	total [loads]int
+	// held has only the callers with something open.
+	held       map[access.Caller]*[loads]int
+	allowances *uplink.Recent[string, *allowance]
+}
+
+// allowance is what one researcher may still spend, and how soon it may enter the lanes.
+type allowance struct {
+	buckets [flows]*rate.Limiter
+	pace    *rate.Limiter
+}
+
+func newDoor() *door {
+	return &door{held: map[access.Caller]*[loads]int{}, allowances: uplink.NewRecent[string, *allowance](1 << 14)}
+}
+
+// allowanceOf needs the lock.
+func (d *door) allowanceOf(caller access.Caller) *allowance {
+	a, ok := d.allowances.Get(caller.User)
+	if !ok {
+		a = &allowance{pace: newPace()}
+		for f, r := range rates {
+			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
+		}
+		d.allowances.Put(caller.User, a)
+	}
+	return a
+}
+
+// hold adds to a caller's load, until release.
+func (d *door) hold(caller access.Caller, l load, n int) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	held, ceiling := d.held[caller], ceilings[l]
+	if held == nil {
+		held = new([loads]int)
+	}
+	share := ceiling.researcher
+	if caller.Operator {
+		share *= 2
+	}
+	if held[l]+n > share {
+		return overloaded(busyHint, fmt.Errorf("%s is at the limit of %d %s", caller.User, share, ceiling.what))
+	}
+	// The last quarter is kept for light users, so that a few heavy ones cannot shut them out.
+	if total := d.total[l] + n; total > ceiling.node || total > ceiling.node*3/4 && held[l]+n > share/16 {
+		return overloaded(busyHint, fmt.Errorf("this node has too many %s", ceiling.what))
+	}
+	held[l] += n
+	d.total[l] += n
+	d.held[caller] = held
+	return nil
+}
+
+func (d *door) release(caller access.Caller, l load, n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if held := d.held[caller]; held != nil {
+		d.total[l] -= n
+		if held[l] -= n; *held == [loads]int{} {
+			delete(d.held, caller)
+		}
+	}
+}
+
+// spend charges a researcher for n of a flow and for its bytes, or for neither. Operators pay nothing.
+func (d *door) spend(caller access.Caller, f flow, n, bytes int) error {
+	if caller.Operator {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	buckets := &d.allowanceOf(caller).buckets
+	var costs [flows]int
+	costs[f], costs[inputBytes] = n, bytes
+	now := time.Now()
+	for f, cost := range costs {
+		if lack := float64(cost) - buckets[f].TokensAt(now); lack > 0 {
+			wait := time.Duration(lack / float64(rates[f].perSecond) * float64(time.Second))
+			return overloaded(max(wait, busyHint), fmt.Errorf("%s is past the limit of %d %s a second", caller.User, rates[f].perSecond, rates[f].what))
+		}
+	}
+	for f, cost := range costs {
+		buckets[f].AllowN(now, cost)
+	}
+	return nil
+}
+
+// guard counts each request, and its body as it is read.
+func (d *door) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller := access.CallerOf(r.Context())
+		if err := d.hold(caller, openRequests, 1); err != nil {
+			refuseHTTP(w, r, err)
+			return
+		}
+		defer d.release(caller, openRequests, 1)
+		body := &countedBody{ReadCloser: r.Body, door: d, caller: caller}
+		defer func() { d.release(caller, requestBytes, body.held) }()
+		r.Body = body
+		next.ServeHTTP(w, r)
+	})
+}
+
+type countedBody struct {
+	io.ReadCloser
+	door   *door
+	caller access.Caller
+	held   int
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	// Connect discards what lies past its limit, so that is not held.
+	if n > 0 && b.held <= MaxRequestBytes {
+		if refusal := b.door.hold(b.caller, requestBytes, n); refusal != nil {
+			return 0, refusal
+		}
+		b.held += n
+	}
+	return n, err
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+)
+
+// RetryHeader, on an error, says how many milliseconds to wait before a retry.
+const RetryHeader = "Retry-After-Ms"
+
+// busyHint is the wait suggested when the cause of an overload does not imply one.
+const busyHint = 100 * time.Millisecond
+
+func refuse(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+func invalid(format string, args ...any) error {
+	return refuse(connect.CodeInvalidArgument, format, args...)
+}
+
+// firstInvalid returns the first failed check, if any, as the caller's mistake.
+func firstInvalid(checks ...error) error {
+	for _, err := range checks {
+		if err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	return nil
+}
+
+func overloaded(wait time.Duration, cause error) error {
+	wait = wait.Truncate(time.Millisecond) + time.Millisecond
+	err := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%w; retry the same request in %v", cause, wait))
+	err.Meta().Set(RetryHeader, strconv.FormatInt(wait.Milliseconds(), 10))
+	return err
+}
+
+func operatorOnly(ctx context.Context, action string) error {
+	if access.CallerOf(ctx).Operator {
+		return nil
+	}
+	return refuse(connect.CodePermissionDenied, "only an operator may %s; use an operator's token, without %s", action, access.UserHeader)
+}
+
+func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(w, r, err) // It fails only if the caller has gone.
+}
+
+// public gives an error the code that tells a client whether to retry.
+func public(ctx context.Context, err error) error {
+	_, coded := errors.AsType[*connect.Error](err)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(context.Cause(ctx), access.ErrRevoked):
+		return connect.NewError(connect.CodeUnauthenticated, access.ErrRevoked)
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case coded:
+		return err
+	case errors.Is(err, uplink.ErrGap):
+		return refuse(connect.CodeAborted, "%w; send each part's messages again, from the first that is not acknowledged", err)
+	case errors.Is(err, uplink.ErrBusy), errors.Is(err, uplink.ErrOverflow):
+		return overloaded(busyHint, err)
+	}
+	// What remains is this node's trouble, and another may do better.
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+// errorCodes applies public to every handler.
+type errorCodes struct{}
+
+func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, req)
+		return response, public(ctx, err)
+	}
+}
+
+func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return public(ctx, next(ctx, conn))
+	}
+}
+
+func (errorCodes) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}

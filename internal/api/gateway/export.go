@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/replay/evidence"
+	"github.com/reprise-grid/reprise/internal/replay/evidence/telemetry"
+)
+
+const exportPieceBytes = 256 << 10
+
+// ExportJob streams a job's evidence file.
+func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.ExportJobRequest], stream *connect.ServerStream[reprisev1.ExportJobResponse]) error {
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openReplays, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openReplays, 1)
+	job, err := g.job(ctx, r.Msg.Job)
+	switch {
+	case err != nil:
+		return err
+	case job.State == reprisev1.JobState_JOB_STATE_REFUSED:
+		return refuse(connect.CodeFailedPrecondition, "job %d was refused, so there is nothing to export; `reprise status` says why", job.Id)
+	case g.signer == nil:
+		return refuse(connect.CodeFailedPrecondition, "%s has no signing key; ask an operator", g.node.ID())
+	}
+	out := bufio.NewWriterSize(&pieceWriter{send: func(offset uint64, data []byte) error {
+		return stream.Send(&reprisev1.ExportJobResponse{Offset: offset, Data: data})
+	}}, exportPieceBytes)
+	if err := evidence.Write(ctx, out, g.history, job, g.signer); err != nil {
+		return err
+	}
+	return out.Flush()
+}
+
+// ExportTelemetry streams a job's telemetry as Parquet, which a client reads far faster than it parses records.
+func (g *Gateway) ExportTelemetry(ctx context.Context, r *connect.Request[reprisev1.ExportTelemetryRequest], stream *connect.ServerStream[reprisev1.ExportTelemetryResponse]) error {
+	names := r.Msg.Names
+	if err := firstInvalid(atMost("the number of names", len(names), maxNames)); err != nil {
+		return err
+	}
+	// A writer holds a whole group of rows, so exports are limited as replays are.
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openReplays, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openReplays, 1)
+	slices.Sort(names)
+	unwanted := func(record *reprisev1.Record) bool {
+		_, named := slices.BinarySearch(names, record.GetTelemetry().GetName())
+		return len(names) > 0 && !named
+	}
+	pieces := &pieceWriter{send: func(offset uint64, data []byte) error {
+		return stream.Send(&reprisev1.ExportTelemetryResponse{Offset: offset, Data: data})
+	}}
+	table := telemetry.NewParquet(pieces)
+	var rows []telemetry.Row
+	request := &reprisev1.LogsRequest{Job: r.Msg.Job, Kinds: []string{"telemetry"}}
+	err := g.readLogs(ctx, records.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
+		rows = rows[:0]
+		for _, block := range response.Blocks {
+			block.Records = slices.DeleteFunc(block.Records, unwanted)
+			rows = telemetry.Rows(rows, block)
+		}
+		if _, err := table.Write(rows); err != nil {
+			return err
+		}
+		return pieces.send(pieces.offset, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return table.Close()
+}
+
+// pieceWriter sends a file in pieces of bounded size.
+type pieceWriter struct {
+	send   func(offset uint64, data []byte) error
+	offset uint64
+}
+
+func (w *pieceWriter) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, exportPieceBytes) {
+		if err := w.send(w.offset, piece); err != nil {
+			return 0, err
+		}
+		w.offset += uint64(len(piece))
+	}
+	return len(data), nil
+}

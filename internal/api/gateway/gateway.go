@@ -1,0 +1,187 @@
+// Package gateway serves the API on a journal node. It checks who may do what,
+// compiles programs, refuses overload at the door, and turns requests into inputs and
+// questions for the cluster. It holds no state of its own but caches, so any node can
+// take any request or its retry.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/api/web"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+// Config describes a gateway.
+type Config struct {
+	// Node is the journal node that the gateway runs on.
+	Node     *live.Node
+	Topology *journalpb.Topology
+	// Bootstrap is the hash of the first operator's token, or zero for none.
+	Bootstrap pki.TokenHash
+	History   records.Source
+	// SigningKey signs exported evidence. Without it, exports are refused.
+	SigningKey ed25519.PrivateKey
+	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
+	Problems func() []string
+	// Removed, if set, reports whether a node's certificate is to be refused.
+	Removed func(model.NodeID) bool
+	// LargestPart, if set, is the most memory in bytes that the workers can give one part of a job.
+	LargestPart int64
+	// ReplayRoom, if set, is the check of replay.WithRoom.
+	ReplayRoom func(allocating int64) error
+	// Log defaults to slog.Default.
+	Log *slog.Logger
+}
+
+// Gateway implements reprisev1connect.RepriseServiceHandler.
+type Gateway struct {
+	node     *live.Node
+	history  records.Source
+	problems func() []string
+	removed  func(model.NodeID) bool
+	log      *slog.Logger
+	metrics  callMetrics
+	signer   ed25519.PrivateKey
+	uplink   *uplink.Uplink
+	tokens   *access.Tokens
+	door     *door
+	programs *programs
+	known    *knownJobs
+
+	largestPartMiB uint32
+	records        *recordReaders
+	mux            *http.ServeMux
+	server         *http.Server
+	stop           context.CancelFunc
+}
+
+// Start runs a gateway, which takes requests once Serve is called.
+func Start(config Config) *Gateway {
+	ctx, stop := context.WithCancel(context.Background())
+	g := &Gateway{
+		node: config.Node, history: config.History, problems: config.Problems, signer: config.SigningKey,
+		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
+		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
+		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
+	}
+	g.tokens = access.NewTokens(config.Bootstrap, func(ctx context.Context) ([]*journalpb.Token, error) {
+		tokens, err := g.savedTokens(ctx)
+		return tokens, public(ctx, err)
+	})
+	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
+	go g.tokens.Run(ctx)
+	go g.known.follow(ctx, g.uplink.Jobs)
+
+	options := append(codecs(),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{}),
+		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
+		connect.WithCompression("gzip", nil, nil))
+	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
+	// The cluster's status is most wanted when there is no majority to confirm a token.
+	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure))
+	path, summaries := reprisev1connect.NewViewServiceHandler(newViews(g), options...)
+	g.mux.Handle(path, g.Authenticated(summaries))
+	g.mux.Handle("/", web.Page())
+
+	g.server = &http.Server{
+		Handler: g.mux, BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 64 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1,
+			SendPingTimeout: 30 * time.Second, WriteByteTimeout: time.Minute,
+		},
+		// The server logs only what clients do wrong, such as a failed handshake.
+		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
+	}
+	return g
+}
+
+// Mux returns the routes of the API port. What is added to it is open to all,
+// unless it is wrapped in Authenticated.
+func (g *Gateway) Mux() *http.ServeMux { return g.mux }
+
+// Authenticated lets only requests with a valid token, and within their caller's
+// limits, reach next. There, access.CallerOf gives the caller, and the Gateway's
+// methods can be called with the request's context.
+func (g *Gateway) Authenticated(next http.Handler) http.Handler {
+	return g.tokens.Authenticate(g.door.guard(next))
+}
+
+// MountInternal adds a service that only operators and journal nodes may call.
+func (g *Gateway) MountInternal(path string, service http.Handler) {
+	forOperators := g.tokens.Authenticate(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := operatorOnly(r.Context(), "read the whole journal"); err != nil {
+			refuseHTTP(w, r, err)
+			return
+		}
+		service.ServeHTTP(w, r)
+	}))
+	g.mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		switch peer, err := pki.Peer(r.TLS); {
+		case err != nil || peer.Node.Role() != model.Journal:
+			forOperators.ServeHTTP(w, r)
+		case g.removed != nil && g.removed(peer.Node):
+			// Until it stops, the node passes this code on to its own clients, which must try another node.
+			refuseHTTP(w, r, refuse(connect.CodeUnavailable, "%s has been removed from the cluster", peer.Node))
+		default:
+			service.ServeHTTP(w, r)
+		}
+	})
+}
+
+// Serve answers HTTPS requests until Close, and then returns nil.
+func (g *Gateway) Serve(listener net.Listener, config *tls.Config) error {
+	if err := g.server.Serve(tls.NewListener(listener, config)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close ends every request. Clients retry at another node.
+func (g *Gateway) Close() error {
+	defer g.stop()
+	return g.server.Close()
+}
+
+func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
+	query.Viewer = access.CallerOf(ctx).Viewer()
+	return g.uplink.Query(ctx, query)
+}
+
+// control saves control inputs, in order. They have no numbers, so each must be harmless to repeat.
+func (g *Gateway) control(ctx context.Context, controls ...*journalpb.Control) error {
+	var packed []byte
+	for _, control := range controls {
+		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(g.node.ID(), 0), Body: model.Marshal(control)}
+		packed = in.Append(packed)
+	}
+	_, err := g.uplink.Save(ctx, map[model.LaneID][]byte{model.ControlLane: packed})
+	return err
+}
+
+// respond wraps an answer, unless there is an error.
+func respond[T any](msg *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(msg), nil
+}

@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+const (
+	// catalogWait bounds the wait for the history to catch up with the grid.
+	catalogWait = 10 * time.Second
+	// recheckEvery bounds how long a missed push can hide a job's end.
+	recheckEvery = 5 * time.Second
+)
+
+func final(job *reprisev1.Job) bool { return job.State >= reprisev1.JobState_JOB_STATE_SUCCEEDED }
+
+// catalog asks the history what the grid, which gave that answer, has forgotten.
+func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *journalpb.Answer) (*journalpb.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	query.Viewer = access.CallerOf(ctx).Viewer()
+	return g.history.Catalog(ctx, query, model.Epoch(present.Epoch))
+}
+
+// job returns a job's present state. Another's job is not found, just like one that does not exist.
+func (g *Gateway) job(ctx context.Context, id uint64) (*reprisev1.Job, error) {
+	if id == 0 {
+		return nil, invalid("job is missing; `reprise jobs` lists the ids")
+	}
+	query := &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}
+	answer, err := g.query(ctx, query)
+	if err == nil && len(answer.Jobs) == 0 && id <= answer.LastJob {
+		answer, err = g.catalog(ctx, query, answer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Jobs) == 0 {
+		return nil, refuse(connect.CodeNotFound, "there is no job %d that %s may see; check `reprise jobs`, or ask its owner to share it", id, access.CallerOf(ctx).User)
+	}
+	return answer.Jobs[0], nil
+}
+
+// GetJob returns a job, after waiting for its end if asked to.
+func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJobRequest]) (*connect.Response[reprisev1.GetJobResponse], error) {
+	deadline := time.Now().Add(min(time.Duration(r.Msg.WaitMs)*time.Millisecond, maxJobWait))
+	pushed, stop := g.uplink.Jobs.Await(uplink.JobKey{ID: r.Msg.Job})
+	defer stop()
+	job, err := g.job(ctx, r.Msg.Job)
+	for err == nil && !final(job) && time.Now().Before(deadline) {
+		select {
+		case job = <-pushed:
+		case <-time.After(min(time.Until(deadline), recheckEvery)):
+			job, err = g.job(ctx, r.Msg.Job)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return respond(&reprisev1.GetJobResponse{Job: job}, err)
+}
+
+// ListJobs returns a page of the caller's jobs, newest first.
+func (g *Gateway) ListJobs(ctx context.Context, r *connect.Request[reprisev1.ListJobsRequest]) (*connect.Response[reprisev1.ListJobsResponse], error) {
+	r.Msg.Limit = page(r.Msg.Limit)
+	query := &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: r.Msg}}
+	present, err := g.query(ctx, query)
+	var past *journalpb.Answer
+	if err == nil && !r.Msg.LiveOnly {
+		past, err = g.catalog(ctx, query, present)
+	}
+	return respond(&reprisev1.ListJobsResponse{Jobs: newest(present.GetJobs(), past.GetJobs(), r.Msg.Limit)}, err)
+}
+
+// newest merges the grid's page with the history's, and prefers the grid's, which says what a job waits for.
+func newest(present, past []*reprisev1.Job, limit uint32) []*reprisev1.Job {
+	all := slices.Concat(present, past)
+	slices.SortStableFunc(all, func(a, b *reprisev1.Job) int { return cmp.Compare(b.Id, a.Id) })
+	all = slices.CompactFunc(all, func(a, b *reprisev1.Job) bool { return a.Id == b.Id })
+	return all[:min(len(all), int(limit))]
+}
+
+// change applies a control input to a job that the caller may use, and returns the job afterwards.
+func (g *Gateway) change(ctx context.Context, id uint64, control *journalpb.Control) (*reprisev1.Job, error) {
+	if _, err := g.outline(ctx, id); err != nil {
+		return nil, err
+	}
+	if err := g.control(ctx, control); err != nil {
+		return nil, err
+	}
+	return g.job(ctx, id)
+}
+
+// Cancel stops a job.
+func (g *Gateway) Cancel(ctx context.Context, r *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error) {
+	// Cancelling has its own allowance, so that it works for a researcher who has used up the rest.
+	if err := g.door.spend(access.CallerOf(ctx), cancels, 1, 0); err != nil {
+		return nil, err
+	}
+	job, err := g.change(ctx, r.Msg.Job, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: r.Msg.Job}})
+	return respond(&reprisev1.CancelResponse{Job: job}, err)
+}
+
+// Finish lets a job drain and end.
+func (g *Gateway) Finish(ctx context.Context, r *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
+	if err := g.door.spend(access.CallerOf(ctx), controls, 1, 0); err != nil {
+		return nil, err
+	}
+	job, err := g.change(ctx, r.Msg.Job, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: r.Msg.Job}})
+	return respond(&reprisev1.FinishResponse{Job: job}, err)
+}
+
+// Share gives more researchers access to a job.
+func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error) {
+	req, caller := r.Msg, access.CallerOf(ctx)
+	if len(req.With) == 0 {
+		return nil, invalid("with is empty; name the researchers to share the job with")
+	}
+	if err := firstInvalid(checkNames("with", req.With, access.CheckUser)); err != nil {
+		return nil, err
+	}
+	if err := g.door.spend(access.CallerOf(ctx), controls, len(req.With), 0); err != nil {
+		return nil, err
+	}
+	job, err := g.job(ctx, req.Job)
+	if err != nil {
+		return nil, err
+	}
+	if !caller.Operator && job.Owner != caller.User {
+		return nil, refuse(connect.CodePermissionDenied, "only its owner may share job %d; ask %s", job.Id, job.Owner)
+	}
+	job, err = g.change(ctx, req.Job, &journalpb.Control{Kind: &journalpb.Control_Share{Share: &journalpb.Share{Job: req.Job, With: req.With}}})
+	for _, name := range req.With {
+		if err == nil && !grid.Visible(job, name) {
+			err = refuse(connect.CodeFailedPrecondition, "job %d could not be shared with %s: it ended too long ago, or is shared with too many; send a file from `reprise export`", job.Id, name)
+		}
+	}
+	return respond(&reprisev1.ShareResponse{Job: job}, err)
+}
+
+// ListFaults returns a page of faults, newest first. A researcher sees only their own part of each.
+func (g *Gateway) ListFaults(ctx context.Context, r *connect.Request[reprisev1.ListFaultsRequest]) (*connect.Response[reprisev1.ListFaultsResponse], error) {
+	r.Msg.Limit = page(r.Msg.Limit)
+	if r.Msg.Job != 0 {
+		if _, err := g.outline(ctx, r.Msg.Job); err != nil {
+			return nil, err
+		}
+	}
+	// Only the history still knows whose every job in a scope was. The grid says how current it must be.
+	answer, err := g.query(ctx, &journalpb.Query{})
+	if err == nil {
+		answer, err = g.catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Faults{Faults: r.Msg}}, answer)
+	}
+	return respond(&reprisev1.ListFaultsResponse{Faults: answer.GetFaults()}, err)
+}

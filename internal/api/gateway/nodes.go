@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// statusWait is how long a journal node has to describe itself.
+const statusWait = 800 * time.Millisecond
+
+// askNodes returns what the journal nodes say of themselves, and of the nodes that report to them.
+func (g *Gateway) askNodes(ctx context.Context, topology *journalpb.Topology) []*reprisev1.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	answers := make([]*meshpb.NodeStatuses, len(topology.Nodes))
+	var asking sync.WaitGroup
+	for i, node := range topology.Nodes {
+		asking.Go(func() {
+			answer, _ := g.node.Call(ctx, actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMonitor}, &meshpb.GetNodeStatuses{})
+			answers[i], _ = answer.(*meshpb.NodeStatuses)
+		})
+	}
+	asking.Wait()
+
+	var nodes []*reprisev1.NodeStatus
+	for i, node := range topology.Nodes {
+		own := answers[i].GetOwn()
+		if own == nil {
+			own = &reprisev1.NodeStatus{Node: model.NodeID(node.Id).String()}
+		}
+		own.ApiAddress, own.MeshAddress = node.ApiAddress, node.MeshAddress
+		nodes = append(append(nodes, own), answers[i].GetOthers()...)
+	}
+	return nodes
+}
+
+// addNodes lists each member once, as last heard of, and adds what they know to the lanes.
+func addNodes(status *reprisev1.GetClusterResponse, topology *journalpb.Topology, heard []*reprisev1.NodeStatus) {
+	for _, lane := range status.Lanes {
+		for _, shard := range lane.Shards {
+			for _, worker := range shard.Workers {
+				heard = append(heard, &reprisev1.NodeStatus{Node: worker})
+			}
+		}
+	}
+	latest := map[model.NodeID]*reprisev1.NodeStatus{}
+	for _, node := range heard {
+		id, err := model.ParseNode(node.Node)
+		if err == nil && !slices.Contains(topology.Removed, uint32(id)) && (latest[id] == nil || fresher(node, latest[id])) {
+			latest[id] = node
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(latest)) {
+		node := latest[id]
+		node.Ready, node.Drained = node.Ready && node.Up, slices.Contains(topology.Drained, uint32(id))
+		status.Nodes = append(status.Nodes, node)
+		for _, replica := range node.Replicas {
+			if id.Role() == model.Journal && int(replica.Lane) < len(status.Lanes) {
+				lane := status.Lanes[replica.Lane]
+				lane.ArchivedEpoch = max(lane.ArchivedEpoch, replica.ArchivedEpoch)
+			}
+		}
+	}
+}
+
+func fresher(a, b *reprisev1.NodeStatus) bool {
+	if a.Up != b.Up {
+		return a.Up
+	}
+	return a.StartedAt.AsTime().After(b.StartedAt.AsTime())
+}

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+const (
+	programCacheBytes = 64 << 20
+	programOverhead   = 1 << 10
+	// heldFor is how long after an admission the grid is taken to hold a program.
+	// The grid keeps it far longer, since a wrong guess costs a refused job.
+	heldFor = time.Minute
+)
+
+// programs compiles each source once.
+type programs struct {
+	compilers *semaphore.Weighted
+
+	mu    sync.Mutex
+	cache map[model.Hash]func() (*program, error)
+	bytes int
+}
+
+type program struct {
+	code *journalpb.Program
+	hash []byte
+	// admitted is when the grid last admitted a job with this program.
+	admitted atomic.Pointer[time.Time]
+	// unkept says that the grid had no room for the program, so every submission carries it.
+	unkept atomic.Bool
+	// pioneer is held by the one submission that carries the program, while the rest of a burst waits.
+	pioneer *semaphore.Weighted
+}
+
+func (p *program) held() bool {
+	at := p.admitted.Load()
+	return at != nil && time.Since(*at) < heldFor && !p.unkept.Load()
+}
+
+// spareCores is how many heavy tasks of one kind may run beside the journal.
+func spareCores() int64 { return int64(max(1, runtime.GOMAXPROCS(0)/4)) }
+
+func newPrograms() *programs { return &programs{compilers: semaphore.NewWeighted(spareCores())} }
+
+// compile returns the program of a source file. Compile errors are cached too.
+func (ps *programs) compile(ctx context.Context, filename, source string) (*program, error) {
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q%s", filename, source)
+	key := model.Hash(sum.Sum(nil))
+
+	ps.mu.Lock()
+	compiled := ps.cache[key]
+	ps.mu.Unlock()
+	if compiled != nil {
+		return compiled()
+	}
+	if err := ps.compilers.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer ps.compilers.Release(1)
+	return ps.entry(key, filename, source)()
+}
+
+func (ps *programs) entry(key model.Hash, filename, source string) func() (*program, error) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.cache == nil || ps.bytes > programCacheBytes {
+		ps.cache, ps.bytes = map[model.Hash]func() (*program, error){}, 0
+	}
+	if ps.cache[key] == nil {
+		// Bytecode is about twice the size of its source.
+		ps.bytes += programOverhead + len(filename) + 3*len(source)
+		ps.cache[key] = sync.OnceValues(func() (*program, error) {
+			code, hash, err := cell.Compile(filename, []byte(source))
+			if err != nil {
+				return nil, firstInvalid(err)
+			}
+			return &program{code: code, hash: hash, pioneer: semaphore.NewWeighted(1)}, nil
+		})
+	}
+	return ps.cache[key]
+}

@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/internal/replay/debugger"
+)
+
+// progressEvery paces the responses of a replay.
+const progressEvery = 200 * time.Millisecond
+
+// recordReaders holds what reads the past. Replays take turns, so that they cannot starve the journal.
+type recordReaders struct {
+	logs    *records.Service
+	replays *semaphore.Weighted
+	// whatIfs has one turn, since each runs every job.
+	whatIfs *semaphore.Weighted
+	room    func(allocating int64) error
+}
+
+func newRecordReaders(history records.Source, room func(int64) error) *recordReaders {
+	return &recordReaders{
+		logs: records.New(history), replays: semaphore.NewWeighted(max(2, spareCores())), whatIfs: semaphore.NewWeighted(1), room: room,
+	}
+}
+
+// Logs streams verified records in their original order.
+func (g *Gateway) Logs(ctx context.Context, r *connect.Request[reprisev1.LogsRequest], stream *connect.ServerStream[reprisev1.LogsResponse]) error {
+	binary := !strings.Contains(strings.ToLower(r.Header().Get("Content-Type")), "json")
+	return g.readLogs(ctx, records.Query{Request: r.Msg, Binary: binary}, stream.Send)
+}
+
+// readLogs answers a query if the caller may ask it, and sets its Job.
+func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*reprisev1.LogsResponse) error) error {
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openLogs, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openLogs, 1)
+	var err error
+	if query.Request.Job == 0 {
+		err = operatorOnly(ctx, "read the whole grid's logs")
+	} else {
+		query.Job, err = g.job(ctx, query.Request.Job)
+	}
+	if err != nil {
+		return err
+	}
+	if err = g.records.logs.Stream(replay.WithRoom(ctx, g.records.room), query, send); errors.Is(err, records.ErrBadQuery) {
+		return firstInvalid(err)
+	} else if errors.Is(err, records.ErrDiverged) {
+		return connect.NewError(connect.CodeDataLoss, err)
+	} else if errors.Is(err, cluster.ErrUnavailable) {
+		return connect.NewError(connect.CodeUnavailable, err)
+	} else if lacksRoom(err) {
+		return replayError(err)
+	}
+	return err
+}
+
+// ReplayJob runs a job again, and streams the progress and the verdict.
+func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.ReplayJobRequest], stream *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
+	job, err := g.job(ctx, r.Msg.Job)
+	if err != nil {
+		return err
+	}
+	if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+		return refuse(connect.CodeFailedPrecondition, "job %d was refused, so there is nothing to replay; `reprise status` says why", job.Id)
+	}
+	var progress atomic.Pointer[reprisev1.ReplayJobResponse]
+	progress.Store(&reprisev1.ReplayJobResponse{})
+	return runReplay(ctx, g, g.records.replays, stream, progress.Load, func(ctx context.Context) (*reprisev1.ReplayJobResponse, error) {
+		report, err := replay.Job(ctx, g.history, job, replay.JobOptions{Progress: func(verified, total uint64) {
+			progress.Store(&reprisev1.ReplayJobResponse{EpochsVerified: verified, EpochsTotal: total})
+		}})
+		if err != nil {
+			return nil, fmt.Errorf("job %d cannot be replayed: %w", job.Id, err)
+		}
+		return verdict(report), nil
+	})
+}
+
+// runReplay waits for a turn and does the work, streaming its progress and then its result.
+func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.Weighted, stream *connect.ServerStream[Response],
+	progress func() *Response, work func(context.Context) (*Response, error),
+) error {
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openReplays, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openReplays, 1)
+
+	// The work has its own goroutine, so that a client that stops reading holds no turn.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var result *Response
+	done := make(chan error, 1)
+	go func() {
+		err := turns.Acquire(ctx, 1)
+		if err == nil {
+			defer turns.Release(1)
+			result, err = work(replay.WithRoom(ctx, g.records.room))
+		}
+		done <- err
+	}()
+	for {
+		select {
+		case <-time.After(progressEvery):
+			if err := stream.Send(progress()); err != nil {
+				return err
+			}
+		case err := <-done:
+			if err != nil {
+				return replayError(err)
+			}
+			return stream.Send(result)
+		}
+	}
+}
+
+func lacksRoom(err error) bool {
+	_, lacks := errors.AsType[replay.NoRoomError](err)
+	return lacks
+}
+
+func replayError(err error) error {
+	_, diverged := errors.AsType[replay.DivergedError](err)
+	switch {
+	case errors.Is(err, cluster.ErrUnavailable), connect.CodeOf(err) == connect.CodeUnavailable:
+		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, records.ErrBadQuery):
+		return firstInvalid(err)
+	case lacksRoom(err): // a code that clients do not retry, at this node or the next
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	case errors.Is(err, debugger.ErrNotFound):
+		return connect.NewError(connect.CodeNotFound, err)
+	case diverged, errors.Is(err, records.ErrDiverged):
+		return connect.NewError(connect.CodeDataLoss, err)
+	}
+	// A client would otherwise start the same failing replay again at node after node.
+	return connect.NewError(connect.CodeInternal, err)
+}
+
+func verdict(report *replay.Report) *reprisev1.ReplayJobResponse {
+	response := &reprisev1.ReplayJobResponse{
+		EpochsVerified: report.EpochsVerified, EpochsTotal: uint64(report.Through - report.From), Done: true, Hash: report.Hash[:],
+	}
+	if report.Divergence != nil {
+		response.Divergences = []*reprisev1.Divergence{report.Divergence}
+	}
+	return response
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// pushWait is how long a saved submission waits for its job to be pushed, before it
+// asks. No push comes for a retry, since that changes nothing.
+const pushWait = 50 * time.Millisecond
+
+// Submit compiles a program and returns its job, admitted or refused.
+func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
+	req := r.Msg
+	req.RequestId, req.Filename = cmp.Or(req.RequestId, rand.Text()), cmp.Or(req.Filename, "main.star")
+	req.Spec = cmp.Or(req.Spec, &reprisev1.JobSpec{})
+	req.Spec.ArgsJson = strings.TrimPrefix(req.Spec.ArgsJson, "\uFEFF")
+	if err := checkSubmission(req); err != nil {
+		return nil, err
+	}
+	if most := g.largestPartMiB; req.Spec.MemoryMib > most {
+		return nil, invalid("memory_mib is %d, and this cluster's workers can give one part %d; use more parts, or ask for a higher node_memory_mib",
+			req.Spec.MemoryMib, most)
+	}
+	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)); err != nil {
+		return nil, err
+	}
+	p, err := g.programs.compile(ctx, req.Filename, req.Source)
+	if err != nil {
+		return nil, err
+	}
+	submit := &journalpb.Submit{
+		Owner: access.CallerOf(ctx).User, RequestId: req.RequestId, Spec: req.Spec, ProgramHash: p.hash, Program: p.code,
+	}
+	if err := firstInvalid(atMost("the size of the compiled program with its spec", proto.Size(submit), grid.MaxSubmit)); err != nil {
+		return nil, err
+	}
+	job, err := g.admitOnce(ctx, submit, p)
+	if err != nil {
+		return nil, err
+	}
+	if job.State != reprisev1.JobState_JOB_STATE_REFUSED && !bytes.Equal(job.ProgramHash, p.hash) {
+		return nil, refuse(connect.CodeAlreadyExists, "request_id %q belongs to job %d, which runs another program; use a new request_id", req.RequestId, job.Id)
+	}
+	g.known.note(job)
+	return respond(&reprisev1.SubmitResponse{Job: job}, nil)
+}
+
+// admitOnce sends the program along only if the grid may lack it.
+func (g *Gateway) admitOnce(ctx context.Context, submit *journalpb.Submit, p *program) (*reprisev1.Job, error) {
+	// Without a limit on this wait, a burst at a node with no majority would fail one by one.
+	turn, cancel := context.WithTimeout(ctx, 4*pushWait)
+	defer cancel()
+	giveWay := func() {}
+	if !p.held() && !p.unkept.Load() && p.pioneer.Acquire(turn, 1) == nil {
+		giveWay = sync.OnceFunc(func() { p.pioneer.Release(1) })
+		defer giveWay()
+	}
+	var job *reprisev1.Job
+	var err error
+	if p.held() {
+		giveWay()
+		submit.Program = nil
+		job, err = g.admit(ctx, submit)
+		submit.Program = p.code
+		if job == nil && err == nil {
+			p.unkept.Store(true)
+		}
+	}
+	if job == nil && err == nil {
+		job, err = g.admit(ctx, submit)
+	}
+	if err != nil {
+		return nil, err
+	} else if job == nil {
+		return nil, refuse(connect.CodeUnavailable, "the submission was saved, but its job cannot be found; retry with the same request_id")
+	}
+	// A retry can return an old job, which says nothing of what the grid holds now.
+	if job.State == reprisev1.JobState_JOB_STATE_RUNNING && bytes.Equal(job.ProgramHash, p.hash) {
+		p.admitted.Store(new(time.Now()))
+	}
+	return job, nil
+}
+
+// admit saves a submission and returns its job, or nil if the grid lacks the program.
+func (g *Gateway) admit(ctx context.Context, submit *journalpb.Submit) (*reprisev1.Job, error) {
+	pushed, stop := g.uplink.Jobs.Await(uplink.JobKey{Owner: submit.Owner, Request: submit.RequestId})
+	defer stop()
+	if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: submit}}); err != nil {
+		// A busy lane cannot tell a new submission from the retry of one that was admitted.
+		if errors.Is(err, uplink.ErrBusy) {
+			if job, _ := g.admitted(ctx, submit); job != nil { // otherwise the lane's refusal is the better error
+				return job, nil
+			}
+		}
+		return nil, err
+	}
+	select {
+	case job := <-pushed:
+		if job.Reason != reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
+			return job, nil
+		}
+	case <-time.After(pushWait):
+	}
+	return g.admitted(ctx, submit)
+}
+
+// admitted asks the grid for a submission's job, and returns nil if it has none.
+func (g *Gateway) admitted(ctx context.Context, submit *journalpb.Submit) (*reprisev1.Job, error) {
+	answer, err := g.uplink.Query(ctx, &journalpb.Query{Viewer: submit.Owner, Kind: &journalpb.Query_RequestId{RequestId: submit.RequestId}})
+	if err != nil || len(answer.Jobs) == 0 {
+		return nil, err
+	}
+	switch job := answer.Jobs[0]; {
+	case job.Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM:
+		return nil, nil
+	case job.State == reprisev1.JobState_JOB_STATE_UNSPECIFIED:
+		// The grid remembers only its id.
+		return g.job(ctx, job.Id)
+	default:
+		return job, nil
+	}
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+func (g *Gateway) savedTokens(ctx context.Context) ([]*journalpb.Token, error) {
+	answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}})
+	return answer.GetTokens(), err
+}
+
+// allTokens adds the bootstrap token, which the grid holds only once it is revoked.
+func (g *Gateway) allTokens(ctx context.Context) ([]*journalpb.Token, error) {
+	if err := operatorOnly(ctx, "manage tokens"); err != nil {
+		return nil, err
+	}
+	tokens, err := g.savedTokens(ctx)
+	if bootstrap := g.tokens.Bootstrap(); bootstrap != nil && findToken(tokens, bootstrap.Id) == nil {
+		tokens = append([]*journalpb.Token{bootstrap}, tokens...)
+	}
+	return tokens, err
+}
+
+func findToken(tokens []*journalpb.Token, id string) *journalpb.Token {
+	if at := slices.IndexFunc(tokens, func(t *journalpb.Token) bool { return t.Id == id }); at >= 0 {
+		return tokens[at]
+	}
+	return nil
+}
+
+func (g *Gateway) tokenInfo(t *journalpb.Token) *reprisev1.TokenInfo {
+	return &reprisev1.TokenInfo{Id: t.Id, User: t.User, Operator: t.Operator, Revoked: t.Revoked, Bootstrap: t.Id == g.tokens.Bootstrap().GetId()}
+}
+
+func grant(token *journalpb.Token) *journalpb.Control {
+	return &journalpb.Control{Kind: &journalpb.Control_GrantToken{GrantToken: token}}
+}
+
+// WhoAmI returns the caller.
+func (g *Gateway) WhoAmI(ctx context.Context, _ *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
+	caller := access.CallerOf(ctx)
+	return respond(&reprisev1.WhoAmIResponse{User: caller.User, Operator: caller.Operator}, nil)
+}
+
+// CreateToken grants a token. Only its hash is saved.
+func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.CreateTokenRequest]) (*connect.Response[reprisev1.CreateTokenResponse], error) {
+	req, response := r.Msg, &reprisev1.CreateTokenResponse{}
+	tokens, err := g.allTokens(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := firstInvalid(access.CheckUser("user", req.User)); err != nil {
+		return nil, err
+	}
+	var hash pki.TokenHash
+	switch len(req.Hash) {
+	case 0:
+		response.Token = pki.NewToken()
+		hash = pki.HashToken(response.Token)
+	case len(hash):
+		hash = pki.TokenHash(req.Hash)
+	default:
+		return nil, invalid("hash has %d bytes; give the token's SHA-256, or leave it out", len(req.Hash))
+	}
+	token := &journalpb.Token{Id: hash.ID(), User: req.User, Operator: req.Operator, Hash: hash[:]}
+	if old := findToken(tokens, token.Id); old != nil && !proto.Equal(old, token) {
+		return nil, refuse(connect.CodeAlreadyExists, "token %s is revoked or is another user's; make a new one", token.Id)
+	}
+	response.Info = g.tokenInfo(token)
+	return respond(response, g.control(ctx, grant(token)))
+}
+
+// ListTokens returns every token's id and holder.
+func (g *Gateway) ListTokens(ctx context.Context, _ *connect.Request[reprisev1.ListTokensRequest]) (*connect.Response[reprisev1.ListTokensResponse], error) {
+	tokens, err := g.allTokens(ctx)
+	response := &reprisev1.ListTokensResponse{}
+	for _, token := range tokens {
+		response.Tokens = append(response.Tokens, g.tokenInfo(token))
+	}
+	return respond(response, err)
+}
+
+// RevokeToken ends a token.
+func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.RevokeTokenRequest]) (*connect.Response[reprisev1.RevokeTokenResponse], error) {
+	tokens, err := g.allTokens(ctx)
+	if err != nil {
+		return nil, err
+	}
+	token := findToken(tokens, r.Msg.Id)
+	if token == nil {
+		// The id is not repeated, in case the token itself was given by mistake.
+		return nil, refuse(connect.CodeNotFound, "no token has that id; list the tokens to find it")
+	}
+	if !slices.ContainsFunc(tokens, func(t *journalpb.Token) bool { return t != token && t.Operator && !t.Revoked }) {
+		return nil, refuse(connect.CodeFailedPrecondition, "that is the last operator's token; create another first")
+	}
+	// Operators may revoke the very token that they are using, and should still hear that it worked.
+	ctx = context.WithoutCancel(ctx)
+	// The grant is for the bootstrap token, and does nothing to any other.
+	err = g.control(ctx, grant(token), &journalpb.Control{Kind: &journalpb.Control_RevokeToken{RevokeToken: token.Id}})
+	g.tokens.Changed()
+	return respond(&reprisev1.RevokeTokenResponse{}, err)
+}

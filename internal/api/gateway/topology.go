@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
+)
+
+// EndpointsHeader, once the topology has changed, holds its version and each journal node's URL.
+const EndpointsHeader = "Reprise-Endpoints"
+
+// ChangeTopology takes the next step of a change, and says what is still awaited.
+func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
+	if err := operatorOnly(ctx, "change the topology"); err != nil {
+		return nil, err
+	}
+	status, current := g.survey(ctx, true)
+	if current == nil {
+		return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", uplink.ErrNoMajority)
+	}
+	wanted, pending, err := reshape.Step(current, status, req.Msg)
+	if err == nil && wanted != nil {
+		_, err = lane.NextTopology(current, wanted, 0)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	if wanted == nil {
+		return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, nil)
+	}
+	saved, err := uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, &meshpb.SetTopology{Topology: wanted})
+	if err != nil {
+		return nil, err
+	}
+	// Another change may have been saved in this one's place. The next request finds out.
+	if !proto.Equal(saved, current) {
+		g.log.Info("changed the topology", "version", saved.Version, "request", req.Msg.String())
+	}
+	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: saved.Version, Pending: "the change is being saved"}, nil)
+}
+
+// advertise tells clients where the journal nodes are, since those in their configuration may be replaced.
+func (g *Gateway) advertise(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if topology := g.uplink.Topology(); topology.Version > 1 {
+			w.Header().Set(EndpointsHeader, fmt.Sprint(topology.Version, " ", strings.Join(reshape.Endpoints(topology), " ")))
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,110 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+)
+
+// hedgeAfter is how long a question waits before it is also put to the next replica. It doubles each time.
+const hedgeAfter = 50 * time.Millisecond
+
+// Query asks the grid. The answer reflects every control input saved before the call.
+func (u *Uplink) Query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
+	hosts := u.Topology().Lanes[model.ControlLane].Replicas
+	next := max(0, slices.Index(hosts, u.host.Load()))
+	answer, from, err := ask[*meshpb.GridAnswer](ctx, u, &meshpb.GridQuery{Query: query}, u.answered.Load, func() []actor.Addr {
+		next++
+		return []actor.Addr{{Node: model.NodeID(hosts[(next-1)%len(hosts)]), Port: actor.PortGrid}}
+	})
+	if errors.Is(err, errSilence) {
+		return nil, noMajority(model.ControlLane)
+	} else if err != nil {
+		return nil, err
+	}
+	u.host.Store(uint32(from))
+	u.answered.Store(u.now())
+	return answer.Answer, nil
+}
+
+// AskLeader puts a request that is harmless to repeat to a lane's leader.
+func AskLeader[Reply proto.Message](ctx context.Context, u *Uplink, lane model.LaneID, request proto.Message) (Reply, error) {
+	var replicas []actor.Addr
+	for _, replica := range u.Topology().Lanes[lane].Replicas {
+		replicas = append(replicas, actor.Addr{Node: model.NodeID(replica), Port: actor.LanePort(lane)})
+	}
+	reply, _, err := ask[Reply](ctx, u, request, nothingHeard, func() []actor.Addr { return replicas })
+	if errors.Is(err, errSilence) {
+		err = noMajority(lane)
+	}
+	return reply, err
+}
+
+// ErrNoAgent matches the error of AskAgent when the agent did not answer.
+var ErrNoAgent = errors.New("the agent does not answer")
+
+// AskAgent puts a request that is harmless to repeat to an agent.
+func AskAgent[Reply proto.Message](ctx context.Context, u *Uplink, agent model.NodeID, request proto.Message) (Reply, error) {
+	reply, _, err := ask[Reply](ctx, u, request, nothingHeard, func() []actor.Addr { return []actor.Addr{{Node: agent, Port: actor.PortMain}} })
+	if errors.Is(err, errSilence) {
+		err = fmt.Errorf("%w; check that %s is running", ErrNoAgent, agent)
+	}
+	return reply, err
+}
+
+var errSilence = errors.New("no answer")
+
+func nothingHeard() int64 { return 0 }
+
+func (u *Uplink) now() int64 { return int64(time.Since(u.began)) }
+
+// ask sends a request to round after round of targets, and returns the first answer of
+// the type wanted. It waits beyond patience only while heard shows that others get answers.
+func ask[Reply any](ctx context.Context, u *Uplink, request any, heard func() int64, round func() []actor.Addr) (none Reply, _ model.NodeID, _ error) {
+	type answer struct {
+		reply Reply
+		from  model.NodeID
+	}
+	calls, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, began, timer := make(chan answer), u.now(), time.NewTimer(patience)
+	defer timer.Stop()
+	for wait := hedgeAfter; ; wait = min(2*wait, patience) {
+		now := u.now()
+		left := min(patience-time.Duration(now-max(began, heard())), longestWait-time.Duration(now-began))
+		if left <= 0 {
+			return none, 0, errSilence
+		}
+		for _, to := range round() {
+			go func() {
+				msg, _ := u.node.Call(calls, to, request) // It fails only once the answer is not wanted.
+				if reply, ok := msg.(Reply); ok {
+					select {
+					case answers <- answer{reply, to.Node}:
+					case <-calls.Done():
+					}
+				}
+			}()
+		}
+		timer.Reset(min(wait, left))
+		select {
+		case a := <-answers:
+			return a.reply, a.from, nil
+		case <-timer.C:
+		case <-ctx.Done():
+			return none, 0, ctx.Err()
+		case <-u.node.Done():
+			return none, 0, live.ErrClosed
+		}
+	}
+}

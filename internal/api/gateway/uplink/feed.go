@@ -1,0 +1,159 @@
+package uplink
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+const (
+	// The feed keeps updates for keptTime, but no more than keptBytes of them.
+	keptTime  = 30 * time.Second
+	keptBytes = 32 << 20
+	// gapPatience is how long a renewal has to bring the updates that were missed.
+	gapPatience = 3 * renewEvery
+	// stallAfter is well beyond the epochs of an idle cluster.
+	stallAfter = 3 * time.Second
+)
+
+// JobKey names a job by its id, or by its owner and request id.
+type JobKey struct {
+	ID             uint64
+	Owner, Request string
+}
+
+// Feed is the stream of changed jobs. It is safe for concurrent use.
+type Feed struct {
+	tokensChanged func()
+
+	mu sync.Mutex
+	// updates holds every change after floor, through epoch.
+	updates      []update
+	bytes        int
+	floor, epoch uint64
+	advanced     time.Time
+	gapSince     time.Time
+	// grown is closed and replaced whenever there is news for After.
+	grown   chan struct{}
+	waiters map[JobKey][]chan *reprisev1.Job
+}
+
+type update struct {
+	msg  *meshpb.GridUpdate
+	at   time.Time
+	size int
+}
+
+func newFeed(tokensChanged func()) *Feed {
+	return &Feed{tokensChanged: tokensChanged, advanced: time.Now(), grown: make(chan struct{}), waiters: map[JobKey][]chan *reprisev1.Job{}}
+}
+
+// Epoch returns the latest epoch heard of. It trails the grid's by up to half a second.
+func (f *Feed) Epoch() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.epoch
+}
+
+// Stalled returns an error if epochs have stopped coming, so that streams can move to another node.
+func (f *Feed) Stalled() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.advanced) > stallAfter {
+		return noMajority(model.ControlLane)
+	}
+	return nil
+}
+
+// missing reports whether the feed has missed an update, or has heard nothing yet.
+func (f *Feed) missing() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.epoch == 0 || !f.gapSince.IsZero()
+}
+
+// add reports whether the update was taken.
+func (f *Feed) add(msg *meshpb.GridUpdate) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if msg.Epoch <= f.epoch {
+		return false
+	}
+	now, gap := time.Now(), msg.Since > f.epoch
+	if gap && f.gapSince.IsZero() {
+		f.gapSince = now
+	}
+	if gap || msg.TokensChanged {
+		f.tokensChanged()
+	}
+	if gap && f.epoch != 0 && now.Sub(f.gapSince) < gapPatience {
+		return false
+	}
+	if gap {
+		f.updates, f.bytes, f.floor = nil, 0, msg.Since
+	}
+	f.epoch, f.advanced, f.gapSince = msg.Epoch, now, time.Time{}
+	for len(f.updates) > 0 && (f.bytes > keptBytes || now.Sub(f.updates[0].at) > keptTime) {
+		f.floor, f.bytes = f.updates[0].msg.Epoch, f.bytes-f.updates[0].size
+		f.updates[0] = update{}
+		f.updates = f.updates[1:]
+	}
+	if !gap && len(msg.Jobs) == 0 {
+		return true
+	}
+	size := proto.Size(msg)
+	f.updates, f.bytes = append(f.updates, update{msg, now, size}), f.bytes+size
+	close(f.grown)
+	f.grown = make(chan struct{})
+	for _, job := range msg.Jobs {
+		f.notify(JobKey{ID: job.Id}, job)
+		f.notify(JobKey{Owner: job.Owner, Request: job.RequestId}, job)
+	}
+	return true
+}
+
+// notify replaces any state that a waiter has yet to take.
+func (f *Feed) notify(key JobKey, job *reprisev1.Job) {
+	for _, waiter := range f.waiters[key] {
+		select {
+		case <-waiter:
+		default:
+		}
+		waiter <- job
+	}
+}
+
+// Await passes on a job's latest state as it changes, until stop is called. A change can be missed.
+func (f *Feed) Await(key JobKey) (states <-chan *reprisev1.Job, stop func()) {
+	waiter := make(chan *reprisev1.Job, 1)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.waiters[key] = append(f.waiters[key], waiter)
+	return waiter, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.waiters[key] = slices.DeleteFunc(f.waiters[key], func(w chan *reprisev1.Job) bool { return w == waiter })
+		if len(f.waiters[key]) == 0 {
+			delete(f.waiters, key)
+		}
+	}
+}
+
+// After returns the updates after an epoch, and a channel that is closed when there are
+// more. whole is false if the feed does not reach that far back.
+func (f *Feed) After(epoch uint64) (updates []*meshpb.GridUpdate, whole bool, more <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	first := sort.Search(len(f.updates), func(i int) bool { return f.updates[i].msg.Epoch > epoch })
+	for _, u := range f.updates[first:] {
+		updates = append(updates, u.msg)
+	}
+	return updates, epoch >= f.floor, f.grown
+}

@@ -1,0 +1,155 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// listenerBytes bounds the replies that wait for one client.
+	listenerBytes = 32 << 20
+	replyOverhead = 128
+	// rememberedReplies is enough to drop what the second copy of a cell sends soon after the first.
+	rememberedReplies = 1 << 15
+	// relayPatience is how long a relay that is down can delay a new listener.
+	relayPatience = 200 * time.Millisecond
+)
+
+// ErrOverflow is the error of a listener that fell too far behind.
+var ErrOverflow = errors.New("replies came faster than they were read, and some were dropped; they are in the job's logs")
+
+// Listener receives what cells send to one address.
+type Listener struct {
+	// Ready has a value whenever Take has something new.
+	Ready chan struct{}
+
+	ctx     context.Context
+	address uint64
+	// unconfirmed belongs to the actor, which closes confirmed when it empties.
+	unconfirmed map[model.NodeID]bool
+	confirmed   chan struct{}
+
+	mu      sync.Mutex
+	replies []*reprisev1.Reply
+	bytes   int
+}
+
+// Listen returns once the relays forward an address's replies, which they do until ctx ends.
+func (u *Uplink) Listen(ctx context.Context, address uint64) *Listener {
+	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, confirmed: make(chan struct{})}
+	u.node.Post(u.self, l)
+	select {
+	case <-l.confirmed:
+	case <-time.After(relayPatience):
+	case <-ctx.Done():
+	}
+	return l
+}
+
+// Take returns the replies that have come since the last call.
+func (l *Listener) Take() ([]*reprisev1.Reply, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bytes > listenerBytes {
+		return nil, ErrOverflow
+	}
+	replies := l.replies
+	l.replies, l.bytes = nil, 0
+	return replies, nil
+}
+
+func (l *Listener) put(reply *reprisev1.Reply) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bytes += replyOverhead + len(reply.Payload.GetRaw()) + len(reply.Payload.GetJson()); l.bytes > listenerBytes {
+		l.replies = nil
+	} else {
+		l.replies = append(l.replies, reply)
+	}
+	select {
+	case l.Ready <- struct{}{}:
+	default:
+	}
+}
+
+type replies struct {
+	env       actor.Env
+	router    *producer.Router
+	listeners map[uint64][]*Listener
+	// unannounced holds the addresses to send to the relays at the next flush.
+	unannounced []uint64
+	seen        *Recent[[2]uint64, struct{}]
+}
+
+func newReplies(env actor.Env, router *producer.Router) *replies {
+	return &replies{env: env, router: router, listeners: map[uint64][]*Listener{}, seen: NewRecent[[2]uint64, struct{}](rememberedReplies)}
+}
+
+func (r *replies) add(l *Listener) {
+	l.unconfirmed = map[model.NodeID]bool{}
+	for _, node := range r.router.Topology().Nodes {
+		l.unconfirmed[model.NodeID(node.Id)] = true
+	}
+	r.listeners[l.address], r.unannounced = append(r.listeners[l.address], l), append(r.unannounced, l.address)
+}
+
+func (r *replies) renew() {
+	for address, listeners := range r.listeners {
+		r.listeners[address] = slices.DeleteFunc(listeners, func(l *Listener) bool { return l.ctx.Err() != nil })
+		if len(r.listeners[address]) == 0 {
+			delete(r.listeners, address)
+		}
+	}
+	r.unannounced = slices.Collect(maps.Keys(r.listeners))
+}
+
+func (r *replies) flush() {
+	if len(r.unannounced) == 0 {
+		return
+	}
+	listen := &meshpb.Listen{Addresses: r.unannounced}
+	for _, node := range r.router.Topology().Nodes {
+		r.env.Send(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, listen)
+	}
+	r.unannounced = nil
+}
+
+func (r *replies) confirm(relay model.NodeID, msg *meshpb.Listening) {
+	for _, address := range msg.Addresses {
+		for _, l := range r.listeners[address] {
+			if !l.unconfirmed[relay] {
+				continue
+			}
+			if delete(l.unconfirmed, relay); len(l.unconfirmed) == 0 {
+				close(l.confirmed)
+			}
+		}
+	}
+}
+
+func (r *replies) pass(msg *meshpb.Outputs) {
+	for _, out := range msg.Outputs {
+		listeners, key := r.listeners[out.Address], [2]uint64{out.Cell, out.Number}
+		if _, repeated := r.seen.Get(key); repeated || len(listeners) == 0 || out.Reservation != 0 {
+			continue
+		}
+		r.seen.Put(key, struct{}{})
+		cell := model.CellID(out.Cell)
+		reply := &reprisev1.Reply{
+			Job: uint64(cell.Job()), Part: uint32(cell.Part()), Number: out.Number, Epoch: out.Epoch, Tag: out.Tag, Payload: out.Payload,
+		}
+		for _, l := range listeners {
+			l.put(reply)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+const (
+	// responseBytes closes one response of a stream, well inside the 4 MiB that gRPC clients take by default.
+	responseBytes = 1 << 20
+	// resyncPage is how many jobs a watcher that has missed changes asks for at a time.
+	resyncPage = 1000
+)
+
+type jobStream = connect.ServerStream[reprisev1.WatchJobsResponse]
+
+// WatchJobs streams the caller's jobs as they change.
+func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.WatchJobsRequest], stream *jobStream) error {
+	now, err := g.query(ctx, &journalpb.Query{})
+	if err != nil {
+		return err
+	}
+	if r.Msg.AfterEpoch > now.Epoch {
+		return futureEpoch(r.Msg.AfterEpoch, now.Epoch)
+	}
+	epoch, viewer := cmp.Or(r.Msg.AfterEpoch, now.Epoch), access.CallerOf(ctx).Viewer()
+	if err := stream.Send(&reprisev1.WatchJobsResponse{Epoch: epoch}); err != nil {
+		return err
+	}
+	for {
+		updates, whole, more := g.uplink.Jobs.After(epoch)
+		if !whole {
+			if epoch, err = g.resync(ctx, stream, epoch); err != nil {
+				return err
+			}
+			continue
+		}
+		for _, update := range updates {
+			var jobs []*reprisev1.Job
+			for _, job := range update.Jobs {
+				if grid.Visible(job, viewer) {
+					jobs = append(jobs, job)
+				}
+			}
+			if err := sendJobs(stream, jobs, epoch, update.Epoch); err != nil {
+				return err
+			}
+			epoch = update.Epoch
+		}
+		if err := g.await(ctx, more); err != nil {
+			return err
+		}
+	}
+}
+
+// resync sends the present state of each job that may have changed after an epoch,
+// and returns the epoch through which the watcher is then current.
+func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (through uint64, _ error) {
+	for before := uint64(0); ; {
+		answer, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: before, Limit: resyncPage}}})
+		if err != nil {
+			return 0, err
+		}
+		through = cmp.Or(through, answer.Epoch)
+		if len(answer.Jobs) == 0 {
+			return through, stream.Send(&reprisev1.WatchJobsResponse{Epoch: through})
+		}
+		var jobs []*reprisev1.Job
+		for _, job := range answer.Jobs {
+			if before = job.Id; !final(job) || job.EndEpoch > after {
+				jobs = append(jobs, job)
+			}
+		}
+		if err := sendJobs(stream, jobs, after, after); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// sendJobs names the new epoch only in the last response, so that a client that resumes misses none.
+func sendJobs(stream *jobStream, jobs []*reprisev1.Job, oldEpoch, newEpoch uint64) error {
+	return inBatches(jobs, func(batch []*reprisev1.Job, last bool) error {
+		response := &reprisev1.WatchJobsResponse{Epoch: oldEpoch, Jobs: batch}
+		if last {
+			response.Epoch = newEpoch
+		}
+		return stream.Send(response)
+	})
+}
+
+func inBatches[T proto.Message](items []T, send func(batch []T, last bool) error) error {
+	first, size := 0, 0
+	for i, item := range items {
+		if size += proto.Size(item); size >= responseBytes || i == len(items)-1 {
+			if err := send(items[first:i+1], i == len(items)-1); err != nil {
+				return err
+			}
+			first, size = i+1, 0
+		}
+	}
+	return nil
+}
+
+// await waits for news. It fails if this node has lost the cluster, so that the client moves to another.
+func (g *Gateway) await(ctx context.Context, news <-chan struct{}) error {
+	for {
+		select {
+		case <-news:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Second):
+			if err := g.uplink.Jobs.Stalled(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func futureEpoch(asked, now uint64) error {
+	return invalid("after_epoch is %d, but the cluster is at epoch %d; give an epoch from one of its responses, or 0", asked, now)
+}

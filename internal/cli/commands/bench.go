@@ -1,0 +1,110 @@
+package commands
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/reprise-grid/reprise/internal/lab/bench"
+	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/internal/node"
+)
+
+func newBenchCommand() *cobra.Command {
+	var (
+		options         bench.Options
+		scale, duration float64
+		seed            uint64
+		asJSON          bool
+	)
+	command := &cobra.Command{
+		Use:   "bench FILE",
+		Short: "Run a workload, check every answer, and report rates and waits",
+		Long: "Run a workload file against a new cluster on this machine, or against a given one.\n\n" +
+			"workloads/FORMAT.md defines the files and the six checks. The exit code is 0 only if all six pass.",
+		Example: "  reprise bench workloads/small.json\n" +
+			"  reprise bench workloads/corvane.json --scale 4 --duration 30 --node-faults --json\n" +
+			"  reprise bench workloads/stream.json --cluster /srv/grid",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if options.Workload, err = workload.Load(args[0], scale); err != nil {
+				return err
+			}
+			if command.Flags().Changed("seed") {
+				options.Workload.Seed = seed
+			}
+			if command.Flags().Changed("duration") {
+				if !(duration >= 1) || math.IsInf(duration, 0) {
+					return errors.New("--duration must be at least 1 second")
+				}
+				options.Workload.SetDuration(duration)
+			}
+			if options.Binary, err = os.Executable(); err != nil {
+				return err
+			}
+			go node.PaceCollector(command.Context())
+			go node.ProfileOnSignal(command.Context(), ".", slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			options.ReplayWorker, options.Progress = []string{replayWorkerCommand}, command.ErrOrStderr()
+			report, err := bench.Run(command.Context(), options)
+			if report == nil {
+				return err
+			}
+			if report.ChecksFailed > 0 {
+				err = errors.Join(err, fmt.Errorf("%d of the %d checks failed, so the run is void", report.ChecksFailed, len(report.Checks)))
+			}
+			if asJSON {
+				return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
+			}
+			return errors.Join(err, report.WriteText(command.OutOrStdout()))
+		},
+	}
+	flags := command.Flags()
+	flags.Float64Var(&scale, "scale", 1, "multiply the researchers, jobs, devices and client messages by `K`")
+	flags.Float64Var(&duration, "duration", 0, "run for so many `seconds`, with the events moved in proportion (default: as in the file)")
+	flags.Uint64Var(&seed, "seed", 0, "seed the generator (default: as in the file)")
+	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
+	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
+	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
+	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")
+	flags.IntVar(&options.ReplayWorkers, "replay-workers", 0, "processes that replay the grid (default: this one, with a worker for each core)")
+	flags.IntVar(&options.Sites, "sites", 0, "run the providers on `N` other machines, each with reprise bench-site (default: in this process)")
+	flags.StringVar(&options.Listen, "listen", ":7410", "wait for those at `HOST:PORT`")
+	flags.StringVar(&options.Dir, "dir", "", "keep the new cluster's files in `DIR` (default: a temporary folder)")
+	flags.IntVar(&options.Shape.Journals, "journals", 0, "journal nodes (default 3)")
+	sizing := []string{"dir", "journals"}
+	shapeFlags(&options.Shape).VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != "providers" {
+			flags.AddFlag(flag)
+			sizing = append(sizing, flag.Name)
+		}
+	})
+	flags.Lookup("lanes").Usage = "data lanes (default: one for every 400,000 messages/s, 25 MB/s of inputs or 2 cores of work, and at most 3)"
+	options.Shape.Providers = nil // the workload brings its own
+	for _, name := range sizing {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+	}
+	return command
+}
+
+func newBenchSiteCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:     "bench-site HOST:PORT",
+		Short:   "Run some of a benchmark's providers on this machine",
+		Long:    "Join the `reprise bench --sites N` that listens at HOST:PORT, and run a share of its providers until it ends.",
+		Example: "  reprise bench-site generator.example.org:7410 --cluster /srv/grid",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			go node.PaceCollector(command.Context())
+			return bench.ServeSite(command.Context(), dir, args[0], command.ErrOrStderr())
+		},
+	}
+	command.Flags().StringVar(&dir, "cluster", ".", "the `DIR` of the cluster's reprise.toml, client.json and credentials")
+	return command
+}

@@ -1,0 +1,64 @@
+package commands
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"math"
+	"strings"
+	"testing"
+)
+
+func runCircuit(t *testing.T, file string, flags ...string) (string, error) {
+	t.Helper()
+	var output bytes.Buffer
+	command := newCircuitCommand()
+	command.SetArgs(append([]string{"../../../testdata/qasm/" + file}, flags...))
+	command.SetOut(&output)
+	command.SetErr(io.Discard)
+	err := command.ExecuteContext(t.Context())
+	return output.String(), err
+}
+
+func TestCircuitPrintsExactProbabilities(t *testing.T) {
+	output, err := runCircuit(t, "h2_ansatz.v3.qasm", "--input", "theta=1.3", "--input", "basis=0", "--exact", "--json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var report struct{ Probabilities map[string]float64 }
+	if err := json.Unmarshal([]byte(output), &report); err != nil {
+		t.Fatal(err)
+	}
+	if want := math.Pow(math.Sin(0.65), 2); len(report.Probabilities) != 2 || math.Abs(report.Probabilities["10"]-want) > 1e-12 {
+		t.Errorf("got %s, want two outcomes, and 10 with probability %v", output, want)
+	}
+}
+
+func TestCircuitRepeatsSamplesOnlyForASeed(t *testing.T) {
+	sample := func(flags ...string) string {
+		output, err := runCircuit(t, "custom_gates.v2.qasm", flags...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return output
+	}
+	if first, second := sample("--seed", "7"), sample("--seed", "7"); first != second {
+		t.Errorf("one seed gave\n%s\nand\n%s", first, second)
+	}
+	if first, second := sample(), sample(); first == second {
+		t.Errorf("two runs both gave\n%s", first)
+	}
+}
+
+func TestCircuitExplainsMistakes(t *testing.T) {
+	for want, flags := range map[string][]string{
+		`h2_ansatz.v3.qasm: line 3: input "basis" has no value`: {"--input", "theta=1"},
+		`no input "phi"; its inputs are [basis theta]`:          {"--input", "phi=1"},
+		"expected NAME=NUMBER":                                  {"--input", "theta"},
+		"shots is 0":                                            {"--input", "theta=1", "--input", "basis=0", "--shots", "0"},
+	} {
+		if _, err := runCircuit(t, "h2_ansatz.v3.qasm", flags...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%v: got %v, want an error with %q", flags, err, want)
+		}
+	}
+}

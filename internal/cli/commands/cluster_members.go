@@ -1,0 +1,228 @@
+package commands
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+// folder is a cluster's folder, which holds its authority's key, together with the running cluster.
+type folder struct {
+	*local.Cluster
+	*printer
+	live operator.Cluster
+}
+
+// withFolder gives a command --dir. The folder's client.json is used unless --config names another.
+func withFolder(command *cobra.Command, run func(context.Context, folder, []string) (string, error)) *cobra.Command {
+	dir := command.Flags().String("dir", defaultClusterDir, "the cluster's folder, from `reprise up` or `reprise init`")
+	var opened *local.Cluster
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if opened, err = local.Open(*dir); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s holds no cluster; name the folder that has %s and the credentials with --dir", *dir, config.FileName)
+		} else if err != nil || command.Flags().Changed("config") {
+			return err
+		}
+		return command.Flags().Set("config", opened.ClientPath())
+	}
+	return patient(command, func(ctx context.Context, live operator.Cluster, args []string) (string, error) {
+		opened.Detach = true
+		return run(ctx, folder{opened, &printer{command}, live}, args)
+	})
+}
+
+// bringUp starts a new node of a cluster on this machine, or says how to start it on its own.
+func (f folder) bringUp(id model.NodeID, here bool) error {
+	if here {
+		return f.StartNode(id)
+	}
+	f.note("Copy %s to the machine of %s, with %s from %s, and run there:\n  reprise node %s",
+		f.Path(), id, strings.Join(config.CredentialFiles(id), ", "), f.Resolve(f.Credentials), id)
+	return nil
+}
+
+func (f folder) addWorker(ctx context.Context, wait bool) (model.NodeID, error) {
+	id, here := f.NextName(model.Worker), f.Running()
+	if err := f.Issue(pki.Identity{Node: id}); err != nil {
+		return 0, err
+	}
+	if err := f.bringUp(id, here); err != nil || !wait && !here {
+		return id, err
+	}
+	return id, f.live.AwaitReady(ctx, id, time.Time{})
+}
+
+// journalAt returns the entry of a new journal node, or the one that an interrupted command made for that host.
+func (f folder) journalAt(hosts []string) (j config.Journal, known bool, err error) {
+	j.Name = f.NextName(model.Journal).String()
+	if len(hosts) == 0 {
+		if !f.Running() {
+			return j, false, errors.New("name the new journal node's HOST")
+		}
+		free, err := local.FreeAddresses(2)
+		if err != nil {
+			return j, false, err
+		}
+		j.API, j.Mesh = free[0], free[1]
+		return j, false, nil
+	}
+	if j.API, j.Mesh, err = journalAddresses(hosts[0]); err != nil {
+		return j, false, err
+	}
+	for _, other := range f.Journals {
+		if other.Added && other.API == j.API && f.Knows(config.ID(other.Name)) {
+			return other, true, nil
+		}
+	}
+	return j, false, nil
+}
+
+func (f folder) addJournal(ctx context.Context, hosts []string) (model.NodeID, error) {
+	j, known, err := f.journalAt(hosts)
+	if err == nil {
+		_, err = f.Authority()
+	}
+	if err != nil {
+		return 0, err
+	}
+	add := &reprisev1.AddJournal{Node: j.Name, ApiAddress: j.API, MeshAddress: j.Mesh}
+	err = f.live.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_AddJournal{AddJournal: add}})
+	if err == nil && !known {
+		err = f.AddJournal(j)
+	}
+	id := config.ID(j.Name)
+	if err == nil {
+		err = f.bringUp(id, len(hosts) == 0)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return id, f.live.AwaitReady(ctx, id, time.Time{})
+}
+
+func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
+	if err := f.live.Remove(ctx, id, successor); err != nil {
+		return err
+	}
+	return errors.Join(f.StopNode(id), f.Retire(id))
+}
+
+// member parses the name of a node that the folder knows, so that a typing error removes nothing.
+func (f folder) member(name string) (model.NodeID, error) {
+	id, err := model.ParseNode(name)
+	if err == nil && !f.Knows(id) {
+		err = fmt.Errorf("%s is not a node of the cluster in %s; `reprise cluster` lists them", id, f.Path())
+	}
+	return id, err
+}
+
+func newMemberCommands() []*cobra.Command {
+	addWorker := withFolder(&cobra.Command{
+		Use:   "add-worker [COUNT]",
+		Short: "Issue credentials for more workers",
+		Long:  "Issue credentials for one more worker, or COUNT. In a cluster from `reprise up`, start them too.",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, f folder, args []string) (string, error) {
+		count, err := parseCount("number of workers", append(args, "1")[0])
+		var names []string
+		for ; count > 0 && err == nil; count-- {
+			var id model.NodeID
+			id, err = f.addWorker(ctx, false)
+			names = append(names, id.String())
+		}
+		return "Added " + strings.Join(names, ", ") + ".", err
+	})
+	addAgent := withFolder(&cobra.Command{
+		Use:   "add-agent PROVIDER",
+		Short: "Issue credentials for a provider's device agent",
+		Args:  cobra.ExactArgs(1),
+	}, func(_ context.Context, f folder, args []string) (string, error) {
+		id := f.NextName(model.Agent)
+		if err := access.CheckName("the provider", args[0]); err != nil || strings.Contains(args[0], "/") {
+			return "", cmp.Or(err, errors.New(`a provider's name cannot hold "/", which ends it in its devices' names`))
+		}
+		return fmt.Sprintf("%s speaks for %s. Give it %s from %s.", id, args[0], strings.Join(config.CredentialFiles(id), ", "), f.Resolve(f.Credentials)),
+			f.Issue(pki.Identity{Node: id, Provider: args[0]})
+	})
+	addJournal := withFolder(&cobra.Command{
+		Use:   "add-journal [HOST[:PORT]]",
+		Short: "Add a journal node, and give it its share of the lanes",
+		Long: "Add a journal node on HOST, wait until you have started it there, and balance the lanes.\n" +
+			"In a cluster from `reprise up`, leave HOST out: the node is started on this machine.",
+		Example: "  reprise cluster add-journal --dir grid j4.example.org",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, f folder, args []string) (string, error) {
+		id, err := f.addJournal(ctx, args)
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("Added %s.", id), f.live.Change(ctx, balanceRequest)
+	})
+	drain := patient(&cobra.Command{Use: "drain NODE", Short: "Move a worker's shards, or a journal node's replicas, to others", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
+			id, err := model.ParseNode(args[0])
+			if err != nil {
+				return "", err
+			}
+			return id.String() + " runs nothing, and may be stopped.", cluster.Drain(ctx, id, 0)
+		})
+	resume := patient(&cobra.Command{Use: "resume NODE", Short: "Let a drained node take work again", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
+			err := cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Resume{Resume: args[0]}})
+			if err == nil && config.ID(args[0]).Role() == model.Journal {
+				err = cluster.Change(ctx, balanceRequest)
+			}
+			return args[0] + " takes work again.", err
+		})
+	remove := withFolder(&cobra.Command{
+		Use:   "remove NODE",
+		Short: "Drain a node, and end its membership and its certificate",
+		Long:  "Drain a node, dead or alive, and remove it. It stops, its certificate is refused, and its name cannot be used again.",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, f folder, args []string) (string, error) {
+		id, err := f.member(args[0])
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("Removed %s. Its data folder can be deleted.", id), f.remove(ctx, id, 0)
+	})
+	replace := withFolder(&cobra.Command{
+		Use:     "replace NODE [HOST[:PORT]]",
+		Short:   "Add a new node, move a worker's or a journal node's work to it, and remove the old",
+		Example: "  reprise cluster replace worker-2\n  reprise cluster replace --dir grid journal-1 j4.example.org",
+		Args:    cobra.RangeArgs(1, 2),
+	}, replaceNode)
+	return []*cobra.Command{addWorker, addAgent, addJournal, drain, resume, remove, replace}
+}
+
+func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
+	old, err := f.member(args[0])
+	var added model.NodeID
+	switch {
+	case err != nil:
+	case old.Role() == model.Journal:
+		added, err = f.addJournal(ctx, args[1:])
+	case old.Role() == model.Worker:
+		added, err = f.addWorker(ctx, true)
+	default:
+		err = fmt.Errorf("a provider's devices belong to %s; to move it, stop it and start it with the same credentials elsewhere", old)
+	}
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s has replaced %s, whose data folder can be deleted.", added, old), f.remove(ctx, old, added)
+}

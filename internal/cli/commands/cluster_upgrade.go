@@ -1,0 +1,81 @@
+package commands
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+func newMayStopCommand() *cobra.Command {
+	return patient(&cobra.Command{
+		Use:   "may-stop NODE",
+		Short: "Wait until a node can be stopped and started again without a stall",
+		Long: "Wait until every other journal node is current, no lane is moving, and two copies of every shard have\n" +
+			"verified a new epoch. Restart one node at a time, and run this before each.",
+		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
+		id, err := model.ParseNode(args[0])
+		if err != nil {
+			return "", err
+		}
+		return id.String() + " may be stopped.", cluster.AwaitMayStop(ctx, id)
+	})
+}
+
+func newRestartCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restart [NODE]...",
+		Short: "Restart this machine's nodes one at a time, with this executable",
+		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it: a rolling upgrade.\n" +
+			"Without names, that is every journal node and worker. Restarting an agent revokes its open windows.",
+		Example: "  ./new/reprise cluster restart",
+	}
+	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
+		nodes := slices.DeleteFunc(f.Nodes(), func(id model.NodeID) bool {
+			return len(args) == 0 && id.Role() == model.Agent || len(args) > 0 && !slices.Contains(args, id.String())
+		})
+		if !f.Running() || len(nodes) < len(args) {
+			return "", fmt.Errorf("name only nodes that run from %s; for other machines, see `reprise cluster may-stop --help`", f.Path())
+		}
+		for _, id := range nodes {
+			f.note("Restarting %s.", id)
+			if err := f.Restart(ctx, f.live, id); err != nil {
+				return "", err
+			}
+		}
+		return fmt.Sprintf("%d nodes run release %s.", len(nodes), version()), nil
+	})
+}
+
+func newSemanticsCommand() *cobra.Command {
+	return patient(&cobra.Command{
+		Use:   "semantics VERSION",
+		Short: "Put a semantics version in force, once every node supports it",
+		Long: "Journal a record that puts a semantics version in force. It is refused unless every journal node and worker\n" +
+			"is up and supports it. There is no way back: older releases stop when they meet it.",
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
+		number, err := parseCount("semantics version", args[0])
+		if err != nil {
+			return "", err
+		}
+		request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Semantics{Semantics: number}}
+		return fmt.Sprintf("Semantics version %d is in force.", number), cluster.Change(ctx, request)
+	})
+}
+
+func parseCount(what, text string) (uint32, error) {
+	number, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("the %s must be a whole number, not %q", what, text)
+	}
+	return uint32(number), nil
+}

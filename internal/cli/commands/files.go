@@ -1,0 +1,87 @@
+package commands
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// maxInputBytes is above every limit of the cluster, which gives the exact one.
+const maxInputBytes = 16 << 20
+
+// readInput reads a file, or standard input for "-".
+func readInput(command *cobra.Command, path string) ([]byte, error) {
+	in := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		in = file
+	}
+	content, err := io.ReadAll(io.LimitReader(in, maxInputBytes+1))
+	if len(content) > maxInputBytes {
+		return nil, fmt.Errorf("%s is larger than %d MiB, which no request may be", path, maxInputBytes>>20)
+	}
+	return content, err
+}
+
+// readText is readInput for text, which may start with a byte-order mark.
+func readText(command *cobra.Command, path string) (string, error) {
+	content, err := readInput(command, path)
+	if err != nil {
+		return "", err
+	}
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+	return text, err
+}
+
+// outputFile is the pair of flags that name a file to write.
+type outputFile struct {
+	path  string
+	force bool
+}
+
+func (o *outputFile) addFlags(command *cobra.Command, usage string) {
+	command.Flags().StringVarP(&o.path, "out", "o", "", usage)
+	command.Flags().BoolVar(&o.force, "force", false, "replace the file if it exists")
+}
+
+// write makes the file appear whole or not at all, readable only by its owner.
+func (o *outputFile) write(fill func(*os.File) error) error {
+	if info, err := os.Stat(o.path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; give --out a file's name", o.path)
+	} else if err == nil && info.Size() > 0 && !o.force {
+		return fmt.Errorf("%s exists; choose another name, or replace it with --force", o.path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(o.path), ".reprise-*.partial")
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", o.path, errors.Unwrap(err))
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := fill(file); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), o.path)
+}
+
+// assignment splits NAME=VALUE.
+func assignment(text string) (name, value string, err error) {
+	name, value, found := strings.Cut(text, "=")
+	if !found || name == "" {
+		return "", "", fmt.Errorf("%q is not of the form NAME=VALUE", text)
+	}
+	return name, value, nil
+}

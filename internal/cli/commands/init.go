@@ -1,0 +1,62 @@
+package commands
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/local"
+)
+
+const defaultAPIPort = 7400
+
+func newInitCommand() *cobra.Command {
+	var (
+		dir   string
+		shape local.Shape
+	)
+	command := &cobra.Command{
+		Use:   "init HOST[:PORT]...",
+		Short: "Create the configuration and credentials of a cluster on several machines",
+		Long: "Create the configuration and credentials of a cluster with a journal node on each HOST.\n\n" +
+			"A journal node serves the API on PORT (default 7400) and other nodes on the next port.\n" +
+			"Copy reprise.toml and its own credentials to each machine, and run `reprise node` there.",
+		Example: "  reprise init --dir grid --workers 20 --lanes 4 j1.example.org j2.example.org j3.example.org",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, hosts []string) error {
+			journals := make([]config.Journal, len(hosts))
+			for i, host := range hosts {
+				api, mesh, err := journalAddresses(host)
+				if err != nil {
+					return err
+				}
+				journals[i] = config.Journal{Name: model.NodeOf(model.Journal, i+1).String(), API: api, Mesh: mesh}
+			}
+			cluster := shape.Config(journals)
+			if err := config.Found(dir, cluster, shape.Providers); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), cluster.Path())
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", ".", "where to write them")
+	command.Flags().AddFlagSet(shapeFlags(&shape))
+	return command
+}
+
+// journalAddresses reads HOST or HOST:PORT.
+func journalAddresses(text string) (api, mesh string, err error) {
+	host, port := text, defaultAPIPort
+	if name, digits, splitErr := net.SplitHostPort(text); splitErr == nil {
+		if port, err = strconv.Atoi(digits); err != nil || port < 1 || port > 65534 {
+			return "", "", fmt.Errorf("%q: the port must be from 1 to 65534", text)
+		}
+		host = name
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port)), net.JoinHostPort(host, strconv.Itoa(port+1)), nil
+}

@@ -1,0 +1,187 @@
+package commands
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+)
+
+// waitPoll is how often a wait looks at what its job is waiting for.
+const waitPoll = 2 * time.Second
+
+func newStatusCommand() *cobra.Command {
+	var wait bool
+	command := connected(&cobra.Command{
+		Use:     "status JOB",
+		Short:   "Show a job's state and result",
+		Example: "  reprise status 7\n  reprise status 7 --wait --json",
+		Args:    cobra.ExactArgs(1),
+	}, forJob(func(ctx context.Context, r remote, id uint64, _ []string) error {
+		look, show := r.api.Job, r.showJob
+		if wait {
+			look, show = r.await, r.showOutcome
+		}
+		job, err := look(ctx, id)
+		if err != nil {
+			return err
+		}
+		return show(job)
+	}))
+	command.Flags().BoolVar(&wait, "wait", false, "wait for the job to end, and exit with 1 unless it succeeds")
+	return command
+}
+
+func newJobsCommand() *cobra.Command {
+	var request reprisev1.ListJobsRequest
+	command := connected(&cobra.Command{
+		Use:     "jobs",
+		Short:   "List jobs, newest first",
+		Example: "  reprise jobs --live\n  reprise jobs --owner ada --before 1200",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, r remote, _ []string) error {
+		response, err := client.Call(ctx, r.api, client.API.ListJobs, &request)
+		if err != nil {
+			return err
+		}
+		rows := newTable("JOB", "NAME", "OWNER", "STATE", "SUBMITTED", "TOOK", "NOTE")
+		for _, job := range response.Jobs {
+			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.Name(job.State), job.SubmittedAt, took(job), cmp.Or(format.Name(job.Reason), job.WaitingFor))
+		}
+		if n := len(response.Jobs); n > 0 && n == int(request.Limit) {
+			defer r.note("For older jobs, add --before %d", response.Jobs[n-1].Id)
+		}
+		return r.result(object("jobs", format.List(response.Jobs)), rows.String())
+	})
+	flags := command.Flags()
+	flags.StringVar(&request.Owner, "owner", "", "only this researcher's jobs")
+	flags.BoolVar(&request.LiveOnly, "live", false, "only jobs that have not ended")
+	flags.Uint64Var(&request.Before, "before", 0, "start below this `job`")
+	flags.Uint32Var(&request.Limit, "limit", 100, "the most jobs to list")
+	return command
+}
+
+func newCancelCommand() *cobra.Command {
+	return endingCommand(&cobra.Command{
+		Use:     "cancel JOB",
+		Short:   "Stop a job now, and release its device time",
+		Example: "  reprise cancel 7",
+	}, (*client.Client).Cancel, true)
+}
+
+func newFinishCommand() *cobra.Command {
+	return endingCommand(&cobra.Command{
+		Use:     "finish JOB",
+		Short:   `Make a job refuse new inputs, drain, and receive "finish"`,
+		Example: "  reprise finish 7 --wait",
+	}, (*client.Client).Finish, false)
+}
+
+// endingCommand completes cancel or finish. A cancelled job always ends at once,
+// so that is waited for; a finishing one may take as long as its program likes.
+func endingCommand(command *cobra.Command, ask func(*client.Client, context.Context, uint64) (*reprisev1.Job, error), cancels bool) *cobra.Command {
+	var wait bool
+	command.Args = cobra.ExactArgs(1)
+	command.Flags().BoolVar(&wait, "wait", cancels, "wait for the job to end")
+	return connected(command, forJob(func(ctx context.Context, r remote, id uint64, _ []string) error {
+		job, err := ask(r.api, ctx, id)
+		if err == nil && wait && !client.Final(job.State) {
+			job, err = r.await(ctx, id)
+		}
+		if err != nil {
+			return err
+		} else if cancels {
+			return r.showJob(job)
+		}
+		return r.showOutcome(job)
+	}))
+}
+
+func newShareCommand() *cobra.Command {
+	return connected(&cobra.Command{
+		Use:     "share JOB RESEARCHER...",
+		Short:   "Let others read, message, cancel and replay a job",
+		Example: "  reprise share 7 ada grace",
+		Args:    cobra.MinimumNArgs(2),
+	}, forJob(func(ctx context.Context, r remote, id uint64, names []string) error {
+		response, err := client.Call(ctx, r.api, client.API.Share, &reprisev1.ShareRequest{Job: id, With: names})
+		if err != nil {
+			return err
+		}
+		return r.showJob(response.Job)
+	}))
+}
+
+// await returns the job once it has ended, and says meanwhile what holds it up.
+func (r remote) await(ctx context.Context, id uint64) (*reprisev1.Job, error) {
+	request, told := &reprisev1.GetJobRequest{Job: id, WaitMs: uint32(waitPoll.Milliseconds())}, ""
+	for {
+		response, err := client.CallSlow(ctx, r.api, waitPoll, client.API.GetJob, request)
+		if err != nil {
+			return nil, fmt.Errorf("%w; job %d is not affected, and `reprise status %d --wait` waits again", err, id, id)
+		}
+		job := response.Job
+		if client.Final(job.State) {
+			return job, nil
+		}
+		if job.WaitingFor != told && job.WaitingFor != "" {
+			r.note("Job %d is waiting for %s", id, format.Text(job.WaitingFor))
+		}
+		told = job.WaitingFor
+	}
+}
+
+// showOutcome prints a job, and fails if it has ended without success.
+func (p *printer) showOutcome(job *reprisev1.Job) error {
+	err := p.showJob(job)
+	if !client.Final(job.State) || job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		return err
+	}
+	message := fmt.Sprintf("job %d ended as %s", job.Id, format.Name(job.State))
+	if reason := format.Name(job.Reason); reason != "" && reason != format.Name(job.State) {
+		message += " (" + reason + ")"
+	}
+	if job.Error != "" && p.json() {
+		message += ": " + job.Error
+	}
+	if len(job.Faults) > 0 {
+		message += fmt.Sprintf("; `reprise faults --job %d` shows what happened to each process", job.Id)
+	}
+	return errors.Join(err, errors.New(message))
+}
+
+func (p *printer) showJob(job *reprisev1.Job) error {
+	return p.result(format.Message(job), describeJob(job).String())
+}
+
+func describeJob(job *reprisev1.Job) *table {
+	t := new(table)
+	t.detail("job", job.Id)
+	t.detail("name", job.Spec.GetName())
+	t.detail("owner", job.Owner)
+	t.detail("shared with", job.Spec.GetSharedWith())
+	t.detail("state", format.Name(job.State))
+	t.detail("waiting for", job.WaitingFor)
+	t.detail("submitted", job.SubmittedAt)
+	t.detail("took", took(job))
+	t.detail("faults", job.Faults)
+	t.detail("reason", format.Name(job.Reason))
+	t.detail("error", strings.TrimSpace(job.Error))
+	t.detail("result", format.Payload(job.Result))
+	return t
+}
+
+func took(job *reprisev1.Job) any {
+	if job.EndedAt == nil || job.SubmittedAt == nil {
+		return nil
+	}
+	return job.EndedAt.AsTime().Sub(job.SubmittedAt.AsTime()).Round(time.Millisecond)
+}

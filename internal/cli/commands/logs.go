@@ -1,0 +1,111 @@
+package commands
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+)
+
+func newLogsCommand() *cobra.Command {
+	var request reprisev1.LogsRequest
+	command := connected(&cobra.Command{
+		Use:   "logs [JOB]",
+		Short: "List what a job or the whole grid did, in the original order",
+		Long: "List the verified records of a job, in their original order. Without a job, an operator gets those\n" +
+			"of every job and the grid, merged. With --json, each record is one object on a line of its own.",
+		Example: "  reprise logs 7 --kind telemetry --follow\n  reprise logs --grid-only --kind fault,scope --from 1200 --json",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, r remote, args []string) (err error) {
+		if request.Job, err = optionalID("job", args); err != nil {
+			return err
+		} else if request.Job != 0 && request.GridOnly {
+			return errors.New("--grid-only lists no job's records; leave out either it or the job")
+		}
+		write, out := writeRecordText, bufio.NewWriter(r.command.OutOrStdout())
+		if r.json() {
+			write = writeRecordJSON
+		}
+		err = r.api.Logs(ctx, &request, func(response *reprisev1.LogsResponse) error {
+			for _, block := range response.Blocks {
+				for _, record := range block.Records {
+					if err := write(out, block, record); err != nil {
+						return err
+					}
+				}
+			}
+			return out.Flush()
+		})
+		if request.Follow && errors.Is(err, context.Canceled) {
+			return nil // Ctrl-C is how following ends.
+		}
+		return err
+	})
+	flags := command.Flags()
+	flags.BoolVarP(&request.Follow, "follow", "f", false, "keep listing until the job ends")
+	flags.StringSliceVar(&request.Kinds, "kind", nil, "only these `kinds`: "+strings.Join(recordKinds(), ", "))
+	flags.Uint64Var(&request.FromEpoch, "from", 0, "the first `epoch`")
+	flags.Uint64Var(&request.ThroughEpoch, "through", 0, "the last `epoch`")
+	flags.BoolVar(&request.GridOnly, "grid-only", false, "only the grid's own decisions")
+	return command
+}
+
+func recordKinds() (kinds []string) {
+	fields := new(reprisev1.Record).ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		kinds = append(kinds, string(fields.Get(i).Name()))
+	}
+	return kinds
+}
+
+// content returns a record's kind, and the message that it holds.
+func content(record *reprisev1.Record) (kind string, message proto.Message) {
+	m := record.ProtoReflect()
+	field := m.WhichOneof(m.Descriptor().Oneofs().Get(0))
+	if field == nil {
+		return "unknown", record
+	}
+	return string(field.Name()), m.Get(field).Message().Interface()
+}
+
+func writeRecordJSON(w io.Writer, block *reprisev1.Block, record *reprisev1.Record) error {
+	kind, message := content(record)
+	return writeJSON(w, object("epoch", block.Epoch, "time", format.Time(block.Time.AsTime()), "job", block.Job, "part", block.Part,
+		"kind", kind, "record", format.Message(message)))
+}
+
+func writeRecordText(w io.Writer, block *reprisev1.Block, record *reprisev1.Record) error {
+	kind, message := content(record)
+	machine := fmt.Sprintf("job %d.%d", block.Job, block.Part)
+	if block.Job == 0 {
+		machine = "grid"
+	}
+	fields := format.Sparse(message)
+	if t := record.GetTelemetry(); t != nil {
+		// Its name and its value read best as one pair.
+		fields = slices.DeleteFunc(fields, func(f format.Field) bool { return f.Key == "name" })
+		for i, f := range fields {
+			if list, isList := f.Value.([]any); isList && len(list) == 1 {
+				fields[i].Value = list[0]
+			}
+			if f.Key != "process" {
+				fields[i].Key = format.Text(t.Name)
+			}
+		}
+	}
+	line := fmt.Sprintf("%s %d %s %s", cell(block.Time), block.Epoch, machine, kind)
+	for _, f := range fields {
+		line += " " + f.Key + "=" + format.Text(f.Value)
+	}
+	_, err := fmt.Fprintln(w, line)
+	return err
+}

@@ -1,0 +1,65 @@
+package commands
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/node/config"
+)
+
+func newNodeCommand() *cobra.Command {
+	var (
+		options       = node.Options{Dial: map[model.NodeID]string{}}
+		path          string
+		dial          map[string]string
+		stopWithStdin bool
+	)
+	command := &cobra.Command{
+		Use:     "node NAME",
+		Short:   "Run one node: journal-N, worker-N or agent-N",
+		Example: "  reprise node journal-1 --cluster /etc/reprise/reprise.toml --listen 0.0.0.0\n  reprise node worker-17 --data /var/lib/reprise",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if options.ID, err = model.ParseNode(args[0]); err != nil {
+				return err
+			}
+			if options.Cluster, err = config.Load(path); err != nil {
+				return err
+			}
+			for name, address := range dial {
+				id, err := model.ParseNode(name)
+				if err != nil {
+					return err
+				}
+				options.Dial[id] = address
+			}
+			options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
+			ctx, stop := context.WithCancel(command.Context())
+			defer stop()
+			if stopWithStdin {
+				go func() {
+					_, _ = io.Copy(io.Discard, command.InOrStdin())
+					stop()
+				}()
+			}
+			node.LimitMemory(options.Cluster)
+			go node.PaceCollector(ctx)
+			return node.Run(ctx, options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&path, "cluster", config.FileName, "the cluster's configuration file")
+	flags.StringVar(&options.DataDir, "data", "", "the node's data folder (default: as in the configuration)")
+	flags.StringVar(&options.ListenHost, "listen", "", "the host that a journal node listens on (default: that of its address)")
+	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
+	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
+	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
+		"vote although peers cannot show this disk to be current; confirmed inputs may be lost")
+	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
+	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes")
+	return command
+}

@@ -1,0 +1,241 @@
+package commands
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+type replayOptions struct {
+	withoutCarried bool
+	from           string
+	through        uint64
+	workers        int
+	archive        string
+	on             []string
+}
+
+func newReplayCommand() *cobra.Command {
+	o := new(replayOptions)
+	command := connected(&cobra.Command{
+		Use:   "replay [JOB]",
+		Short: "Run a job or the whole grid again, and compare it with the live run",
+		Long: "Run a job again from the journal, and compare every record with the digests saved live.\n\n" +
+			"Without a job, an operator replays the whole grid on this machine, and checks every\n" +
+			"epoch's hash. No device is touched. The exit code is 1 if anything differs.",
+		Example: "  reprise replay 7\n  reprise replay --from latest --workers 7 --json\n" +
+			"  reprise replay --on 'ssh host1 reprise' --on 'ssh host2 reprise'",
+		Args: cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, r remote, args []string) error {
+		job, err := optionalID("job", args)
+		if err != nil {
+			return err
+		} else if job == 0 {
+			return o.replayGrid(ctx, r.printer, operator.History(r.api))
+		}
+		for _, name := range []string{"from", "through", "workers", "on", "without-carried"} {
+			if r.command.Flags().Changed(name) {
+				return fmt.Errorf("--%s is for a replay of the whole grid; leave out either it or the job", name)
+			}
+		}
+		return replayJob(ctx, r, job)
+	})
+	online := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if o.archive == "" {
+			return online(command, args)
+		} else if len(args) > 0 {
+			return errors.New("--archive replays the whole grid; leave out the job")
+		}
+		return o.replayArchive(command.Context(), &printer{command})
+	}
+	flags := command.Flags()
+	flags.StringVar(&o.archive, "archive", "", "replay the archive at this `folder or URL`, with no cluster running")
+	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
+	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
+	flags.IntVar(&o.workers, "workers", 0, "share the cells among `N` processes (default: among threads, one for each core)")
+	flags.BoolVar(&o.withoutCarried, "without-carried", false, "read no carried bytes, not even to run ahead")
+	flags.StringArrayVar(&o.on, "on", nil, "share the cells among machines, each named by the `command` that runs reprise there; repeat it for each")
+	command.MarkFlagsMutuallyExclusive("on", "workers")
+	return command
+}
+
+func replayJob(ctx context.Context, r remote, job uint64) error {
+	began := time.Now()
+	progress, end := r.progress("epochs verified")
+	verdict, err := r.api.ReplayJob(ctx, job, func(p *reprisev1.ReplayJobResponse) { progress(p.EpochsVerified, p.EpochsTotal) })
+	if end(); err != nil {
+		return err
+	}
+	v := replayVerdict{subject: fmt.Sprintf("Job %d", job), verified: verdict.EpochsVerified, total: verdict.EpochsTotal, hash: verdict.Hash, began: began}
+	if len(verdict.Divergences) > 0 {
+		v.divergence = verdict.Divergences[0]
+	}
+	return r.showVerdict(object("job", job), "", v)
+}
+
+func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
+	indexes, err := os.MkdirTemp("", "reprise-replay-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(indexes)
+	archived, err := keeper.OpenArchive(ctx, o.archive, indexes)
+	if err != nil {
+		return err
+	}
+	defer archived.Close()
+	if o.through == 0 {
+		o.through = uint64(archived.End)
+	}
+	return o.replayGrid(ctx, out, archived.Source())
+}
+
+func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source) error {
+	go node.PaceCollector(ctx)
+	began := time.Now()
+	options, err := o.placement(out.command.Flags().Changed("workers"))
+	if err != nil {
+		return err
+	}
+	options.WithoutCarried = o.withoutCarried
+	from, err := o.checkpoint(ctx, src)
+	if err != nil {
+		return err
+	}
+	head, err := src.Head(ctx)
+	if err != nil {
+		return err
+	}
+	// A checkpoint that was just taken has no hash after it yet, and a replay of nothing proves nothing.
+	through := cmp.Or(model.Epoch(o.through), max(head.Chained, from+1))
+	if o.through != 0 && (through <= from || through > head.Chained) {
+		return fmt.Errorf("the last epoch, %d, must be after the checkpoint at %d, and hashes are saved only through %d", through, from, head.Chained)
+	}
+	progress, end := out.progress("epochs verified")
+	options.From, options.Through, options.Progress = from, through, progress
+	report, err := replay.Grid(ctx, src, options)
+	if end(); err != nil {
+		return err
+	}
+	subject := fmt.Sprintf("The grid, from epoch %d through %d on %d workers", report.From, report.Through, options.Workers)
+	return out.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", options.Workers,
+		"logical_seconds", report.LogicalTime.Seconds()), "", verdictOf(subject, report, began))
+}
+
+// placement says where the cells run. Threads are the default, since they need about half the processor time.
+func (o *replayOptions) placement(inProcesses bool) (replay.Options, error) {
+	if len(o.on) > 0 {
+		options := replay.Options{Workers: len(o.on)}
+		for _, command := range o.on {
+			if strings.TrimSpace(command) == "" {
+				return options, errors.New("--on needs a command, such as 'ssh HOST reprise'")
+			}
+			options.Machines = append(options.Machines, replay.Process([]string{"sh", "-c", "exec " + command + " " + replayWorkerCommand}))
+		}
+		return options, nil
+	} else if !inProcesses {
+		return replay.Options{Workers: runtime.GOMAXPROCS(0)}, nil
+	} else if o.workers < 1 || o.workers > replay.MaxWorkers {
+		return replay.Options{}, fmt.Errorf("--workers must be from 1 to %d", replay.MaxWorkers)
+	}
+	binary, err := os.Executable()
+	return replay.Options{Workers: o.workers, Command: []string{binary, replayWorkerCommand}}, err
+}
+
+// checkpoint resolves --from.
+func (o *replayOptions) checkpoint(ctx context.Context, src history.Source) (model.Epoch, error) {
+	if o.from == "latest" {
+		return operator.CheckpointBefore(ctx, src, model.Epoch(math.MaxUint64))
+	}
+	wanted, err := strconv.ParseUint(o.from, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("--from %q is neither an epoch nor \"latest\"; `reprise checkpoint --list` lists the epochs", o.from)
+	}
+	from, err := operator.CheckpointBefore(ctx, src, model.Epoch(wanted+1))
+	if err == nil && uint64(from) != wanted {
+		err = fmt.Errorf("there is no checkpoint at epoch %d; use --from %d, or choose one from `reprise checkpoint --list`", wanted, from)
+	}
+	return from, err
+}
+
+// replayVerdict is the outcome of any replay.
+type replayVerdict struct {
+	subject         string
+	verified, total uint64
+	hash            []byte
+	divergence      *reprisev1.Divergence
+	began           time.Time
+}
+
+func verdictOf(subject string, report *replay.Report, began time.Time) replayVerdict {
+	return replayVerdict{subject, report.EpochsVerified, uint64(report.Through - report.From), report.Hash[:], report.Divergence, began}
+}
+
+// showVerdict prints a verdict after what the command has to say itself, and fails on a divergence.
+func (p *printer) showVerdict(report format.Object, text string, v replayVerdict) error {
+	elapsed := time.Since(v.began).Round(time.Millisecond)
+	report = append(report, object("epochs_verified", v.verified, "epochs_total", v.total, "divergences", 0, "first_divergence", nil,
+		"hash", hex.EncodeToString(v.hash), "seconds", elapsed.Seconds())...)
+	d := v.divergence
+	if d == nil {
+		return p.result(report, fmt.Sprintf("%s%s: all %d epochs match, in %v.\nhash %x", text, v.subject, v.verified, elapsed, v.hash))
+	}
+	machine, selector := fmt.Sprintf("job %d, part %d", d.Job, d.Part), strconv.FormatUint(d.Job, 10)
+	if d.Job == 0 {
+		machine, selector = "the grid", "--grid-only"
+	}
+	text += fmt.Sprintf("%s: %d epochs match, and then record %d of %s differs.\nrecorded  %s\nreplayed  %s",
+		v.subject, v.verified, d.Index, machine, format.Text(d.Recorded), format.Text(d.Replayed))
+	return errors.Join(p.result(report.With("divergences", 1).With("first_divergence", format.Message(d)), text),
+		fmt.Errorf("the replay diverges in epoch %d; `reprise logs %s --from %d --through %d` lists what was recorded", d.Epoch, selector, d.Epoch, d.Epoch))
+}
+
+func newCheckpointCommand() *cobra.Command {
+	var list bool
+	command := connected(&cobra.Command{
+		Use:     "checkpoint",
+		Short:   "Take a checkpoint of the whole grid, or list them",
+		Long:    "Take a checkpoint of the whole grid, and print its epoch once a replay can start from it. Operators only.",
+		Example: "  reprise replay --from $(reprise checkpoint)\n  reprise checkpoint --list",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, r remote, _ []string) error {
+		if !list {
+			epoch, err := operator.Checkpoint(ctx, r.api)
+			if err != nil {
+				return err
+			}
+			return r.result(object("epoch", epoch), fmt.Sprint(epoch))
+		}
+		epochs, err := operator.History(r.api).Checkpoints(ctx)
+		if err != nil {
+			return err
+		}
+		rows := newTable("EPOCH")
+		for _, epoch := range epochs {
+			rows.add(epoch)
+		}
+		return r.result(object("checkpoints", append([]model.Epoch{}, epochs...)), rows.String())
+	})
+	command.Flags().BoolVar(&list, "list", false, "list the checkpoints instead of taking one")
+	return command
+}

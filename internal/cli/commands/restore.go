@@ -1,0 +1,114 @@
+package commands
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/local"
+)
+
+type restoreCommand struct {
+	from, dir, data string
+	shape           local.Shape
+	asJSON          bool
+}
+
+func newRestoreCommand() *cobra.Command {
+	var r restoreCommand
+	command := &cobra.Command{
+		Use:   "restore --from ARCHIVE [JOURNAL-NODE]...",
+		Short: "Fill a new cluster from an old cluster's archive",
+		Long: "Fill the journal nodes of a new cluster from an old cluster's archive, and say where its history ends.\n\n" +
+			"If DIR holds no cluster, this creates one for `reprise up`. For a cluster from `reprise init`, run it on\n" +
+			"each journal node's machine, naming that node, before any node starts.\n" +
+			"The old archive is only read. The new cluster needs one of its own, and goes on reading the old one.",
+		Example: "  reprise restore --from /mnt/archive --dir drill && reprise up --dir drill\n" +
+			"  reprise restore --from 's3://grid?region=eu-west-1' --dir /etc/reprise journal-2",
+		RunE: r.run,
+	}
+	flags := command.Flags()
+	flags.StringVar(&r.from, "from", "", "the old cluster's archive: a folder or an s3:// URL")
+	flags.StringVar(&r.dir, "dir", defaultClusterDir, "the new cluster's folder")
+	flags.StringVar(&r.data, "data", "", "the named node's data folder (default: as in the configuration)")
+	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
+	flags.AddFlagSet(shapeFlags(&r.shape))
+	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"
+	flags.Lookup("archive").Usage += ` (default "archive")`
+	return command
+}
+
+func (r *restoreCommand) run(command *cobra.Command, names []string) error {
+	if r.from == "" {
+		return errors.New("name the old cluster's archive with --from")
+	}
+	if r.data != "" && len(names) != 1 {
+		return errors.New("--data is one node's folder; name that node")
+	}
+	cluster, err := r.cluster(command)
+	if err != nil {
+		return err
+	}
+	var journals []string
+	for _, j := range cluster.Journals {
+		if !j.Added {
+			journals = append(journals, j.Name)
+		}
+	}
+	if len(names) == 0 {
+		names = journals
+	}
+	var end restore.End
+	for _, name := range names {
+		if !slices.Contains(journals, name) {
+			return fmt.Errorf("%s has no journal node named %q", cluster.Path(), name)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
+		options := restore.Options{
+			From: r.from, Archive: cluster.ArchiveLocation(), Topology: cluster.Topology(), Node: config.ID(name), Dir: r.data,
+		}
+		if r.data == "" {
+			options.Dir = cluster.DataDir(options.Node)
+		}
+		if end, err = restore.Node(command.Context(), options); err != nil {
+			return fmt.Errorf("restoring %s: %w", name, err)
+		}
+	}
+	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
+	if r.asJSON {
+		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"epoch": end.Epoch, "time": at, "hash": hash})
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(),
+		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\nWhat the old cluster did after that is not in it.\n",
+		end.Epoch, at, hash)
+	return err
+}
+
+// cluster reads the new cluster's configuration, or founds one on this machine.
+func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error) {
+	cluster, err := config.Load(filepath.Join(r.dir, config.FileName))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return cluster, err
+	}
+	lanes, err := restore.Lanes(command.Context(), r.from)
+	if err != nil {
+		return nil, err
+	}
+	if r.shape.Lanes = max(r.shape.Lanes, lanes); r.shape.Archive == "" {
+		r.shape.Archive = "archive"
+	}
+	created, err := local.Create(r.dir, r.shape)
+	if err != nil {
+		return nil, err
+	}
+	return created.Cluster, nil
+}

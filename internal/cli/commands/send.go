@@ -1,0 +1,111 @@
+package commands
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+)
+
+type sendOptions struct {
+	message client.Message
+	raw     bool
+	timeout time.Duration
+}
+
+func newSendCommand() *cobra.Command {
+	o := new(sendOptions)
+	command := connected(&cobra.Command{
+		Use:   "send JOB [VALUE]",
+		Short: "Send a message to a running job",
+		Long: "Send a message to a running job, and return once it is saved.\n\n" +
+			"VALUE is JSON, or @FILE, or @- for standard input. Without one, the job receives None.",
+		Example: "  reprise send 7 '{\"theta\": 0.3}' --reply\n  reprise send 7 @samples.bin --raw\n  reprise send 7 -- -5",
+		Args:    cobra.RangeArgs(1, 2),
+	}, forJob(o.run))
+	flags := command.Flags()
+	flags.BoolVar(&o.message.WantReply, "reply", false, "wait for the job's reply, and print it")
+	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to wait for the reply")
+	flags.BoolVar(&o.raw, "raw", false, "send the value as bytes, not as JSON")
+	flags.Uint32Var(&o.message.Part, "part", 0, "the part of the job to send to")
+	flags.Uint64Var(&o.message.Key, "key", 0, "picks one of the part's listening processes")
+	flags.Int64Var(&o.message.Tag, "tag", 0, "a number that is logged with the delivery")
+	return command
+}
+
+func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []string) (err error) {
+	o.message.Job = id
+	if len(values) > 0 {
+		if o.message.Payload, err = o.payload(r.command, values[0]); err != nil {
+			return err
+		}
+	}
+	job, err := r.api.Job(ctx, id)
+	if err != nil {
+		return err
+	} else if job.State != reprisev1.JobState_JOB_STATE_RUNNING {
+		return fmt.Errorf("job %d takes no messages, since its state is %s; `reprise jobs --live` lists those that run", id, format.Name(job.State))
+	}
+	var onReply func(*reprisev1.Reply)
+	replies := make(chan *reprisev1.Reply, 1)
+	if o.message.WantReply {
+		onReply = func(reply *reprisev1.Reply) {
+			select {
+			case replies <- reply:
+			default: // Only the first is printed.
+			}
+		}
+	}
+	session, err := r.api.OpenSession(ctx, onReply)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if err := session.Send(ctx, o.message); err != nil {
+		return err
+	}
+	saved := object("job", id, "saved", true)
+	if !o.message.WantReply {
+		return r.result(saved, fmt.Sprintf("The message to job %d is saved.", id))
+	}
+	select {
+	case reply := <-replies:
+		value := format.Payload(reply.Payload)
+		return r.result(saved.With("epoch", reply.Epoch).With("tag", reply.Tag).With("reply", value), format.Text(value))
+	case <-time.After(o.timeout):
+		err = fmt.Errorf("no reply came within %v", o.timeout)
+	case <-session.Done():
+		err = session.Err()
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	return fmt.Errorf("the message is saved, but %w; `reprise logs %d --kind delivery,rejection,sent` shows what became of it", err, id)
+}
+
+func (o *sendOptions) payload(command *cobra.Command, value string) (_ *reprisev1.Payload, err error) {
+	path, isFile := strings.CutPrefix(value, "@")
+	if o.raw {
+		content := []byte(value)
+		if isFile {
+			content, err = readInput(command, path)
+		}
+		return &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: content}}, err
+	}
+	if isFile {
+		if value, err = readText(command, path); err != nil {
+			return nil, err
+		}
+	}
+	if !json.Valid([]byte(value)) {
+		return nil, errors.New(`the value is not JSON; write a string as '"text"', or send bytes with --raw`)
+	}
+	return &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: value}}, nil
+}

@@ -1,0 +1,77 @@
+package commands
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/internal/lab/sim"
+)
+
+type simReport struct {
+	Seeds      int             `json:"seeds"`
+	Violations int             `json:"violations"`
+	Details    []sim.Violation `json:"details,omitempty"`
+	sim.Coverage
+}
+
+func newSimCommand() *cobra.Command {
+	var (
+		first           uint64
+		count           int
+		verbose, asJSON bool
+	)
+	command := &cobra.Command{
+		Use:   "sim",
+		Short: "Run whole clusters through seeded faults, and check the five promises",
+		Long: "Run whole clusters through seeded faults on a fake clock, network and disk, and check the five promises.\n\n" +
+			"One seed always gives the same run.",
+		Example: "  reprise sim --seeds 1000\n  reprise sim --first-seed 113 --seeds 1 --verbose",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if count < 1 || verbose && count > 1 {
+				return errors.New("--seeds must be at least 1, and exactly 1 with --verbose")
+			}
+			summary := runSeeds(command, first, count, verbose)
+			for _, v := range summary.Violations {
+				fmt.Fprintf(command.ErrOrStderr(), "seed %d breaks %s: %s\n", v.Seed, v.Promise, v.Detail)
+			}
+			report := simReport{summary.Seeds, len(summary.Violations), summary.Violations, summary.Coverage}
+			if !asJSON {
+				fmt.Fprintf(command.OutOrStdout(), "%d seeds, %d node faults, %d inputs checked, %d epochs replayed: %d violations\n",
+					report.Seeds, report.Faults, report.Inputs, report.Epochs, report.Violations)
+			} else if err := json.NewEncoder(command.OutOrStdout()).Encode(report); err != nil {
+				return err
+			}
+			if report.Violations > 0 {
+				return fmt.Errorf("a promise was broken; see how with `reprise sim --first-seed %d --seeds 1 --verbose`", report.Details[0].Seed)
+			}
+			return command.Context().Err()
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&first, "first-seed", 1, "the first seed")
+	flags.IntVar(&count, "seeds", 100, "how many seeds to run")
+	flags.BoolVar(&verbose, "verbose", false, "show one seed's faults and its nodes' logs")
+	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
+	return command
+}
+
+func runSeeds(command *cobra.Command, first uint64, count int, verbose bool) sim.Summary {
+	if verbose {
+		result := sim.Run(first, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		return sim.Summary{Seeds: 1, Violations: result.Violations, Coverage: result.Coverage}
+	}
+	const progressEvery = 5 * time.Second
+	next := time.Now().Add(progressEvery)
+	return sim.RunSeeds(command.Context(), first, count, func(so sim.Summary) {
+		if time.Now().After(next) {
+			next = time.Now().Add(progressEvery)
+			fmt.Fprintf(command.ErrOrStderr(), "%d of %d seeds, %d violations\n", so.Seeds, count, len(so.Violations))
+		}
+	})
+}

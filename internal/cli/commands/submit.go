@@ -1,0 +1,132 @@
+package commands
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+)
+
+type submitOptions struct {
+	spec      reprisev1.JobSpec
+	args      []string
+	argsJSON  string
+	onFault   string
+	requestID string
+	wait      bool
+}
+
+func newSubmitCommand() *cobra.Command {
+	o := new(submitOptions)
+	command := connected(&cobra.Command{
+		Use:   "submit FILE",
+		Short: "Start a job from a Starlark program",
+		Long: "Start a job from a Starlark program, or with -, from standard input.\n\n" +
+			"The exit code is 1 if the job is refused or, with --wait, ends in any state but succeeded.",
+		Example: "  reprise submit examples/vqe_h2.star --wait\n" +
+			"  reprise submit examples/maxcut.star --arg rounds=20 --arg 'edges=[[0,1],[1,2]]' --json",
+		Args: cobra.ExactArgs(1),
+	}, o.run)
+	flags := command.Flags()
+	flags.BoolVar(&o.wait, "wait", false, "wait for the job to end, and print its result")
+	flags.StringArrayVar(&o.args, "arg", nil, "one argument of main, as `NAME=VALUE`; a value that is not JSON is a string")
+	flags.StringVar(&o.argsJSON, "args", "", "the arguments of main, as a `JSON` object or @FILE")
+	flags.StringVar(&o.requestID, "request-id", "", "submitting again with the same `ID` returns the same job")
+	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the file's)")
+	flags.Uint32Var(&o.spec.Parts, "parts", 1, "how many cells to split the job into")
+	flags.StringVar(&o.onFault, "on-fault", "retry", "what a fault does to the job: retry, abort or abort_owner")
+	flags.StringVar(&o.spec.Group, "group", "", "the group of your jobs that abort_owner terminates together")
+	flags.StringVar(&o.spec.Project, "project", "", "the project whose quota pays for device time")
+	flags.StringVar(&o.spec.Serves, "serves", "", "the `name` under which other jobs may link to this one")
+	flags.StringSliceVar(&o.spec.Allow, "allow", nil, "the `researchers` who may link to it, or *")
+	flags.StringSliceVar(&o.spec.Links, "link", nil, "the `services` that the job may call")
+	flags.Uint64Var(&o.spec.Replaces, "replaces", 0, "a terminated `job` of yours, whose voided time this one may borrow")
+	flags.BoolVar(&o.spec.SpareTime, "spare-time", false, "borrow time that faults void, and so be listed in their scopes")
+	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the random streams (default: the job's number)")
+	flags.StringSliceVar(&o.spec.SharedWith, "share", nil, "the `researchers` who may read, message, cancel and replay the job")
+	flags.Uint32Var(&o.spec.Millicores, "millicores", 0, "the fuel of each part, in thousandths of a core (default: the cluster's)")
+	flags.Uint32Var(&o.spec.MemoryMib, "memory-mib", 0, "the memory of each part (default: the cluster's)")
+	return command
+}
+
+func (o *submitOptions) run(ctx context.Context, r remote, args []string) error {
+	request, err := o.request(r.command, args[0])
+	if err != nil {
+		return err
+	}
+	job, err := r.api.Submit(ctx, request)
+	if err != nil {
+		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || ctx.Err() != nil {
+			r.note("The job may have been saved. To be sure of one job, submit again with --request-id %s", request.RequestId)
+		}
+		return err
+	}
+	if o.wait && !client.Final(job.State) {
+		r.note("Job %d is running. Ctrl-C stops only the wait; `reprise logs %d --follow` shows its records.", job.Id, job.Id)
+		if job, err = r.await(ctx, job.Id); err != nil {
+			return err
+		}
+	}
+	return r.showOutcome(job)
+}
+
+func (o *submitOptions) request(command *cobra.Command, path string) (*reprisev1.SubmitRequest, error) {
+	policy, known := reprisev1.OnFault_value["ON_FAULT_"+strings.ToUpper(strings.ReplaceAll(o.onFault, "-", "_"))]
+	if !known {
+		return nil, fmt.Errorf("--on-fault %q is not retry, abort or abort_owner", o.onFault)
+	}
+	o.spec.OnFault = reprisev1.OnFault(policy)
+	source, err := readText(command, path)
+	if err != nil {
+		return nil, err
+	}
+	if o.spec.ArgsJson, err = o.arguments(command); err != nil {
+		return nil, err
+	}
+	filename := strings.ToValidUTF8(filepath.Base(path), "?")
+	if path == "-" {
+		filename = "main.star"
+	}
+	if !command.Flags().Changed("name") {
+		o.spec.Name = strings.TrimSuffix(filename, filepath.Ext(filename))
+	}
+	return &reprisev1.SubmitRequest{RequestId: o.requestID, Filename: filename, Source: source, Spec: &o.spec}, nil
+}
+
+// arguments joins --args and --arg. Values stay as they were written, so 1.0 remains a float.
+func (o *submitOptions) arguments(command *cobra.Command) (text string, err error) {
+	text = o.argsJSON
+	if path, isFile := strings.CutPrefix(text, "@"); isFile {
+		if text, err = readText(command, path); err != nil {
+			return "", err
+		}
+	}
+	if len(o.args) == 0 {
+		return text, nil
+	}
+	values := map[string]json.RawMessage{}
+	if text != "" {
+		if err := json.Unmarshal([]byte(text), &values); err != nil || values == nil {
+			return "", fmt.Errorf(`--args is not a JSON object, such as '{"rounds": 20}'`)
+		}
+	}
+	for _, arg := range o.args {
+		name, value, err := assignment(arg)
+		if err != nil {
+			return "", fmt.Errorf("--arg %w", err)
+		}
+		if values[name] = json.RawMessage(value); !json.Valid(values[name]) {
+			values[name], _ = format.Marshal(value) // A string always encodes.
+		}
+	}
+	joined, err := format.Marshal(values)
+	return string(joined), err
+}

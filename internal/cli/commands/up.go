@@ -1,0 +1,108 @@
+package commands
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/node/local"
+)
+
+const (
+	defaultClusterDir = ".reprise"
+	startLimit        = 2 * time.Minute
+)
+
+// shapeFlags returns the flags that size a new cluster.
+func shapeFlags(shape *local.Shape) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("shape", pflag.ContinueOnError)
+	flags.IntVar(&shape.Replicas, "replicas", 0, "replicas of each lane (default 3; 5 is recommended in production)")
+	flags.IntVar(&shape.Lanes, "lanes", 0, "data lanes (default: one for every three journal nodes)")
+	flags.IntVar(&shape.Workers, "workers", 0, "workers (default 3)")
+	flags.StringSliceVar(&shape.Providers, "providers", local.DefaultProviders, "providers of simulated devices")
+	flags.DurationVar(&shape.Epoch, "epoch", 0, "the length of an epoch (default 10ms)")
+	flags.DurationVar(&shape.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 30s)")
+	flags.StringVar(&shape.Archive, "archive", "", "an s3:// URL or a folder, relative to --dir, to archive the journal to")
+	return flags
+}
+
+func newUpCommand() *cobra.Command {
+	var (
+		dir    string
+		detach bool
+		shape  local.Shape
+	)
+	sizing := shapeFlags(&shape)
+	sizing.IntVar(&shape.Journals, "journals", 0, "journal nodes (default 3)")
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start a cluster on this machine",
+		Long: "Start a cluster on this machine, each node as its own process.\n\n" +
+			"The first time, this picks free ports and creates the cluster's credentials and DIR/client.json.\n" +
+			"Later it starts whichever of the same cluster's nodes are not running.",
+		Example: "  reprise up --detach\n  reprise up --dir /srv/grid --replicas 5 --workers 8 --detach",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := local.Open(dir)
+			if errors.Is(err, fs.ErrNotExist) {
+				cluster, err = local.Create(dir, shape)
+			} else if err == nil {
+				sizing.VisitAll(func(flag *pflag.Flag) {
+					if flag.Changed {
+						fmt.Fprintf(command.ErrOrStderr(), "--%s sizes only a new cluster; this one follows %s\n", flag.Name, cluster.Path())
+					}
+				})
+			}
+			if err != nil {
+				return err
+			}
+			cluster.Detach = detach
+			return up(command, cluster)
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", defaultClusterDir, "the cluster's folder")
+	command.Flags().BoolVar(&detach, "detach", false, "return once the cluster is ready, and leave it running")
+	command.Flags().AddFlagSet(sizing)
+	return command
+}
+
+func up(command *cobra.Command, cluster *local.Cluster) error {
+	ctx, cancel := context.WithTimeout(command.Context(), startLimit)
+	defer cancel()
+	if err := cluster.Start(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%d nodes are running. To use them:\n", len(cluster.Nodes()))
+	fmt.Fprintf(command.OutOrStdout(), "export %s=%q\n", client.ConfigEnv, cluster.ClientPath())
+	if cluster.Detach {
+		return nil
+	}
+	fmt.Fprintln(command.ErrOrStderr(), "Press Ctrl-C to stop them.")
+	<-command.Context().Done()
+	return cluster.Stop()
+}
+
+func newDownCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:     "down",
+		Short:   "Stop the cluster on this machine, and keep its data",
+		Example: "  reprise down --dir /srv/grid",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			cluster, err := local.Open(dir)
+			if err != nil {
+				return err
+			}
+			return cluster.Stop()
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", defaultClusterDir, "the cluster's folder")
+	return command
+}

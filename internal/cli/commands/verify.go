@@ -1,0 +1,73 @@
+package commands
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/replay/evidence"
+)
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check an evidence file's signature, and replay its job offline",
+		Long: "Check that a cluster signed an evidence file, and replay its job against the digests saved live.\n\n" +
+			"No cluster is contacted. The key to trust comes from --key, or else from the client configuration,\n" +
+			"and never from the file. The exit code is 1 if any byte was changed or any record differs.",
+		Example: "  reprise verify vqe.evidence\n  reprise verify vqe.evidence --key \"$(jq -r .cluster_key client.json)\"",
+		Args:    cobra.ExactArgs(1),
+	}
+	configPath, out := configFlag(command), newPrinter(command)
+	keyText := command.Flags().String("key", "", "the cluster's public key, as cluster_key in client.json gives it")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		key, err := trustedKey(command.Flags().Changed("key"), *keyText, *configPath)
+		if err != nil {
+			return err
+		}
+		file, err := os.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		began := time.Now()
+		progress, end := out.progress("epochs verified")
+		verdict, err := evidence.Verify(command.Context(), file, info.Size(), key, progress)
+		if end(); err != nil {
+			return fmt.Errorf("%s is not verified: %w", args[0], err)
+		}
+		text := describeJob(verdict.Job)
+		text.detail("program", fmt.Sprintf("%x", verdict.Job.ProgramHash))
+		if !client.Final(verdict.Job.State) {
+			text.detail("covers", fmt.Sprintf("only the run through epoch %d", verdict.Through))
+		}
+		report := format.Message(verdict.Job).With("verified", verdict.Divergence == nil).With("through_epoch", verdict.Through)
+		return out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", verdictOf("The replay", verdict.Report, began))
+	}
+	return command
+}
+
+func trustedKey(given bool, text, configPath string) (ed25519.PublicKey, error) {
+	if given {
+		return pki.ParseClusterKey(text)
+	}
+	config, err := loadClientConfig(configPath)
+	if err == nil && len(config.ClusterKey) == 0 {
+		err = errors.New("the client configuration has no cluster_key")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("there is no key to trust; pass the cluster's with --key, or mend this: %w", err)
+	}
+	return config.ClusterKey, nil
+}

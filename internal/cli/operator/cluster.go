@@ -1,0 +1,128 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
+)
+
+const (
+	// surveyTime is how long a node may take to survey a cluster in which others are down.
+	surveyTime = 2 * time.Second
+	// surveyEvery paces the steps of a change.
+	surveyEvery = 200 * time.Millisecond
+)
+
+// Cluster changes a cluster's shape. Each method returns once the change is
+// complete, and can be called again if it was interrupted.
+type Cluster struct {
+	API *client.Client
+	// Waiting, if set, is told again and again what is being waited for.
+	Waiting func(reason string)
+}
+
+// Status returns the state of every lane and node.
+func (c Cluster) Status(ctx context.Context) (*reprisev1.GetClusterResponse, error) {
+	return client.CallSlow(ctx, c.API, surveyTime, client.API.GetCluster, &reprisev1.GetClusterRequest{WithNodes: true})
+}
+
+// until repeats a step for as long as it names something to wait for.
+func (c Cluster) until(ctx context.Context, step func() (pending string, err error)) error {
+	for last := "the cluster has yet to answer"; ; history.Sleep(ctx, surveyEvery) {
+		pending, err := step()
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("stopped waiting: %s", last)
+		}
+		if err != nil || pending == "" {
+			return err
+		}
+		if last = pending; c.Waiting != nil {
+			c.Waiting(pending)
+		}
+	}
+}
+
+// Change repeats a request until the cluster says that it is complete.
+func (c Cluster) Change(ctx context.Context, request *reprisev1.ChangeTopologyRequest) error {
+	return c.until(ctx, func() (string, error) {
+		response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.ChangeTopology, request)
+		return response.GetPending(), err
+	})
+}
+
+// await waits until there are no objections, and an epoch has been verified that
+// began after the first look without any. That shows two copies of every shard to be at work.
+func (c Cluster) await(ctx context.Context, objections func(*reprisev1.GetClusterResponse) []string) error {
+	var clearSince *uint64
+	return c.until(ctx, func() (string, error) {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return "", err
+		}
+		if reasons := objections(status); len(reasons) > 0 {
+			clearSince = nil
+			return strings.Join(reasons, "\n"), nil
+		}
+		if clearSince == nil {
+			clearSince = &status.Epoch
+		}
+		if status.VerifiedEpoch <= *clearSince {
+			return "two copies of every shard have yet to verify the latest epoch", nil
+		}
+		return "", nil
+	})
+}
+
+// AwaitHealthy waits until the cluster has no problems.
+func (c Cluster) AwaitHealthy(ctx context.Context) error {
+	return c.await(ctx, (*reprisev1.GetClusterResponse).GetProblems)
+}
+
+// AwaitMayStop waits until the cluster can carry on without a node, and take it back.
+func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID) error {
+	return c.await(ctx, func(status *reprisev1.GetClusterResponse) []string { return reshape.MayStop(status, node) })
+}
+
+// AwaitReady waits until a node that was started after that time, by its own clock, is ready.
+func (c Cluster) AwaitReady(ctx context.Context, node model.NodeID, startedAfter time.Time) error {
+	return c.until(ctx, func() (string, error) {
+		status, err := c.Status(ctx)
+		if slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool {
+			return n.Node == node.String() && n.Ready && n.StartedAt.AsTime().After(startedAfter)
+		}) {
+			return "", nil
+		}
+		return fmt.Sprintf("%s is not up and ready", node), err
+	})
+}
+
+// Drain moves a node's work to others. A successor other than 0 takes a journal node's replicas.
+func (c Cluster) Drain(ctx context.Context, node, successor model.NodeID) error {
+	drain := &reprisev1.DrainNode{Node: node.String()}
+	if successor != 0 {
+		drain.Successor = successor.String()
+	}
+	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: drain}})
+}
+
+// Remove drains a node, and ends its membership.
+func (c Cluster) Remove(ctx context.Context, node, successor model.NodeID) error {
+	if node.Role() != model.Agent {
+		if err := c.Drain(ctx, node, successor); err != nil {
+			return err
+		}
+		// Until replicas have saved that the node is let go, a power cut would have them wait for it.
+		if err := c.await(ctx, func(*reprisev1.GetClusterResponse) []string { return nil }); err != nil {
+			return err
+		}
+	}
+	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: node.String()}})
+}

@@ -1,0 +1,84 @@
+// Package operator holds an operator's tasks that take several steps and read
+// the whole journal: taking a checkpoint, and testing a fault's containment.
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+const (
+	pollEvery = 50 * time.Millisecond
+	// askAgainAfter is how long a checkpoint may stay incomplete before another
+	// is asked for. A shard that is moving or behind skips one.
+	askAgainAfter = 5 * time.Second
+)
+
+// History returns the cluster's saved past.
+func History(api *client.Client) *cluster.Source { return cluster.Dial(api.HTTP(), api.Endpoints()) }
+
+// Checkpoint takes a checkpoint of the whole grid, and returns its epoch once a replay can start from it.
+func Checkpoint(ctx context.Context, api *client.Client) (model.Epoch, error) {
+	var first model.Epoch
+	var askAt time.Time
+	for src, patience := History(api), askAgainAfter; ; history.Sleep(ctx, pollEvery) {
+		if time.Now().After(askAt) {
+			asked, err := client.CallSlow(ctx, api, time.Second, client.API.Checkpoint, &reprisev1.CheckpointRequest{})
+			if err != nil {
+				return 0, err
+			}
+			if first == 0 {
+				first = model.Epoch(asked.Epoch)
+			}
+			askAt, patience = time.Now().Add(patience), 2*patience
+		}
+		complete, err := src.Checkpoints(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if at, _ := slices.BinarySearch(complete, first); at < len(complete) {
+			return complete[at], nil
+		}
+	}
+}
+
+// CheckpointBefore returns the latest checkpoint before an epoch, or 0 for the beginning.
+func CheckpointBefore(ctx context.Context, src history.Source, epoch model.Epoch) (model.Epoch, error) {
+	complete, err := src.Checkpoints(ctx)
+	if at, _ := slices.BinarySearch(complete, epoch); at > 0 {
+		return complete[at-1], err
+	}
+	return 0, err
+}
+
+// Containment runs both containment tests of a fault, from the checkpoint before
+// it through an epoch, or with 0, through the latest. progress may be nil.
+func Containment(ctx context.Context, src history.Source, fault *reprisev1.Fault, through model.Epoch,
+	progress func(done, total uint64)) ([]*replay.Containment, error) {
+	return ContainmentWith(ctx, src, fault, replay.WhatIfOptions{Through: through, Progress: progress})
+}
+
+// ContainmentWith is Containment with further options. It sets their Test and From.
+func ContainmentWith(ctx context.Context, src history.Source, fault *reprisev1.Fault, options replay.WhatIfOptions) (verdicts []*replay.Containment, err error) {
+	if options.From, err = CheckpointBefore(ctx, src, model.Epoch(fault.Epoch)); err != nil {
+		return nil, err
+	}
+	for _, test := range []replay.Test{replay.KeepCrossings, replay.DeriveCrossings} {
+		options.Test = test
+		verdict, err := replay.WhatIf(ctx, src, fault.Id, options)
+		if err != nil {
+			return nil, fmt.Errorf("containment test %d of fault %d: %w", test, fault.Id, err)
+		}
+		verdicts = append(verdicts, verdict)
+	}
+	return verdicts, nil
+}

@@ -1,0 +1,297 @@
+package cell
+
+import (
+	"cmp"
+
+	"github.com/tidwall/btree"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// Sink takes what leaves a cell.
+type Sink interface {
+	// Crossing hands over a crossing; last marks the one that holds the cell's
+	// Ended. The sink may keep in.Body, but not in.
+	Crossing(in *model.Input, last bool)
+	// Output hands over a command or a reply. The sink may keep it, but must not change it.
+	Output(out *meshpb.Output)
+}
+
+// Env is what the cells of one goroutine share.
+type Env struct {
+	Programs *Programs
+	Sink     Sink
+	// Observer may be nil.
+	Observer Observer
+	// Yield, if set, is the vm.Config.Yield of every cell. It may let others run, once they Use another Env.
+	Yield func(allocating int64)
+	// Long, if set, is their vm.Config.Long. A cell touches only itself and its Env.
+	Long func(fuel int64)
+
+	// Scratch space, which spares each of many idle cells its own.
+	machines vm.Scratch
+	args     arguments
+	scratch  []byte
+	saving   []byte
+	crossing model.Input
+	messages []*message
+	rares    []*rareEffect
+	blocks   [][]byte
+}
+
+const (
+	pooledMessages = 1024
+	pooledBlocks   = 256
+	pooledBytes    = 256 << 10 // the largest buffer worth keeping
+	// ReusedBlockBytes is the longest block whose memory is used again after Close.
+	ReusedBlockBytes = pooledBytes
+	pooledDataBytes  = 16 << 10 // of an effect
+	pooledSaveBytes  = 4 << 20
+)
+
+// Cell is one part of one job. Before its Start decision and after its end it
+// has no state, and rejects whatever it is given.
+type Cell struct {
+	id  model.CellID
+	env *Env
+
+	epoch     model.Epoch
+	now       model.Time
+	records   []byte
+	sentBytes int // of this epoch's crossings and commands
+
+	input model.Input // its Body is the part not yet taken
+
+	stopsAtMix, atMix bool
+
+	observation
+	job
+}
+
+// job is the state of a live cell.
+type job struct {
+	live    bool
+	program *Program
+	m       *vm.Machine
+	settings
+
+	overhead  int64      // fuel for the cell's own work outside the machine
+	allowance int64      // the value of spent up to which processes may run
+	refilled  model.Time // when allowance was last raised
+
+	processes   table[process]
+	spawned     uint64 // the number of the next process
+	ready       readyQueue
+	step        step
+	timers      timers
+	listeners   []uint64
+	mailBytes   int64
+	supervisors []*supervisor
+
+	reservations    table[reservation]
+	lastReservation uint64
+	lastCommand     uint64
+	openCommands    int
+	credits         []credit
+	shared          btree.Map[uint64, *sharedWindow]
+
+	links    []*link
+	calls    table[incomingCall]
+	lastCall uint64
+	replies  uint64
+
+	outbox
+	drain
+	ending *ending
+}
+
+// settings are what a cell keeps of its Start decision.
+type settings struct {
+	parts, lanes int
+	seed         uint64
+	millicores   int64
+	memoryMiB    int64
+	heir         bool
+	spareTime    bool
+	argsJSON     string // until main starts
+}
+
+// New returns a cell that has not started.
+func New(id model.CellID, env *Env) *Cell { return &Cell{id: id, env: env} }
+
+// ID returns the cell's id.
+func (c *Cell) ID() model.CellID { return c.id }
+
+// Live reports whether the cell has started and not ended.
+func (c *Cell) Live() bool { return c.live }
+
+// Program returns what a live cell runs.
+func (c *Cell) Program() *Program { return c.program }
+
+// Begin shows the cell a marker: it earns fuel, and its due timers fire.
+func (c *Cell) Begin(epoch model.Epoch, now model.Time) {
+	c.epoch, c.now = epoch, now
+	if last := len(c.env.blocks) - 1; last >= 0 {
+		c.records, c.env.blocks = c.env.blocks[last], c.env.blocks[:last]
+	}
+	if c.live {
+		c.causedBy(&model.Input{Kind: model.KindMarker})
+		c.refill()
+		c.fireTimers()
+		c.expireCalls()
+	}
+}
+
+// Apply gives the cell a decision, crossing, results or client input. It keeps in.Body.
+func (c *Cell) Apply(in *model.Input) {
+	c.causedBy(in)
+	if in.Kind == model.KindDecision {
+		c.decide(in)
+	} else {
+		c.input = *in
+	}
+}
+
+// Run works until about that much fuel is used, or until the cell has settled:
+// it has taken all of its input, and no process can run before a later marker.
+func (c *Cell) Run(fuel int64) (used int64, settled bool) {
+	c.growRecords()
+	for c.atMix = false; used < fuel && !c.atMix; {
+		before := c.spent()
+		switch {
+		case c.ending != nil:
+			c.windDown()
+		case c.runnable() && !c.throttled():
+			c.advance(fuel - used)
+		case len(c.input.Body) > 0:
+			c.takeInput()
+		case c.phase != accepting && c.advanceDrain():
+		default:
+			c.flush()
+			return used, true
+		}
+		used += max(c.spent()-before, fuelVisit)
+	}
+	return used, false
+}
+
+// Records returns the block of the open epoch. It is valid until Close, or for good if it is longer than ReusedBlockBytes.
+func (c *Cell) Records() []byte { return c.records }
+
+// Close ends the epoch.
+func (c *Cell) Close() {
+	if n := cap(c.records); n > 0 && n <= pooledBytes && len(c.env.blocks) < pooledBlocks {
+		c.env.blocks = append(c.env.blocks, c.records[:0])
+	}
+	c.records, c.sentBytes, c.written = nil, 0, 0
+	c.input, c.wreck, c.wrecked = model.Input{}, nil, nil
+}
+
+// Wake returns the earliest time at which a settled cell has something to do
+// without an input, or 0 if there is none.
+func (c *Cell) Wake() model.Time {
+	wake := c.timers.next()
+	sooner := func(t model.Time) { wake = min(t, cmp.Or(wake, t)) }
+	if call := c.calls.first(); call != nil {
+		sooner(call.deadline)
+	}
+	if c.runnable() {
+		sooner(c.solventAt())
+	}
+	return wake
+}
+
+// spent returns all the fuel that the cell has used.
+func (c *Cell) spent() int64 {
+	if c.m == nil {
+		return c.overhead
+	}
+	return c.overhead + c.m.Fuel()
+}
+
+// spend pays for the cell's own work. A host call must use Machine.Charge
+// instead: the VM does not see this fuel, so where it stopped would depend on slicing.
+func (c *Cell) spend(fuel int64) {
+	if c.live {
+		c.overhead += fuel
+	}
+}
+
+// earned returns the fuel for the time between two instants. It adds up over
+// adjacent spans, so a cell earns the same whichever markers it is shown.
+func (c *Cell) earned(from, to model.Time) int64 {
+	return int64(to/1000-from/1000) * c.millicores
+}
+
+func (c *Cell) refill() {
+	c.allowance = min(c.allowance+c.earned(c.refilled, c.now), c.spent()+c.earned(0, burst))
+	c.refilled = c.now
+}
+
+// solventAt returns a time, after the last marker, by which the cell has fuel.
+func (c *Cell) solventAt() model.Time {
+	debt := c.spent() - c.allowance
+	if debt < 0 {
+		return c.refilled + 1
+	}
+	return (c.refilled/1000 + model.Time(debt/c.millicores) + 1) * 1000
+}
+
+func (c *Cell) throttled() bool { return c.spent() >= c.allowance || c.epochFull() }
+func (c *Cell) epochFull() bool { return len(c.records)+c.sentBytes >= maxEpochBytes }
+
+// takeInput takes one item or envelope. Its route runs before the next is
+// taken, which keeps mailboxes short and their processes in the cache.
+func (c *Cell) takeInput() {
+	in := &c.input
+	c.causedByItem(in)
+	var item model.Item
+	var letter envelope
+	var size int
+	var err error
+	if in.Kind == model.KindCrossing {
+		size, err = letter.read(in.Body)
+	} else {
+		size, err = item.Read(in.Body)
+	}
+	if err != nil {
+		c.logRejection(&reprisev1.Rejection{Reason: reprisev1.Reason_REASON_MALFORMED})
+		in.Body = nil
+		return
+	}
+	in.Body = in.Body[size:]
+	switch in.Kind {
+	case model.KindCrossing:
+		c.takeEnvelope(model.CellID(in.Source), &letter)
+	case model.KindResults:
+		c.takeResult(model.SourceNode(in.Source), &item)
+	default:
+		c.takeClientMessage(in.Source, &item)
+	}
+}
+
+func (c *Cell) machineConfig() vm.Config {
+	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Yield: c.yield, Long: c.long, Owner: c}
+}
+
+// countMemory reports all that the cell keeps on its program's behalf.
+func (c *Cell) countMemory(census *vm.Census) {
+	for p := range c.processes.all {
+		p.count(census)
+	}
+	for i := range c.step.effects {
+		c.step.effects[i].count(census)
+	}
+	for id, r := range c.reservations.entries {
+		if id == r.id {
+			r.count(census)
+		}
+	}
+	for _, s := range c.supervisors {
+		census.Bytes(s.bytes())
+	}
+	census.Bytes(int64(c.calls.len()+c.outgoingCalls()+c.shared.Len())*entryBytes + 8*int64(len(c.listeners)))
+}

@@ -1,0 +1,203 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// command is one call of run. Its outcome is one message, and so is logged
+// exactly once: as a delivery or as a rejection that names the command.
+type command struct {
+	id       uint64 // counts in the cell
+	process  uint64
+	domain   reprisev1.Domain // of the process
+	blocking bool
+	json     string
+
+	// Set when it is sent. Numbers have no gaps, as agents run commands in order.
+	number uint64
+	epoch  model.Epoch
+}
+
+func (cmd *command) bytes() int64 { return entryBytes + int64(len(cmd.json)) }
+
+// issue sends a command, holds it until its window is granted, or refuses it.
+func (c *Cell) issue(handle uint64, cmd *command) {
+	r := c.reservations.get(handle)
+	var refusal reprisev1.Reason
+	switch {
+	case handle == 0 || handle > c.lastReservation:
+		refusal = reprisev1.Reason_REASON_UNKNOWN_RESERVATION
+	case cmd.domain == reprisev1.Domain_DOMAIN_COMPUTE, r != nil && r.state == granted && r.window.domain != cmd.domain:
+		refusal = reprisev1.Reason_REASON_DOMAIN_BREACH
+	case c.phase != accepting:
+		refusal = reprisev1.Reason_REASON_JOB_ENDED
+	case r != nil && r.state == revoked:
+		refusal = reprisev1.Reason_REASON_RESERVATION_REVOKED
+	case r == nil || !r.held():
+		refusal = reprisev1.Reason_REASON_WINDOW_ENDED
+	default:
+		r.commands = append(r.commands, cmd)
+		c.openCommands++
+		if r.state == granted {
+			c.dispatch(r, cmd)
+		}
+		return
+	}
+	c.refuseCommand(handle, handle, cmd, refusal)
+}
+
+// refuseCommand logs that a command was never sent, and gives it its outcome.
+func (c *Cell) refuseCommand(id, handle uint64, cmd *command, reason reprisev1.Reason) {
+	c.logRejection(&reprisev1.Rejection{Process: cmd.process, Kind: kindResult, Sender: id, Tag: int64(cmd.id), Reason: reason})
+	c.settle(cmd, c.failure(id, handle, cmd, reason))
+}
+
+func (c *Cell) failure(id, handle uint64, cmd *command, reason reprisev1.Reason) *message {
+	return c.newMessage(message{kind: kindResult, reason: reason, sender: id, handle: handle, tag: int64(cmd.id), command: cmd.id, last: true})
+}
+
+func (c *Cell) settle(cmd *command, outcome *message) {
+	if cmd.blocking {
+		c.resolve(cmd.process, waitOutcome, cmd.id, outcome)
+	} else {
+		c.post(cmd.process, outcome)
+	}
+}
+
+// dispatchHeld sends the commands that came before the grant, which has only now named the domain.
+func (c *Cell) dispatchHeld(r *reservation) {
+	r.commands = slices.DeleteFunc(r.commands, func(cmd *command) bool {
+		if cmd.domain == r.window.domain {
+			c.dispatch(r, cmd)
+			return false
+		}
+		c.openCommands--
+		c.refuseCommand(r.id, r.handle, cmd, reprisev1.Reason_REASON_DOMAIN_BREACH)
+		return true
+	})
+}
+
+func (c *Cell) dispatch(r *reservation, cmd *command) {
+	r.dispatched++
+	cmd.number, cmd.epoch = r.dispatched, c.epoch
+	c.spend(fuelOutput)
+	c.sentBytes += len(cmd.json)
+	c.logSent(&reprisev1.Sent{
+		To: &reprisev1.Sent_Reservation{Reservation: r.id}, Number: cmd.number, Tag: int64(cmd.id), Fingerprint: xxhash.Sum64String(cmd.json),
+	})
+	c.env.Sink.Output(c.output(r, cmd))
+}
+
+func (c *Cell) output(r *reservation, cmd *command) *meshpb.Output {
+	return &meshpb.Output{
+		Address: model.AgentAddress(r.window.agent), Cell: uint64(c.id), Epoch: uint64(cmd.epoch), Reservation: r.id,
+		Number: cmd.number, Tag: int64(cmd.id), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: cmd.json}},
+	}
+}
+
+// AppendCommands adds the commands that were sent and have no outcome yet.
+func (c *Cell) AppendCommands(outputs []*meshpb.Output) []*meshpb.Output {
+	if c.openCommands == 0 {
+		return outputs
+	}
+	for id, r := range c.reservations.entries {
+		if id != r.id || r.pending() {
+			continue
+		}
+		for _, cmd := range r.commands {
+			outputs = append(outputs, c.output(r, cmd))
+		}
+	}
+	return outputs
+}
+
+// failCommands gives every open command of a reservation an error as its outcome.
+func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
+	for _, cmd := range r.commands {
+		c.settle(cmd, c.failure(r.id, r.handle, cmd, reason))
+	}
+	c.openCommands -= len(r.commands)
+	r.commands = nil
+}
+
+func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
+	if model.IsShared(item.Reservation) {
+		c.takeSharedResult(agent, item)
+		return
+	}
+	r := c.current(item.Reservation)
+	if r != nil && (r.state < granted || r.window.agent != agent) {
+		r = nil // an agent speaks only for its own devices
+	}
+	if item.Flags&model.FlagClosed != 0 {
+		if r != nil {
+			c.closed(r)
+		}
+		return
+	}
+
+	m, format := c.resultMessage(agent, item)
+	refusal := c.refusal()
+	switch {
+	case refusal != noReason:
+	case r == nil:
+		refusal = reprisev1.Reason_REASON_UNKNOWN_RESERVATION
+	case r.state == revoked:
+		refusal = reprisev1.Reason_REASON_RESERVATION_REVOKED
+	case item.Command != 0:
+		i := slices.IndexFunc(r.commands, func(cmd *command) bool { return cmd.number == item.Command })
+		if i < 0 {
+			refusal = reprisev1.Reason_REASON_LATE
+			break
+		}
+		cmd := r.commands[i]
+		m.command = cmd.id
+		if item.Flags&(model.FlagLast|model.FlagError) != 0 {
+			c.takeOutcome(r, i, m, item.Payload, format)
+			return
+		}
+	}
+	receiver := c.mainPID()
+	if r != nil {
+		m.handle, receiver = r.handle, pick(r.receivers, item.Key, r.holder)
+		if r.want.spread && item.Command == 0 {
+			receiver = c.spreadTo(m)
+		}
+	}
+	c.arrive(receiver, m, item.Payload, format, refusal)
+}
+
+func (c *Cell) resultMessage(agent model.NodeID, item *model.Item) (*message, encoding) {
+	m := c.newMessage(message{
+		kind: kindResult, sender: item.Reservation, tag: item.Tag, key: int64(item.Key), noisy: item.Flags&model.FlagNoisy != 0,
+	})
+	format := encodingOf(item.Flags)
+	switch {
+	case item.Flags&model.FlagTimeout != 0:
+		m.kind, m.reason, format = kindTimeout, reprisev1.Reason_REASON_DEVICE_TIMEOUT, asNothing
+	case item.Flags&model.FlagError != 0:
+		m.reason, format = reprisev1.Reason_REASON_DEVICE_ERROR, asBytes
+	}
+	if item.Flags&model.FlagWantReply != 0 {
+		m.origin = int64(model.AgentAddress(agent))
+	}
+	return m, format
+}
+
+func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte, format encoding) {
+	cmd := r.commands[index]
+	copy(r.commands[1:], r.commands[:index]) // it is nearly always the first
+	r.commands[0], r.commands = nil, r.commands[1:]
+	c.openCommands--
+	m.handle, m.last = r.handle, true
+	if refusal := c.fill(m, content, format); refusal != noReason {
+		m.reason = refusal
+	}
+	c.settle(cmd, m)
+}

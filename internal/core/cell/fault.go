@@ -1,0 +1,238 @@
+package cell
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// supervisor restarts its processes when they fail. Its handle is its index
+// plus one, and is higher than its parent's. Handle 0 is the job.
+type supervisor struct {
+	parent   int
+	depth    int
+	limit    int
+	within   model.Time
+	all      bool
+	restarts []model.Time
+}
+
+func (s *supervisor) bytes() int64 { return entryBytes + 8*int64(s.limit) }
+
+// allow counts a restart, unless there have been too many of late.
+func (s *supervisor) allow(now model.Time) bool {
+	s.restarts = slices.DeleteFunc(s.restarts, func(t model.Time) bool { return t < now-s.within })
+	if len(s.restarts) >= s.limit {
+		return false
+	}
+	s.restarts = append(s.restarts, now)
+	return true
+}
+
+// subtrees marks, by handle, the supervisors at or below the given ones.
+func (c *Cell) subtrees(roots ...int) []bool {
+	c.spend(int64(len(c.supervisors)+c.processes.len()) * fuelVisit)
+	inside := make([]bool, len(c.supervisors)+1)
+	for _, root := range roots {
+		inside[root] = true
+	}
+	for i, s := range c.supervisors {
+		inside[i+1] = inside[i+1] || inside[s.parent]
+	}
+	return inside
+}
+
+func reasonFor(err error) reprisev1.Reason {
+	if coded, ok := errors.AsType[*vm.Error](err); ok {
+		switch coded.Code {
+		case codeLimit, vm.CodeMemory, vm.CodeCost:
+			return reprisev1.Reason_REASON_LIMIT
+		}
+	}
+	return reprisev1.Reason_REASON_PROGRAM_ERROR
+}
+
+func describe(err error) string {
+	if traced, ok := errors.AsType[*vm.Error](err); ok && len(traced.Stack) > 0 {
+		return validText(traced.Traceback())
+	}
+	return validText(err.Error())
+}
+
+// fail climbs the ladder for a process whose step ended in an error: its
+// supervisor, that one's parents, and then the job.
+func (c *Cell) fail(p *process, err error) {
+	c.abandon()
+	exhausted := 0 // the highest supervisor that has given up
+	for handle := p.supervisor; handle != 0; handle = c.supervisors[handle-1].parent {
+		s := c.supervisors[handle-1]
+		if !s.allow(c.now) {
+			exhausted = handle
+			continue
+		}
+		victims := []*process{p}
+		if root := exhausted; s.all || root != 0 {
+			if s.all {
+				root = handle
+			}
+			victims = c.resetSubtree(root, handle)
+		}
+		c.restart(victims, handle, p, err)
+		return
+	}
+	c.failJob(p.pid, err)
+}
+
+// resetSubtree returns the processes below a supervisor. The supervisors among
+// them start afresh, except for the one that handles the fault.
+func (c *Cell) resetSubtree(root, handler int) []*process {
+	inside := c.subtrees(root)
+	for i, s := range c.supervisors {
+		if inside[i+1] && i+1 != handler {
+			s.restarts = nil
+		}
+	}
+	var members []*process
+	for p := range c.processes.all {
+		if inside[p.supervisor] {
+			members = append(members, p)
+		}
+	}
+	return members
+}
+
+// restart starts processes again, in the order of their pids. They keep their
+// mailboxes, but lose their reservations and the calls that they had taken.
+func (c *Cell) restart(victims []*process, handler int, culprit *process, err error) {
+	reason := reasonFor(err)
+	for _, p := range victims {
+		event := &reprisev1.Escalation{Process: p.pid, Action: reprisev1.Action_ACTION_RESTART, Reason: reason, Supervisor: uint64(handler)}
+		if p == culprit {
+			event.Error = describe(err)
+		}
+		c.logEscalation(event)
+		if m := p.handed; m != nil && p.wait == waitMessage {
+			p.mailbox.pushFront(m)
+		} else if m != nil {
+			c.reject(p.pid, m, reprisev1.Reason_REASON_LATE)
+		}
+		p.wait, p.awaited, p.handed, p.answer, p.atExit = waitNothing, 0, nil, vm.Value{}, vm.Value{}
+		p.thread.Stop()
+		c.makeReady(p)
+	}
+	c.dispossess(victims, reason)
+	for _, p := range victims {
+		if err := c.rewind(p); err != nil {
+			c.failJob(p.pid, err)
+			return
+		}
+	}
+}
+
+func (c *Cell) rewind(p *process) error {
+	fresh, err := c.m.Copy(p.recipe)
+	if err != nil {
+		return err
+	}
+	call, _ := fresh.AsSlice()
+	return c.m.Restart(p.thread, call[0], call[1:]...)
+}
+
+func (c *Cell) dispossess(victims []*process, reason reprisev1.Reason) {
+	isVictim := func(pid uint64) bool {
+		_, found := slices.BinarySearchFunc(victims, pid, func(p *process, pid uint64) int { return int(int64(p.pid - pid)) })
+		return found
+	}
+	var lost []uint64
+	for r := range c.holdings {
+		if isVictim(r.holder) {
+			lost = append(lost, r.id)
+			c.logReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, reason, 0)
+			if r.window.device != "" {
+				c.creditFor(r.window.device).windows++
+			}
+			r.blocking = true // the new life never booked it, so it gets no window message
+			c.conclude(r, revoked, reprisev1.Reason_REASON_RESERVATION_REVOKED)
+		}
+	}
+	c.forfeit(lost...)
+	c.spend(int64(c.calls.len()) * fuelVisit)
+	for id, call := range c.calls.entries {
+		if call.taken && isVictim(call.taker) {
+			c.answer(c.originOf(id), nil, reason)
+		}
+	}
+}
+
+// failJob is the top of the cell's ladder. The grid carries on from there.
+func (c *Cell) failJob(pid uint64, err error) {
+	failure := &journalpb.Escalate{Process: pid, Reason: reasonFor(err), Error: describe(err)}
+	c.end(ending{state: reprisev1.JobState_JOB_STATE_FAILED, reason: failure.Reason, failure: failure, byFault: true})
+}
+
+// faulted does what the grid has resolved for one of its faults.
+func (c *Cell) faulted(fault *journalpb.FaultNotice) {
+	var lost []*reservation
+	for _, id := range fault.Revoked {
+		if r := c.current(id); r != nil && r.held() {
+			lost = append(lost, r)
+		}
+	}
+	if fault.Action == reprisev1.Action_ACTION_TERMINATE {
+		for _, r := range lost {
+			c.logReservation(reprisev1.ReservationEvent_KIND_REVOKED, r, fault.Reason, fault.Fault)
+			r.state = revoked
+		}
+		c.end(ending{state: reprisev1.JobState_JOB_STATE_TERMINATED, reason: fault.Reason, fault: fault.Fault, byFault: true})
+		return
+	}
+	c.notify(fault, lost)
+	for _, r := range lost {
+		if r.held() { // the list may repeat an id
+			c.revoke(r, fault)
+		}
+	}
+	c.forfeit(fault.Revoked...)
+}
+
+// notify tells each process in a fault's scope: all of them, or those below the
+// supervisors of the processes that hold time on the devices.
+func (c *Cell) notify(fault *journalpb.FaultNotice, lost []*reservation) {
+	var handlers []int
+	if fault.WholeJob {
+		handlers = append(handlers, 0)
+	}
+	for r := range c.holdings {
+		if slices.Contains(fault.Devices, r.window.device) && r.state != granted {
+			handlers = append(handlers, r.supervisor)
+		}
+	}
+	var devices, handles []vm.Value
+	for _, r := range lost {
+		handlers = append(handlers, r.supervisor)
+		handles = append(handles, vm.Int(int64(r.handle)))
+	}
+	for _, device := range fault.Devices {
+		devices = append(devices, c.m.String(device))
+	}
+	// It is immutable, so the processes can share it.
+	value := c.m.Struct(faultShape, vm.Int(int64(fault.Fault)), c.m.Tuple(devices...), c.m.Tuple(handles...))
+	inside := c.subtrees(handlers...)
+	for p := range c.processes.all {
+		if !inside[p.supervisor] {
+			continue
+		}
+		handler := p.supervisor
+		for handler != 0 && inside[c.supervisors[handler-1].parent] {
+			handler = c.supervisors[handler-1].parent
+		}
+		c.logEscalation(&reprisev1.Escalation{
+			Process: p.pid, Fault: fault.Fault, Action: reprisev1.Action_ACTION_NOTIFY, Reason: fault.Reason, Supervisor: uint64(handler),
+		})
+		c.post(p.pid, c.newMessage(message{kind: kindFault, reason: fault.Reason, sender: fault.Fault, value: value}))
+	}
+}

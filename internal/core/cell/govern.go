@@ -1,0 +1,68 @@
+package cell
+
+import (
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+)
+
+// recordsHeadroom holds what one slice usually writes: its fuel's worth, and one more payload.
+const recordsHeadroom = model.MaxPayload + pooledBytes
+
+// cellBytes is about what a live cell takes before its program has allocated anything.
+const cellBytes = 2 << 10
+
+// Footprint returns about how much memory the cell holds. It includes garbage made since the last Weigh.
+func (c *Cell) Footprint() int64 {
+	if c.m == nil {
+		return 0
+	}
+	return cellBytes + c.m.Footprint() + int64(cap(c.records)+len(c.argsJSON))
+}
+
+// Weigh takes the garbage out of Footprint, and returns the work that this was, in fuel.
+// It changes no output. It must not be called while a Saver is unfinished.
+func (c *Cell) Weigh() (fuel int64) {
+	if c.m == nil {
+		return 0
+	}
+	return c.m.Weigh()
+}
+
+func (c *Cell) yield(allocating int64) {
+	if c.env.Yield != nil {
+		c.env.Yield(allocating)
+	}
+}
+
+func (c *Cell) long(fuel int64) {
+	if c.env.Long != nil {
+		c.env.Long(fuel)
+	}
+}
+
+// Tidy drops what the last calls left in the scratch space, which no cell's Footprint would show.
+func (e *Env) Tidy() { e.machines.Forget() }
+
+// Use has the cell work in another Env from now on. It must not be called from within the cell.
+func (c *Cell) Use(env *Env) {
+	if c.env != env {
+		if c.env = env; c.m != nil {
+			c.m.Scratch = &env.machines
+		}
+	}
+}
+
+// pace follows each round of a loop that may go through all of a cell's processes or reservations.
+func (c *Cell) pace() {
+	if c.m != nil {
+		c.m.Pace(fuelRare)
+		c.growRecords()
+	}
+}
+
+// growRecords makes room in a large block for a slice's records, so that append does not copy it again and again.
+func (c *Cell) growRecords() {
+	if n := len(c.records); n > pooledBytes && c.m != nil && cap(c.records)-n < min(n, recordsHeadroom) {
+		c.records = vm.Grow(c.m, c.records, max(recordsHeadroom, min(3*n, maxEpochBytes+2*recordsHeadroom-n), n/4))
+	}
+}

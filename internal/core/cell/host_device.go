@@ -1,0 +1,144 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+)
+
+const defaultShots = 1024
+
+func hostBook(c *Cell, a *arguments) (vm.Value, error) {
+	p := c.step.process
+	r := &reservation{want: wishOf(a), holder: p.pid, supervisor: p.supervisor, blocking: a.flag(5, true)}
+	if !a.at(4).IsNone() {
+		r.receivers = c.localPIDs(a, "to", a.at(4))
+		if r.want.spread {
+			a.fail(vm.CodeValue, "to and spread exclude each other; each part names its receivers with listen")
+		}
+	}
+	if a.err != nil {
+		return vm.None, a.err
+	}
+	if err := c.m.Alloc(r.bytes()); err != nil {
+		return vm.None, err
+	}
+	if r.want.spread { // the grid tells every other part
+		if err := c.m.Charge(int64(c.parts-1) * fuelSharer); err != nil {
+			return vm.None, err
+		}
+	}
+	r.id, r.handle = c.lastReservation+1, c.lastReservation+1
+	if err := c.intend(effect{kind: effectBook, target: r.id}); err != nil {
+		return vm.None, err
+	}
+	c.lastReservation++
+	c.reservations.add(r.id, r)
+	if r.blocking {
+		return c.block(waitBooking, r.handle, 0)
+	}
+	return c.reservationValue(r, c.refusal()), nil
+}
+
+func wishOf(a *arguments) wish {
+	w := wish{device: a.name("device", a.at(0)), duration: a.duration("seconds", a.at(1)), movable: a.flag(7, false), spread: a.flag(8, false)}
+	if domain := slices.Index(domainNames, w.device); domain > 0 {
+		w.device, w.domain = "", reprisev1.Domain(domain)
+	} else if domain == 0 || w.device == "" {
+		a.fail(vm.CodeValue, `device must be "quantum", "analog" or a name such as "provider/device"`)
+	}
+	if w.duration == 0 {
+		a.fail(vm.CodeValue, "seconds must be more than 0")
+	}
+	if !a.at(6).IsNone() {
+		if w.atLeast = a.duration("at_least", a.at(6)); w.atLeast == 0 || w.atLeast > w.duration {
+			a.fail(vm.CodeValue, "at_least must be more than 0, and no more than seconds")
+		}
+	}
+	if !a.at(2).IsNone() {
+		if w.at = a.instant("at", a.at(2)); w.movable {
+			a.fail(vm.CodeValue, "a window with a stated start cannot be movable")
+		}
+	}
+	if !a.at(3).IsNone() {
+		avoid := a.list("avoid", a.at(3))
+		if len(avoid) > maxAvoided {
+			a.fail(codeLimit, "avoid may name at most %d devices", maxAvoided)
+			return w
+		}
+		for _, device := range avoid {
+			w.avoid = append(w.avoid, a.name("each of avoid", device))
+		}
+	}
+	return w
+}
+
+// handleOf reads a reservation argument. One from another part has handle 0, which names none.
+func (c *Cell) handleOf(a *arguments) uint64 {
+	id, hasID := a.at(0).Field("id").AsInt()
+	part, hasPart := a.at(0).Field("part").AsInt()
+	if !hasID || !hasPart {
+		a.mistyped("reservation", "a value that book returned", a.at(0))
+	}
+	if part != int64(c.id.Part()) {
+		return 0
+	}
+	return uint64(id)
+}
+
+func hostRelease(c *Cell, a *arguments) (vm.Value, error) {
+	handle := c.handleOf(a)
+	if a.err == nil && handle == 0 {
+		a.fail(vm.CodeValue, "a reservation must be released in the part that booked it")
+	}
+	if a.err != nil {
+		return vm.None, a.err
+	}
+	return vm.None, c.intend(effect{kind: effectRelease, target: handle})
+}
+
+func hostRun(c *Cell, a *arguments) (vm.Value, error) {
+	handle := c.handleOf(a)
+	shots := a.int("shots", cmp.Or(a.at(2), vm.Int(defaultShots)))
+	if kind := a.at(1).Kind(); kind != vm.KindString && kind != vm.KindDict {
+		a.mistyped("command", "OpenQASM text or a dict", a.at(1))
+	}
+	if !a.at(3).IsNone() && a.at(3).Kind() != vm.KindDict {
+		a.mistyped("inputs", "a dict", a.at(3))
+	}
+	if a.err != nil {
+		return vm.None, a.err
+	}
+	text, err := c.commandJSON(a.at(1), shots, a.at(3), a.flag(4, false))
+	if err != nil {
+		return vm.None, err
+	}
+	p := c.step.process
+	cmd := &command{id: c.lastCommand + 1, process: p.pid, domain: p.domain, blocking: a.flag(5, true), json: text}
+	if err := c.intend(effect{kind: effectCommand, target: handle, rareEffect: &rareEffect{command: cmd}}); err != nil {
+		return vm.None, err
+	}
+	c.lastCommand++
+	if cmd.blocking {
+		return c.block(waitOutcome, cmd.id, 0)
+	}
+	return vm.Int(int64(cmd.id)), nil
+}
+
+func (c *Cell) commandJSON(program vm.Value, shots int64, inputs vm.Value, stream bool) (string, error) {
+	var err error
+	if inputs.IsNone() {
+		if inputs, err = c.m.Dict(); err != nil {
+			return "", err
+		}
+	}
+	body, err := c.m.Dict(vm.String("program"), program, vm.String("shots"), vm.Int(shots),
+		vm.String("inputs"), inputs, vm.String("stream"), vm.Bool(stream))
+	if err != nil {
+		return "", err
+	}
+	payload, err := c.payloadOf(body)
+	return payload.GetJson(), err
+}

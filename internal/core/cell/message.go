@@ -1,0 +1,258 @@
+package cell
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+)
+
+const (
+	kindMessage = reprisev1.MessageKind_MESSAGE_KIND_MESSAGE
+	kindResult  = reprisev1.MessageKind_MESSAGE_KIND_RESULT
+	kindClient  = reprisev1.MessageKind_MESSAGE_KIND_CLIENT
+	kindCall    = reprisev1.MessageKind_MESSAGE_KIND_CALL
+	kindAnswer  = reprisev1.MessageKind_MESSAGE_KIND_ANSWER
+	kindTimeout = reprisev1.MessageKind_MESSAGE_KIND_TIMEOUT
+	kindFault   = reprisev1.MessageKind_MESSAGE_KIND_FAULT
+	kindFinish  = reprisev1.MessageKind_MESSAGE_KIND_FINISH
+	kindWindow  = reprisev1.MessageKind_MESSAGE_KIND_WINDOW
+	kindExit    = reprisev1.MessageKind_MESSAGE_KIND_EXIT
+
+	noReason = reprisev1.Reason_REASON_UNSPECIFIED
+)
+
+// message is on its way to a process. Each ends in logDelivery or in reject.
+type message struct {
+	next  *message
+	value vm.Value
+	cause *Cause
+
+	kind   reprisev1.MessageKind
+	reason reprisev1.Reason // the error that it reports
+	noisy  bool
+	last   bool // it is the outcome of command
+
+	sender uint64
+	// handle replaces sender in the program's view, if it is set.
+	handle           uint64
+	tag, key, origin int64
+	command          uint64
+	fingerprint      uint64
+	// size is what a message from outside the cell adds to mailBytes.
+	size int64
+}
+
+func (m *message) count(census *vm.Census) {
+	census.Bytes(messageBytes)
+	census.Value(m.value)
+}
+
+// settles returns the command whose outcome m is, or 0.
+func (m *message) settles() uint64 {
+	if m.last {
+		return m.command
+	}
+	return 0
+}
+
+func (c *Cell) newMessage(fields message) *message {
+	var m *message
+	if last := len(c.env.messages) - 1; last >= 0 {
+		m, c.env.messages = c.env.messages[last], c.env.messages[:last]
+	} else {
+		m = new(message)
+	}
+	*m = fields
+	m.cause = c.cause
+	return m
+}
+
+func (c *Cell) recycle(m *message) {
+	c.mailBytes -= m.size
+	if len(c.env.messages) < pooledMessages {
+		m.value, m.cause = vm.Value{}, nil
+		c.env.messages = append(c.env.messages, m)
+	}
+}
+
+type mailbox struct{ head, tail *message }
+
+func (b *mailbox) push(m *message) {
+	if b.head == nil {
+		b.head = m
+	} else {
+		b.tail.next = m
+	}
+	b.tail = m
+}
+
+func (b *mailbox) pushFront(m *message) {
+	if b.head == nil {
+		b.tail = m
+	}
+	m.next, b.head = b.head, m
+}
+
+// take removes the message after the given one, or with nil, the first.
+func (b *mailbox) take(after *message) *message {
+	link := &b.head
+	if after != nil {
+		link = &after.next
+	}
+	m := *link
+	*link, m.next = m.next, nil
+	if b.tail == m {
+		b.tail = after
+	}
+	return m
+}
+
+func (p *process) wants(m *message) bool { return p.filter == anyKind || p.filter == m.kind }
+
+// findMail takes the oldest message that p's recv accepts, if there is one.
+func (c *Cell) findMail(p *process) *message {
+	var before *message
+	for m := p.mailbox.head; m != nil; before, m = m, m.next {
+		if p.wants(m) {
+			return p.mailbox.take(before)
+		}
+		c.spend(fuelVisit)
+	}
+	return nil
+}
+
+// post puts a message in a process's mailbox, or wakes the process with it.
+func (c *Cell) post(pid uint64, m *message) {
+	c.spend(fuelMessage)
+	switch p := c.processes.get(pid); {
+	case p == nil:
+		c.reject(pid, m, reprisev1.Reason_REASON_NO_SUCH_PROCESS)
+	case p.state == stateWaiting && p.wait == waitMessage && p.wants(m):
+		p.handed = m
+		c.makeReady(p)
+	default:
+		p.mailbox.push(m)
+	}
+}
+
+// waiter returns the process if it is still in that blocking call. One that was
+// restarted is not.
+func (c *Cell) waiter(pid uint64, wait waitKind, awaited uint64) *process {
+	if p := c.processes.get(pid); p != nil && p.state != stateReady && p.wait == wait && p.awaited == awaited {
+		return p
+	}
+	return nil
+}
+
+// resolve ends a blocking call or run with its outcome.
+func (c *Cell) resolve(pid uint64, wait waitKind, awaited uint64, m *message) {
+	if p := c.waiter(pid, wait, awaited); p != nil {
+		p.handed = m
+		c.makeReady(p)
+	} else {
+		c.reject(pid, m, reprisev1.Reason_REASON_LATE)
+	}
+}
+
+// reject logs that a message will never be delivered. A caller is told.
+func (c *Cell) reject(pid uint64, m *message, reason reprisev1.Reason) {
+	c.noteValue(m)
+	c.logRejection(&reprisev1.Rejection{Process: pid, Kind: m.kind, Sender: m.sender, Tag: m.tag, Reason: reason, Command: m.settles()})
+	if m.kind == kindCall {
+		c.answer(m.origin, nil, reason)
+	}
+	c.recycle(m)
+}
+
+// encoding says how content from outside the cell is written.
+type encoding uint8
+
+const (
+	asBytes encoding = iota
+	asJSON
+	asValue // by Machine.AppendValue
+	asNothing
+)
+
+func encodingOf(flags model.Flags) encoding {
+	if flags&model.FlagJSON != 0 {
+		return asJSON
+	}
+	return asBytes
+}
+
+// fill gives a message from outside the cell its value, or says why it cannot have one.
+// Such messages may fill half of the cell's memory, which leaves the other half to the program.
+func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reason {
+	if err := c.m.Alloc(messageBytes); err != nil {
+		// The job's own data is over the limit. If it lived on, every later
+		// input would count all of that data again.
+		c.failJob(c.mainPID(), err)
+		return reprisev1.Reason_REASON_JOB_ENDED
+	}
+	room := c.memoryMiB<<20/2 - c.mailBytes - messageBytes
+	if int64(len(content)) > room {
+		return reprisev1.Reason_REASON_MAILBOX_FULL
+	}
+	before := c.m.Memory()
+	var value vm.Value
+	var err error
+	switch format {
+	case asBytes:
+		value = c.m.Bytes(content)
+	case asJSON:
+		value, err = c.m.FromJSON(content)
+	case asValue:
+		value, err = c.m.DecodeValue(content)
+	}
+	size := max(c.m.Memory()-before, int64(len(content)))
+	switch {
+	case err != nil && reasonFor(err) == reprisev1.Reason_REASON_LIMIT:
+		return reprisev1.Reason_REASON_LIMIT
+	case err != nil:
+		return reprisev1.Reason_REASON_MALFORMED
+	case size > room:
+		return reprisev1.Reason_REASON_MAILBOX_FULL
+	}
+	m.value, m.fingerprint, m.size = value, xxhash.Sum64(content), messageBytes+size
+	c.mailBytes += m.size
+	return noReason
+}
+
+// arrive posts a message from outside the cell, unless it is refused for a reason.
+func (c *Cell) arrive(pid uint64, m *message, content []byte, format encoding, refusal reprisev1.Reason) {
+	if refusal == noReason {
+		refusal = c.fill(m, content, format)
+	}
+	if refusal == noReason {
+		c.post(pid, m)
+	} else {
+		c.reject(pid, m, refusal)
+	}
+}
+
+// refusal says why the cell takes no new client messages, results or calls, if it does not.
+func (c *Cell) refusal() reprisev1.Reason {
+	if !c.live || c.phase != accepting {
+		return reprisev1.Reason_REASON_JOB_ENDED
+	}
+	return noReason
+}
+
+// pick returns the process for a key.
+func pick(pids []uint64, key, fallback uint64) uint64 {
+	if len(pids) == 0 {
+		return fallback
+	}
+	return pids[key%uint64(len(pids))]
+}
+
+func (c *Cell) takeClientMessage(session uint64, item *model.Item) {
+	m := c.newMessage(message{kind: kindClient, sender: session, tag: item.Tag, key: int64(item.Key)})
+	if item.Flags&model.FlagWantReply != 0 {
+		m.origin = int64(session)
+	}
+	c.arrive(pick(c.listeners, item.Key, c.mainPID()), m, item.Payload, encodingOf(item.Flags), c.refusal())
+}

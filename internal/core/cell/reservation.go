@@ -1,0 +1,348 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// reservationState is how far a reservation has come. The numbers are saved.
+type reservationState uint8
+
+const (
+	drafted reservationState = iota // the step that books it has not ended
+	claiming
+	booking
+	granted
+	over // ended or released; results that are under way are still delivered
+	revoked
+)
+
+// reservation is one call of book. It may take several requests to the grid,
+// each with a new id, and is in the table under both id and handle.
+type reservation struct {
+	id     uint64
+	handle uint64 // the id that the program knows
+	state  reservationState
+	want   wish
+	window window
+	timer
+
+	holder     uint64
+	supervisor int
+	blocking   bool
+	receivers  []uint64
+
+	commands   []*command // without an outcome, oldest first
+	dispatched uint64
+}
+
+// wish is what a program asked for.
+type wish struct {
+	device   string
+	domain   reprisev1.Domain
+	duration model.Time
+	atLeast  model.Time // or 0 for the whole duration
+	at       model.Time
+	avoid    []string
+	// movable and spread are as in a journalpb.Book.
+	movable, spread bool
+	// dodged counts the devices at the end of avoid that were found to be down.
+	dodged int
+	// patient says that no other device would do, so the request waits.
+	patient bool
+}
+
+type window struct {
+	device     string
+	domain     reprisev1.Domain
+	agent      model.NodeID
+	start, end model.Time
+	borrowed   bool
+}
+
+// credit is a job's standing to claim voided time on one device, or in one domain.
+type credit struct {
+	target  string
+	windows int  // lost to faults, and not yet claimed
+	refused bool // which ends an heir's standing
+}
+
+func (r *reservation) device() string { return cmp.Or(r.window.device, r.want.device) }
+func (r *reservation) pending() bool  { return r.state == claiming || r.state == booking }
+func (r *reservation) held() bool     { return r.pending() || r.state == granted }
+
+func (r *reservation) bytes() int64 {
+	size := reservationBytes + len(r.want.device) + 8*len(r.receivers)
+	for _, device := range r.want.avoid {
+		size += 16 + len(device)
+	}
+	return int64(size)
+}
+
+func (r *reservation) count(census *vm.Census) {
+	census.Bytes(r.bytes())
+	for _, cmd := range r.commands {
+		census.Bytes(cmd.bytes())
+	}
+}
+
+// holdings yields the reservations that the grid holds or has been asked for.
+func (c *Cell) holdings(yield func(*reservation) bool) {
+	c.spend(int64(c.reservations.len()) * fuelVisit)
+	for id, r := range c.reservations.entries {
+		if id == r.id && r.held() && !yield(r) {
+			return
+		}
+	}
+}
+
+// current returns the reservation whose latest request has that id, or nil.
+func (c *Cell) current(id uint64) *reservation {
+	if r := c.reservations.get(id); r != nil && r.id == id {
+		return r
+	}
+	return nil
+}
+
+func (w *wish) target() string { return cmp.Or(w.device, domainNames[w.domain]) }
+
+func (c *Cell) creditIndex(target string) int {
+	return slices.IndexFunc(c.credits, func(cr credit) bool { return cr.target == target })
+}
+
+func (c *Cell) creditFor(target string) *credit {
+	i := c.creditIndex(target)
+	if i < 0 {
+		i = len(c.credits)
+		c.credits = append(c.credits, credit{target: target})
+	}
+	return &c.credits[i]
+}
+
+// spendCredit reports whether a request should be a claim.
+func (c *Cell) spendCredit(w *wish) bool {
+	i := c.creditIndex(w.target())
+	if i >= 0 && c.credits[i].windows > 0 {
+		c.credits[i].windows--
+		return true
+	}
+	return c.spareTime || c.heir && (i < 0 || !c.credits[i].refused)
+}
+
+// request makes a drafted reservation's first request.
+func (c *Cell) request(r *reservation) {
+	switch {
+	case r == nil:
+	case c.phase == accepting:
+		c.ask(r, c.spendCredit(&r.want))
+	default:
+		c.logReservation(reprisev1.ReservationEvent_KIND_REFUSED, r, reprisev1.Reason_REASON_JOB_ENDED, 0)
+		c.forget(r)
+		if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
+			// It hears at the next marker, so that a loop which tries again lets the job drain.
+			p.answer, p.at = c.reservationValue(r, reprisev1.Reason_REASON_JOB_ENDED), c.now
+		}
+	}
+}
+
+func (c *Cell) ask(r *reservation, claim bool) {
+	book := &journalpb.Book{
+		Id: r.id, Device: r.want.device, Domain: r.want.domain, Avoid: slices.Clone(r.want.avoid),
+		Duration: int64(r.want.duration), AtLeast: int64(r.want.atLeast), At: int64(r.want.at), Supervised: r.supervisor != 0,
+		Movable: r.want.movable, Spread: r.want.spread,
+	}
+	if claim {
+		r.state = claiming
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Claim{Claim: book}})
+	} else {
+		r.state = booking
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Book{Book: book}})
+	}
+}
+
+// askAgain makes another request for the same reservation.
+func (c *Cell) askAgain(r *reservation, claim bool) {
+	c.lastReservation++
+	if r.blocking { // the program has not seen the handle yet
+		if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
+			p.awaited = c.lastReservation
+		}
+		r.handle = c.lastReservation
+	}
+	if r.id != r.handle {
+		c.reservations.remove(r.id)
+	}
+	r.id, r.window = c.lastReservation, window{}
+	c.reservations.add(r.id, r)
+	c.ask(r, claim)
+}
+
+func (c *Cell) granted(g *journalpb.Granted) {
+	r := c.current(g.Id)
+	if r == nil || !r.pending() {
+		return
+	}
+	r.state = granted
+	r.window = window{
+		device: g.Device, domain: g.Domain, agent: model.NodeID(g.Agent),
+		start: model.Time(g.Start), end: model.Time(g.End), borrowed: g.Borrowed,
+	}
+	c.logReservation(reprisev1.ReservationEvent_KIND_GRANTED, r, noReason, 0)
+	c.timers.set(r, max(r.window.end, c.now))
+	c.answerBooking(r, noReason)
+	c.dispatchHeld(r)
+}
+
+func (c *Cell) moved(m *journalpb.Moved) {
+	r := c.current(m.Id)
+	if r == nil || r.state != granted {
+		return
+	}
+	r.window.start, r.window.end = model.Time(m.Start), model.Time(m.End)
+	c.logReservation(reprisev1.ReservationEvent_KIND_MOVED, r, noReason, 0)
+	c.timers.set(r, max(r.window.end, c.now))
+}
+
+func (c *Cell) answerBooking(r *reservation, reason reprisev1.Reason) {
+	if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
+		p.answer = c.reservationValue(r, reason)
+		c.makeReady(p)
+	}
+}
+
+func (c *Cell) refused(refusal *journalpb.Refused) {
+	r := c.current(refusal.Id)
+	if r == nil || !r.pending() {
+		return
+	}
+	c.logReservation(reprisev1.ReservationEvent_KIND_REFUSED, r, refusal.Reason, 0)
+	missed := refusal.Reason == reprisev1.Reason_REASON_WINDOW_MISSED
+	if missed {
+		c.creditFor(r.want.target()).windows++
+		c.forfeit(r.id) // what is left of the window can be lent
+	}
+	switch w := &r.want; {
+	case missed && w.at != 0:
+		// The stated time has passed, so the calendar could only call it late.
+		c.conclude(r, over, refusal.Reason)
+	case missed:
+		c.askAgain(r, c.spendCredit(w))
+	case r.state == claiming:
+		if c.heir && refusal.Reason == reprisev1.Reason_REASON_NO_SPARE_TIME {
+			c.creditFor(w.target()).refused = true
+		}
+		c.askAgain(r, false)
+	case w.dodged > 0 && refusal.Reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE:
+		w.avoid, w.dodged, w.patient = w.avoid[:len(w.avoid)-w.dodged], 0, true
+		c.askAgain(r, false)
+	default:
+		c.conclude(r, over, cmp.Or(refusal.Reason, reprisev1.Reason_REASON_MALFORMED))
+	}
+}
+
+// waiting handles a request that landed on a device that is down. If any device
+// of a domain would do, it tries the others.
+func (c *Cell) waiting(notice *journalpb.Waiting) {
+	r := c.current(notice.Id)
+	if r == nil || !r.pending() {
+		return
+	}
+	r.window.device = notice.Device
+	c.logReservation(reprisev1.ReservationEvent_KIND_WAITING, r, noReason, notice.Fault)
+	if w := &r.want; w.device == "" && !w.patient && len(w.avoid) < maxAvoided {
+		c.logReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, noReason, notice.Fault)
+		c.forfeit(r.id)
+		w.avoid = append(w.avoid, notice.Device)
+		w.dodged++
+		c.askAgain(r, false)
+	} else if w.movable && r.state == booking {
+		// The job is in the fault's scope now, and the time before its window may be voided.
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Borrow{Borrow: true}})
+	}
+}
+
+func (c *Cell) forfeit(ids ...uint64) {
+	if len(ids) > 0 {
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Forfeit{Forfeit: &journalpb.ReservationSet{Ids: ids}}})
+	}
+}
+
+func (c *Cell) release(r *reservation) {
+	if r == nil || !r.held() {
+		return
+	}
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{r.id}}}})
+	c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, noReason, 0)
+	c.conclude(r, over, reprisev1.Reason_REASON_CANCELLED)
+}
+
+// revoke takes a reservation away because of a fault, and credits the job for it.
+func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
+	c.logReservation(reprisev1.ReservationEvent_KIND_REVOKED, r, fault.Reason, fault.Fault)
+	if r.device() != "" {
+		c.creditFor(r.device()).windows++
+	}
+	if fault.Reason == reprisev1.Reason_REASON_AGENT_RESTART {
+		c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
+	}
+	c.conclude(r, revoked, reprisev1.Reason_REASON_RESERVATION_REVOKED)
+}
+
+// conclude ends a reservation and tells its holder. Without a reason it has run
+// its time, and its commands may still get their outcomes.
+func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1.Reason) {
+	mayHaveOpened := r.state == granted && (r.want.movable || r.window.start < c.now+commandGrace)
+	r.state = state
+	if reason != noReason {
+		c.failCommands(r, reason)
+	}
+	if r.blocking {
+		c.answerBooking(r, reason)
+	} else if c.phase == accepting {
+		c.post(r.holder, c.newMessage(message{
+			kind: kindWindow, reason: reason, sender: r.id, handle: r.handle, value: c.reservationValue(r, reason),
+		}))
+	}
+	switch {
+	case len(r.commands) > 0:
+		c.timers.set(r, c.now+commandGrace)
+	case mayHaveOpened:
+		c.timers.set(r, c.now+reservationGrace)
+	default:
+		c.forget(r)
+	}
+}
+
+// expire ends the window, then the wait for outcomes, then the memory of it.
+func (r *reservation) expire(c *Cell) {
+	switch {
+	case r.state == granted:
+		c.logReservation(reprisev1.ReservationEvent_KIND_ENDED, r, noReason, 0)
+		c.conclude(r, over, noReason)
+	case len(r.commands) > 0:
+		c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
+		c.timers.set(r, c.now+reservationGrace)
+	default:
+		c.forget(r)
+	}
+}
+
+// closed handles the agent's word that a window has produced all that it will.
+func (c *Cell) closed(r *reservation) {
+	c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
+	if r.state == granted {
+		r.expire(c)
+	}
+	c.forget(r)
+}
+
+func (c *Cell) forget(r *reservation) {
+	c.timers.cancel(&r.timer)
+	c.reservations.remove(r.id)
+	c.reservations.remove(r.handle)
+}

@@ -1,0 +1,210 @@
+package grid
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+type agent struct {
+	node        model.NodeID
+	incarnation uint64
+	appliedSeq  uint64
+	provider    string
+	// devices are those on offer, in order of name.
+	devices []*device
+
+	// What the agent has yet to hear of this epoch.
+	changed bool
+	added   []*reservation
+	removed []windowName
+}
+
+// windowName is all that an agent needs to know of a window that is taken back.
+type windowName struct {
+	cell model.CellID
+	id   uint64
+}
+
+// Agent is a device agent as the grid knows it.
+type Agent struct {
+	Node model.NodeID
+	// Incarnation is the source id of the process that speaks for the node.
+	Incarnation uint64
+	// Up names its devices that are not down.
+	Up []string
+}
+
+// Agents lists every agent that has ever started, by node.
+func (g *Grid) Agents() []Agent {
+	var agents []Agent
+	for _, a := range g.agents.Values() {
+		agents = append(agents, Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false)})
+	}
+	return agents
+}
+
+// Schedule returns every window that an agent is to honour. It is empty for an unknown agent.
+func (g *Grid) Schedule(node model.NodeID) *journalpb.Schedule {
+	a, known := g.agents.Get(node)
+	if !known {
+		return &journalpb.Schedule{Agent: uint32(node)}
+	}
+	var held []*reservation
+	for _, d := range a.devices {
+		held = append(held, d.held.Values()...)
+	}
+	return a.schedule(held)
+}
+
+func (a *agent) schedule(reservations []*reservation) *journalpb.Schedule {
+	s := &journalpb.Schedule{
+		Agent: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Down: a.deviceNames(true),
+	}
+	for _, r := range reservations {
+		if r.status == granted {
+			s.Added = append(s.Added, r.window())
+		}
+	}
+	return s
+}
+
+func (a *agent) takeChanges() *journalpb.Schedule {
+	s := a.schedule(a.added)
+	removed := make([]journalpb.Window, len(a.removed))
+	for i, name := range a.removed {
+		removed[i].Cell, removed[i].Id = uint64(name.cell), name.id
+		s.Removed = append(s.Removed, &removed[i])
+	}
+	a.changed, a.added, a.removed = false, nil, nil
+	return s
+}
+
+func (a *agent) deviceNames(down bool) []string {
+	var names []string
+	for _, d := range a.devices {
+		if len(d.down) > 0 == down {
+			names = append(names, d.name)
+		}
+	}
+	return names
+}
+
+func (g *Grid) touchAgent(a *agent) {
+	if !a.changed {
+		a.changed = true
+		g.out.agents = append(g.out.agents, a)
+	}
+}
+
+// fromAgent executes what an agent says. Only its latest incarnation is heard,
+// and only about its own devices.
+func (g *Grid) fromAgent(in *input) reprisev1.Reason {
+	if start := in.control.GetAgentStart(); start != nil {
+		return g.startAgent(in, start)
+	}
+	a, known := g.agents.Get(model.SourceNode(in.source))
+	if !known || a.incarnation != in.source {
+		return reprisev1.Reason_REASON_AGENT_RESTART
+	}
+	a.appliedSeq = max(a.appliedSeq, in.seq)
+	g.touchAgent(a)
+	switch kind := in.control.Kind.(type) {
+	case *journalpb.Control_DevicesDown:
+		return g.devicesDown(in.ordinal, a, kind.DevicesDown)
+	case *journalpb.Control_DevicesUp:
+		devices, reason := g.ownDevices(a, kind.DevicesUp.Devices)
+		for _, d := range devices {
+			g.bringUp(d)
+		}
+		return reason
+	default:
+		return reprisev1.Reason_REASON_DOMAIN_BREACH
+	}
+}
+
+func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reason {
+	node := model.SourceNode(in.source)
+	slices.SortFunc(start.Devices, func(a, b *reprisev1.Device) int { return strings.Compare(a.Name, b.Name) })
+	if reason := g.checkStart(node, start); reason != accepted {
+		return reason
+	}
+	a, known := g.agents.Get(node)
+	if !known {
+		a = &agent{node: node}
+		g.agents.Set(node, a)
+	}
+	if in.ordinal != g.omitted {
+		g.revokeAtRestart(in, a, start)
+	}
+	a.incarnation, a.appliedSeq, a.provider = in.source, in.seq, start.Provider
+	g.touchAgent(a)
+
+	for _, d := range a.devices {
+		d.retired = true
+		g.bringUp(d)
+	}
+	a.devices = nil
+	for _, offered := range start.Devices {
+		d, known := g.devices.Get(offered.Name)
+		if !known {
+			d = newDevice(offered.Name)
+			g.addDevice(d)
+		}
+		d.agent, d.domain, d.size, d.retired = a, offered.Domain, offered.Size, false
+		a.devices = append(a.devices, d)
+	}
+	return accepted
+}
+
+func (g *Grid) checkStart(node model.NodeID, start *journalpb.AgentStart) reprisev1.Reason {
+	if start.Provider == "" || strings.Contains(start.Provider, "/") {
+		return reprisev1.Reason_REASON_MALFORMED
+	}
+	if len(start.Provider) > maxName || len(start.Devices) > maxAgentDevices {
+		return reprisev1.Reason_REASON_LIMIT
+	}
+	for i, d := range start.Devices {
+		name, prefixed := strings.CutPrefix(d.Name, start.Provider+"/")
+		if !prefixed || name == "" || len(d.Name) > maxName || i > 0 && d.Name == start.Devices[i-1].Name ||
+			d.Domain != reprisev1.Domain_DOMAIN_QUANTUM && d.Domain != reprisev1.Domain_DOMAIN_ANALOG {
+			return reprisev1.Reason_REASON_MALFORMED
+		}
+	}
+	if slices.ContainsFunc(g.agents.Values(), func(a *agent) bool { return a.provider == start.Provider && a.node != node }) {
+		return reprisev1.Reason_REASON_NAME_TAKEN
+	}
+	return accepted
+}
+
+// revokeAtRestart raises a fault for the windows that the incarnation before
+// may have opened, and for all those of devices that are no longer offered.
+func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart) {
+	var lost []*reservation
+	var names []string
+	for _, d := range a.devices {
+		i, kept := slices.BinarySearchFunc(start.Devices, d.name, func(offered *reprisev1.Device, name string) int {
+			return strings.Compare(offered.Name, name)
+		})
+		kept = kept && start.Devices[i].Domain == d.domain
+		before := len(lost)
+		d.held.Scan(func(opens model.Time, r *reservation) bool {
+			if kept && (opens > g.now()+Lead || a.incarnation == in.source) {
+				return false
+			}
+			lost = append(lost, r)
+			return true
+		})
+		if len(lost) > before {
+			names = append(names, d.name)
+		}
+	}
+	if len(lost) > 0 {
+		f := g.newFault(in.ordinal, reprisev1.Reason_REASON_AGENT_RESTART, "")
+		f.info.Devices = names
+		g.revoke(f, lost)
+	}
+}

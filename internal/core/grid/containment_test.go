@@ -1,0 +1,437 @@
+package grid_test
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+var (
+	seeds     = flag.Int("seeds", 20, "how many random control lanes to try")
+	firstSeed = flag.Uint64("first-seed", 0, "where the search for a leak starts")
+)
+
+const (
+	providerCount = 2
+	devicesEach   = 3
+)
+
+type epoch struct {
+	after  model.Time
+	inputs []model.Input
+}
+
+// generator makes control lanes at random. Its cells ignore what they are told,
+// since containment must hold for any requests at all.
+type generator struct {
+	*rand.Rand
+	now          model.Time
+	jobs         int
+	lastID       map[model.CellID]uint64
+	incarnations [providerCount]uint32
+	// fixed keeps every window in its place and its part.
+	fixed bool
+}
+
+// onceFailed are lanes that found leaks, before windows could move.
+var onceFailed = []uint64{257, 1290}
+
+func pick[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
+
+func providerName(i int) string { return fmt.Sprintf("p%d", i) }
+
+func (g *generator) device(provider int) string {
+	return pick(g, deviceNames(providerName(provider), devicesEach)...)
+}
+
+func (g *generator) recentJob() uint64 { return uint64(max(g.jobs-g.IntN(14), 1)) }
+
+func randomLane(seed uint64) []epoch {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), lastID: map[model.CellID]uint64{}, fixed: slices.Contains(onceFailed, seed)}
+	lane := make([]epoch, 150)
+	for i := range providerCount {
+		lane[0].inputs = append(lane[0].inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
+	}
+	for i := range lane {
+		lane[i].after = pick[model.Time](g, 1, 10, 10, 10, 30, 80) * ms
+		if g.IntN(150) == 0 {
+			lane[i].after = 400_000 * ms
+		}
+		g.now += lane[i].after
+		for range g.IntN(9) {
+			lane[i].inputs = append(lane[i].inputs, g.input())
+		}
+	}
+	return lane
+}
+
+func (g *generator) input() model.Input {
+	provider := g.IntN(providerCount)
+	agent := agentSource(provider+1, g.incarnations[provider])
+	switch n := g.IntN(100); {
+	case n < 2:
+		return devicesDown(pick(g, agent, agent, journalSource), g.device(provider), g.device(provider))
+	case n < 7:
+		return devicesUp(agent, g.device(provider), g.device(provider))
+	case n < 8:
+		g.incarnations[provider]++
+		return agentStart(agentSource(provider+1, g.incarnations[provider]), providerName(provider), devicesEach-g.IntN(5)/4)
+	case n < 18:
+		spec := &reprisev1.JobSpec{
+			Parts: pick[uint32](g, 1, 1, 2), OnFault: reprisev1.OnFault(g.IntN(3)), Group: pick(g, "", "g"), Replaces: g.recentJob(),
+			Serves: pick(g, "", "", "", "s"), Allow: []string{"*"}, Links: pick(g, nil, nil, []string{"s"}),
+		}
+		g.jobs++
+		return submit(pick(g, "ada", "bob", "cy"), fmt.Sprint(g.jobs), program, spec)
+	case n < 22:
+		start := g.now + model.Time(g.IntN(500))*ms
+		return control(journalSource, pick(g,
+			&journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: g.recentJob()}},
+			&journalpb.Control{Kind: &journalpb.Control_Finish{Finish: g.recentJob()}},
+			&journalpb.Control{Kind: &journalpb.Control_Quota{Quota: &journalpb.Quota{Project: "ada", Allowance: int64(700 * ms), Period: int64(900 * ms)}}},
+			&journalpb.Control{Kind: &journalpb.Control_Maintenance{Maintenance: &journalpb.Maintenance{
+				Device: g.device(provider), Start: int64(start), End: int64(start + 100*ms),
+			}}},
+		))
+	}
+	cell := model.CellOf(model.JobID(g.recentJob()), pick(g, 0, 0, 1), lanes)
+	return requests(cell, g.request(cell), g.request(cell))
+}
+
+func (g *generator) request(cell model.CellID) *journalpb.Request {
+	set := &journalpb.ReservationSet{Ids: []uint64{g.lastID[cell] - g.Uint64N(3)}, All: g.IntN(6) == 0}
+	switch n := g.IntN(200); {
+	case n < 1:
+		return &journalpb.Request{Kind: &journalpb.Request_Escalate{Escalate: &journalpb.Escalate{}}}
+	case n < 5:
+		return ended(reprisev1.JobState_JOB_STATE_SUCCEEDED+reprisev1.JobState(g.IntN(4)), nil)
+	case n < 12:
+		return &journalpb.Request{Kind: &journalpb.Request_Idle{Idle: &journalpb.Idle{}}}
+	case n < 35:
+		return &journalpb.Request{Kind: &journalpb.Request_Release{Release: set}}
+	case n < 70:
+		return &journalpb.Request{Kind: &journalpb.Request_Forfeit{Forfeit: set}}
+	}
+	g.lastID[cell]++
+	// Most jobs keep to one device, so that each fault leaves outsiders.
+	home := deviceNames(providerName(int(cell.Job())%providerCount), devicesEach)[int(cell.Job())%devicesEach]
+	b := &journalpb.Book{
+		Id: g.lastID[cell], Device: pick(g, home, home, home, home, home, ""), Domain: reprisev1.Domain_DOMAIN_QUANTUM,
+		Duration: int64(pick[model.Time](g, 20, 50, 150) * ms), At: int64(pick(g, 0, 0, 0, g.now+model.Time(g.IntN(600))*ms)), Supervised: g.IntN(2) == 0,
+	}
+	if !g.fixed {
+		b.Movable, b.Spread = b.At == 0 && g.IntN(3) > 0, g.IntN(2) == 0
+	}
+	if g.IntN(3) == 0 {
+		return &journalpb.Request{Kind: &journalpb.Request_Claim{Claim: b}}
+	}
+	return &journalpb.Request{Kind: &journalpb.Request_Book{Book: b}}
+}
+
+// playLane calls prepare before each epoch.
+func playLane(lane []epoch, prepare func(*driver)) (outcomes []*grid.Outcome) {
+	d := newDriver()
+	for _, e := range lane {
+		prepare(d)
+		d.apply(e.inputs...)
+		outcomes = append(outcomes, d.seal(e.after))
+	}
+	return outcomes
+}
+
+// view is a job as the grid shows it to one agent or, with agent 0, to everyone else.
+type view struct {
+	job   uint64
+	agent uint32
+}
+
+// views returns all that an epoch says to or about each job.
+func views(t *testing.T, outcome *grid.Outcome) map[view][]byte {
+	byJob := map[view][]byte{}
+	add := func(job uint64, m proto.Message) {
+		byJob[view{job, 0}] = append(byJob[view{job, 0}], model.Marshal(m)...)
+	}
+	for _, in := range outcome.Decisions {
+		key := view{uint64(in.Cell.Job()), 0}
+		byJob[key] = in.Append(byJob[key])
+	}
+	for _, job := range outcome.Jobs {
+		add(job.Id, job)
+	}
+	for _, s := range outcome.Schedules {
+		for _, w := range slices.Concat(s.Removed, s.Added) {
+			key := view{uint64(model.CellID(w.Cell).Job()), s.Agent}
+			byJob[key] = append(byJob[key], model.Marshal(w)...)
+		}
+	}
+	records, err := record.Decode(outcome.Records)
+	must(t, err)
+	for _, r := range records {
+		add(cmp.Or(r.GetReservation().GetJob(), r.GetJob().GetJob(), r.GetScope().GetJob()), r)
+		for _, a := range r.GetFault().GetAffected() {
+			add(a.Job, r)
+		}
+	}
+	delete(byJob, view{})
+	return byJob
+}
+
+// leaks compares two runs on every job until it enters a fault's scope.
+func leaks(t *testing.T, fault uint64, with, without []*grid.Outcome) (compared int, leaked []string) {
+	scope := map[uint64]bool{}
+	for i := range with {
+		for _, f := range with[i].Faults {
+			if f.Id != fault {
+				continue
+			}
+			for _, job := range slices.Concat(f.Joined, f.Heirs) {
+				scope[job] = true
+			}
+			for _, a := range f.Affected {
+				scope[a.Job] = true
+			}
+		}
+		a, b := views(t, with[i]), views(t, without[i])
+		for _, key := range slices.Concat(slices.Collect(maps.Keys(a)), slices.Collect(maps.Keys(b))) {
+			job := key.job
+			if len(scope) > 0 && !scope[job] {
+				compared++
+			}
+			if !scope[job] && !bytes.Equal(a[key], b[key]) {
+				leaked = append(leaked, fmt.Sprintf("job %d in epoch %d", job, i+1))
+			}
+		}
+	}
+	return compared, leaked
+}
+
+func faultsOf(outcomes []*grid.Outcome) map[uint64]*reprisev1.Fault {
+	faults := map[uint64]*reprisev1.Fault{}
+	for _, outcome := range outcomes {
+		for _, f := range outcome.Faults {
+			faults[f.Id] = f
+		}
+	}
+	return faults
+}
+
+func movesOf(t *testing.T, outcomes []*grid.Outcome) (moves int) {
+	for _, outcome := range outcomes {
+		records, err := record.Decode(outcome.Records)
+		must(t, err)
+		for _, r := range records {
+			if r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_MOVED {
+				moves++
+			}
+		}
+	}
+	return moves
+}
+
+// blank returns a lane in which the input with that ordinal does nothing.
+func blank(lane []epoch, ordinal uint64) []epoch {
+	lane = slices.Clone(lane)
+	for i := range lane {
+		if n := uint64(len(lane[i].inputs)); ordinal > n {
+			ordinal -= n
+			continue
+		}
+		lane[i].inputs = slices.Clone(lane[i].inputs)
+		lane[i].inputs[ordinal-1] = model.Input{Kind: model.KindControl}
+		break
+	}
+	return lane
+}
+
+func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
+	var faults, compared, joined, heirs, moves int
+	tried := slices.Clone(onceFailed)
+	for seed := range uint64(*seeds) {
+		tried = append(tried, *firstSeed+seed)
+	}
+	for _, seed := range tried {
+		lane := randomLane(seed)
+		with := playLane(lane, func(*driver) {})
+		moves += movesOf(t, with)
+		for id, f := range faultsOf(with) {
+			var without []*grid.Outcome
+			if f.Reason == reprisev1.Reason_REASON_DEVICE_CRASH {
+				without = playLane(blank(lane, id), func(*driver) {})
+			} else {
+				without = playLane(lane, func(d *driver) { d.Omit(id) })
+			}
+			n, leaked := leaks(t, id, with, without)
+			if len(leaked) > 0 {
+				t.Fatalf("seed %d: %v changed %v", seed, f, leaked)
+			}
+			faults, compared, joined, heirs = faults+1, compared+n, joined+len(f.Joined), heirs+len(f.Heirs)
+		}
+	}
+	t.Logf("%d faults, %d comparisons, %d joined, %d heirs, %d moves", faults, compared, joined, heirs, moves)
+	if min(faults, compared, joined, heirs, moves) < 5**seeds {
+		t.Error("the lanes are too tame to show anything")
+	}
+}
+
+// The plants are the two obvious designs: a fault itself hands the windows that
+// it revokes to the calendar, or to the spare time.
+func TestFaultAwareLedgersAreCaught(t *testing.T) {
+	for name, handOver := range map[string]func(*journalpb.ReservationSet) *journalpb.Request{
+		"calendar": func(set *journalpb.ReservationSet) *journalpb.Request {
+			return &journalpb.Request{Kind: &journalpb.Request_Release{Release: set}}
+		},
+		"spare time": func(set *journalpb.ReservationSet) *journalpb.Request {
+			return &journalpb.Request{Kind: &journalpb.Request_Forfeit{Forfeit: set}}
+		},
+	} {
+		var faults, caught int
+		for seed := range uint64(max(*seeds/10, 4)) {
+			lane := randomLane(seed)
+			with := playAware(t, lane, 0, handOver)
+			for id := range faultsOf(with) {
+				faults++
+				if _, leaked := leaks(t, id, with, playAware(t, lane, id, handOver)); len(leaked) > 0 {
+					caught++
+				}
+			}
+		}
+		t.Logf("%s: %d of %d faults reached an outsider", name, caught, faults)
+		if caught == 0 {
+			t.Errorf("%s: no leak was seen", name)
+		}
+	}
+}
+
+func playAware(t *testing.T, lane []epoch, omit uint64, handOver func(*journalpb.ReservationSet) *journalpb.Request) (outcomes []*grid.Outcome) {
+	d := newDriver()
+	d.Omit(omit)
+	for _, e := range lane {
+		d.apply(e.inputs...)
+		outcome := d.seal(e.after)
+		outcomes = append(outcomes, outcome)
+		for _, in := range outcome.Decisions {
+			for _, decision := range decisionsOf(t, in) {
+				if revoked := decision.GetFault().GetRevoked(); len(revoked) > 0 {
+					d.ApplyUnstamped(new(requests(in.Cell, handOver(&journalpb.ReservationSet{Ids: revoked}))))
+				}
+			}
+		}
+	}
+	return outcomes
+}
+
+func TestSavingAndAskingChangeNothing(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		lane := randomLane(seed)
+		var saves [][]byte
+		straight := playLane(lane, func(d *driver) { saves = append(saves, d.Save()) })
+		for i, outcome := range playLane(lane, func(d *driver) {
+			askEverything(d.Grid)
+			if d.reload(t); !bytes.Equal(d.Save(), saves[d.Epoch()]) {
+				t.Fatalf("seed %d: the state of epoch %d differs", seed, d.Epoch())
+			}
+		}) {
+			if !bytes.Equal(outcome.Records, straight[i].Records) || !maps.EqualFunc(views(t, outcome), views(t, straight[i]), bytes.Equal) {
+				t.Fatalf("seed %d: epoch %d differs", seed, i+1)
+			}
+		}
+	}
+}
+
+func askEverything(g *grid.Grid) {
+	g.Agents()
+	for _, viewer := range []string{"", "ada"} {
+		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Jobs{}})
+		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Devices{}})
+		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Reservations{}})
+		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Faults{}})
+		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Usage{}})
+	}
+}
+
+// An agent that follows the changes has the whole schedule, with no overlap and nothing on a device that is down.
+func TestSchedulesAddUp(t *testing.T) {
+	byPlace := func(a, b *journalpb.Window) int {
+		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Start, b.Start))
+	}
+	for seed := range uint64(*seeds) {
+		d, known := newDriver(), map[uint32][]*journalpb.Window{}
+		for _, e := range randomLane(seed) {
+			d.apply(e.inputs...)
+			for _, change := range d.seal(e.after).Schedules {
+				known[change.Agent] = append(slices.DeleteFunc(known[change.Agent], func(w *journalpb.Window) bool {
+					same := func(r *journalpb.Window) bool { return r.Cell == w.Cell && r.Id == w.Id }
+					moved := func(r *journalpb.Window) bool {
+						return same(r) && r.Device == w.Device && r.Start < w.Start && r.End-r.Start == w.End-w.Start
+					}
+					return slices.ContainsFunc(change.Removed, same) || slices.ContainsFunc(change.Added, moved)
+				}), change.Added...)
+			}
+			for _, agent := range d.Agents() {
+				whole := d.Schedule(agent.Node)
+				windows := slices.SortedFunc(slices.Values(known[whole.Agent]), byPlace)
+				windows = slices.DeleteFunc(windows, func(w *journalpb.Window) bool { return model.Time(w.End) <= d.now })
+				if !slices.EqualFunc(windows, whole.Added, func(a, b *journalpb.Window) bool { return proto.Equal(a, b) }) {
+					t.Fatalf("seed %d, epoch %d: the changes give\n%v, not\n%v", seed, d.Epoch(), windows, whole.Added)
+				}
+				for i, w := range windows {
+					if !slices.Contains(agent.Up, w.Device) || i > 0 && windows[i-1].Device == w.Device && windows[i-1].End > w.Start {
+						t.Fatalf("seed %d, epoch %d: %v cannot be honoured", seed, d.Epoch(), w)
+					}
+				}
+			}
+		}
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	lane := randomLane(2)[:40]
+	for _, e := range lane {
+		for _, in := range e.inputs {
+			f.Add(in.Kind == model.KindControl, in.Source, in.Body)
+		}
+	}
+	saved := savedAfter(lane)
+	f.Fuzz(func(t *testing.T, isControl bool, source uint64, body []byte) {
+		g, err := grid.Load(saved)
+		must(t, err)
+		d, in := &driver{Grid: g}, model.Input{Kind: model.KindCrossing, Source: source, Body: body}
+		if isControl {
+			in.Kind = model.KindControl
+		}
+		d.apply(in, in)
+		d.seal(0)
+		askEverything(d.Grid)
+		d.reload(t)
+	})
+}
+
+func savedAfter(lane []epoch) (saved []byte) {
+	playLane(lane, func(d *driver) { saved = d.Save() })
+	return saved
+}
+
+func FuzzLoad(f *testing.F) {
+	saved := savedAfter(randomLane(2)[:40])
+	f.Add(saved)
+	f.Add(saved[:len(saved)/2])
+	f.Fuzz(func(_ *testing.T, saved []byte) {
+		if g, err := grid.Load(saved); err == nil {
+			askEverything(g)
+			g.Save()
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package grid
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+type device struct {
+	name   string
+	domain reprisev1.Domain
+	size   uint32
+	agent  *agent
+	// retired says that its agent no longer offers it. It keeps its ledgers, in case it returns.
+	retired bool
+	// index is the device's place in the state being saved.
+	index int
+	// slot is its place in the expiry heap.
+	slot int
+
+	// calendar is the time that can be booked, and spare the time that can be claimed.
+	calendar, spare ledger.Ledger
+	maintenance     []*journalpb.Maintenance
+	// held is what both ledgers have handed out, by start. These never overlap.
+	held btree.Map[model.Time, *reservation]
+	// lookAt is the soonest that a window can be due to move, and left the latest gap that was left idle.
+	lookAt model.Time
+	left   ledger.Span
+
+	// The rest is overlay.
+	// down lists the faults that keep the device down.
+	down []uint64
+	// withheld are the reservations that wait for its return, by start.
+	withheld btree.Map[model.Time, *reservation]
+	// voided labels forfeited time with the fault behind it.
+	voided ledger.Ledger
+	// exposedTo is the last fault that found the device among its exposed ones, which saves looking again.
+	exposedTo *fault
+}
+
+func newDevice(name string) *device {
+	d := &device{name: name}
+	d.calendar.Add(ledger.Span{End: math.MaxInt64}, 0)
+	return d
+}
+
+func (g *Grid) addDevice(d *device) {
+	g.devices.Set(d.name, d)
+	g.deviceByName[d.name] = d
+	heap.Push(&g.expiries, d)
+}
+
+// device returns a device that is on offer, or nil.
+func (g *Grid) device(name string) *device {
+	if d := g.deviceByName[name]; d != nil && !d.retired {
+		return d
+	}
+	return nil
+}
+
+// devicesOf returns a device by its name, or all those of a provider.
+func (g *Grid) devicesOf(target string) []*device {
+	if d := g.device(target); d != nil {
+		return []*device{d}
+	}
+	var devices []*device
+	g.devices.Ascend(target+"/", func(name string, d *device) bool {
+		provider, _, _ := strings.Cut(name, "/")
+		if provider == target && !d.retired {
+			devices = append(devices, d)
+		}
+		return provider == target
+	})
+	return devices
+}
+
+func (d *device) ledger(borrowed bool) *ledger.Ledger {
+	if borrowed {
+		return &d.spare
+	}
+	return &d.calendar
+}
+
+// earliest finds the first window of a ledger that keeps clear of maintenance.
+func (d *device) earliest(borrowed bool, from, least, most model.Time) (ledger.Span, bool) {
+	for {
+		window, found := d.ledger(borrowed).Earliest(from, least, most)
+		clash := slices.IndexFunc(d.maintenance, func(m *journalpb.Maintenance) bool { return window.Overlaps(spanOf(m)) })
+		if !found || clash < 0 {
+			return window, found
+		}
+		from = model.Time(d.maintenance[clash].End)
+	}
+}
+
+func spanOf(m *journalpb.Maintenance) ledger.Span {
+	return ledger.Span{Start: model.Time(m.Start), End: model.Time(m.End)}
+}
+
+// setMaintenance closes a span to new reservations. Windows that were granted
+// stay. An empty span removes the entry
+// with that request id.
+func (g *Grid) setMaintenance(m *journalpb.Maintenance) reprisev1.Reason {
+	devices := g.devicesOf(m.Device)
+	if len(devices) == 0 {
+		return reprisev1.Reason_REASON_NO_SUCH_DEVICE
+	}
+	if m.Start < 0 || m.End < 0 || len(m.RequestId) > maxName {
+		return reprisev1.Reason_REASON_MALFORMED
+	}
+	for _, d := range devices {
+		d.maintenance = slices.DeleteFunc(d.maintenance, func(old *journalpb.Maintenance) bool {
+			return old.RequestId == m.RequestId || model.Time(old.End) <= g.now()
+		})
+		if d.lookAt = 0; spanOf(m).Length() > 0 {
+			d.maintenance = append(d.maintenance, m)
+		}
+	}
+	return accepted
+}
+
+// devicesDown raises the fault of devices that failed together. With no agent
+// as its author, a journal node says that their agent has gone silent.
+func (g *Grid) devicesDown(id uint64, author *agent, down *journalpb.DevicesDown) reprisev1.Reason {
+	devices, reason := g.ownDevices(author, down.Devices)
+	if len(devices) == 0 || id == g.omitted {
+		return reason
+	}
+	cause := down.Reason
+	if author == nil {
+		cause = reprisev1.Reason_REASON_AGENT_SILENT
+	} else if cause == accepted {
+		cause = reprisev1.Reason_REASON_DEVICE_CRASH
+	}
+	f := g.newFault(id, cause, down.Detail)
+	var lost []*reservation
+	for _, d := range devices {
+		f.info.Devices = append(f.info.Devices, d.name)
+		lost = append(lost, d.held.Values()...)
+		d.down = append(d.down, id)
+		g.touchAgent(d.agent)
+		g.recordDevice(d, id)
+	}
+	g.revoke(f, lost)
+	return reason
+}
+
+// ownDevices returns the named devices that an author may speak for, in order
+// of name, and why any were left out.
+func (g *Grid) ownDevices(author *agent, names []string) (devices []*device, reason reprisev1.Reason) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		switch d := g.device(name); {
+		case d == nil:
+			reason = reprisev1.Reason_REASON_NO_SUCH_DEVICE
+		case author != nil && d.agent != author:
+			reason = reprisev1.Reason_REASON_DOMAIN_BREACH
+		default:
+			devices = append(devices, d)
+		}
+	}
+	return devices, reason
+}
+
+// bringUp ends a device's faults, and answers the requests that waited for it.
+func (g *Grid) bringUp(d *device) {
+	if len(d.down) == 0 {
+		return
+	}
+	first := d.down[0]
+	for _, id := range d.down {
+		g.keepFault(id, g.now())
+	}
+	d.down = nil
+	g.touchAgent(d.agent)
+	g.recordDevice(d, first)
+	for _, r := range d.withheld.Values() {
+		r.void()
+		if r.Start >= g.now()+r.lead() {
+			g.grant(r)
+			continue
+		}
+		g.recordReservation(reprisev1.ReservationEvent_KIND_REFUSED, r, reprisev1.Reason_REASON_WINDOW_MISSED)
+		g.tellRefused(r.part, r.id, reprisev1.Reason_REASON_WINDOW_MISSED)
+	}
+}
+
+func (g *Grid) recordDevice(d *device, fault uint64) {
+	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Device{Device: &reprisev1.DeviceEvent{
+		Device: d.name, Down: len(d.down) > 0, Fault: fault,
+	}}})
+}

@@ -1,0 +1,214 @@
+package grid
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// hit is what a fault does to one job.
+type hit struct {
+	job *job
+	// id is the job's, for sorting.
+	id     model.JobID
+	action reprisev1.Action
+	// lost are the job's holdings that the fault voids, device by device.
+	lost []*reservation
+	few  [8]*reservation // room for lost
+	// through is the job whose policy reached this one, which holds nothing that failed.
+	through model.JobID
+	// own says that the fault arose in this job.
+	own bool
+}
+
+// shorten cuts text to a limit without splitting a character.
+func shorten(text string, limit int) string {
+	if len(text) <= limit {
+		return text
+	}
+	return strings.Clone(strings.ToValidUTF8(text[:limit], ""))
+}
+
+// revoke voids windows, and applies the policy of each job that holds one.
+// Holdings that an earlier fault voided count too, so that no fault's scope
+// depends on another's.
+func (g *Grid) revoke(f *fault, lost []*reservation) {
+	f.info.Revoked = uint32(len(lost))
+	// Finding a holder waits for memory twice. In a loop of their own, those waits overlap.
+	holders := make([]*job, len(lost))
+	for i, r := range lost {
+		holders[i] = r.part.job
+	}
+	var hits []*hit
+	for i, r := range lost {
+		j := holders[i]
+		h := j.hit
+		if h == nil {
+			h = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE}
+			h.lost = h.few[:0]
+			if j.policy == reprisev1.OnFault_ON_FAULT_RETRY {
+				h.action = reprisev1.Action_ACTION_NOTIFY
+			}
+			j.hit = h
+			hits = append(hits, h)
+		}
+		h.lost = append(h.lost, r)
+	}
+	slices.SortFunc(hits, func(a, b *hit) int { return cmp.Compare(a.id, b.id) })
+	g.strike(f, g.reachGroups(hits))
+}
+
+// escalate raises the fault of a process that passed its last supervisor.
+func (g *Grid) escalate(id uint64, p *part, e *journalpb.Escalate) {
+	if _, raised := g.faults.Get(id); raised || id == g.omitted {
+		return
+	}
+	f := g.newFault(id, cmp.Or(e.Reason, reprisev1.Reason_REASON_PROGRAM_ERROR), e.Error)
+	g.strike(f, g.reachGroups([]*hit{{job: p.job, action: reprisev1.Action_ACTION_TERMINATE, own: true}}))
+	// Part 0 decides the final state, so a job that fails before its cancellation reaches it must say why.
+	if info := p.job.info; p.cell.Part() == 0 && info.Error == "" {
+		info.Reason, info.Error = f.info.Reason, f.info.Detail
+	}
+}
+
+// shed terminates a job for which a worker has no room. The job's group is spared: whether this
+// fault arises depends on earlier ones, and so it must reach no job that they did not.
+func (g *Grid) shed(id uint64, worker model.NodeID, s *journalpb.Shed) reprisev1.Reason {
+	if j := g.job(model.JobID(s.Job)); j != nil && j.live() && !j.stopped && id != g.omitted {
+		f := g.newFault(id, reprisev1.Reason_REASON_LIMIT, fmt.Sprintf(
+			"%s ran out of memory: its jobs may hold %d KiB together, and this one was among the largest with %d KiB; "+
+				"hold less, or ask for more workers or a higher node_memory_mib", worker, s.Share>>10, s.Bytes>>10))
+		g.strike(f, []*hit{{job: j, action: reprisev1.Action_ACTION_TERMINATE}})
+	}
+	return accepted
+}
+
+// divergence logs that a copy was outvoted. No process is acted on, since the
+// copies that agreed go on; the job is listed so that its owner can see it.
+func (g *Grid) divergence(id uint64, d *journalpb.Divergence) {
+	if id == g.omitted {
+		return
+	}
+	what := fmt.Sprintf("%s was outvoted on lane %d shard %d", model.NodeID(d.Worker), d.Lane, d.Shard)
+	if d.Unbalanced {
+		what = "a copy sent wrong crossings before it could be compared"
+	}
+	f := g.newFault(id, reprisev1.Reason_REASON_DIVERGENCE, fmt.Sprintf("%s, epochs %d to %d", what, d.FromEpoch, d.ThroughEpoch))
+	if j := g.job(model.CellID(d.Cell).Job()); j != nil {
+		f.info.Affected = []*reprisev1.Affected{{Job: j.info.Id}}
+		g.enterScope(f, j)
+	}
+	g.record(f.record())
+}
+
+// strike logs a fault's scope, and then acts on every job in it.
+func (g *Grid) strike(f *fault, hits []*hit) {
+	affected := make([]reprisev1.Affected, len(hits))
+	f.info.Affected, f.scope = make([]*reprisev1.Affected, len(hits)), make(map[uint64]bool, len(hits))
+	for i, h := range hits {
+		affected[i] = reprisev1.Affected{Job: uint64(h.job.id), Action: h.action, Revoked: uint32(len(h.lost)), ThroughJob: uint64(h.through)}
+		f.info.Affected[i], h.job.hit = &affected[i], nil
+	}
+	// The fault's record comes first in the block, though only the loop completes it. With one
+	// pass over the jobs, each is fetched from memory once.
+	g.record(nil)
+	place := len(g.out.otherRecords) - 1
+	for _, h := range hits {
+		g.enterScope(f, h.job)
+		g.notify(f, h)
+		if h.action == reprisev1.Action_ACTION_TERMINATE {
+			g.terminate(f, h)
+		}
+	}
+	g.out.otherRecords[place].record = f.record()
+}
+
+// reachGroups extends hits by the groups of the jobs whose policy is abort_owner.
+func (g *Grid) reachGroups(hits []*hit) []*hit {
+	for _, h := range hits {
+		h.job.hit = h
+	}
+	reached := map[groupKey]bool{}
+	for _, origin := range hits {
+		if origin.job.policy != reprisev1.OnFault_ON_FAULT_ABORT_OWNER {
+			continue
+		}
+		key := origin.job.groupKey()
+		if reached[key] || g.groups[key] == nil {
+			continue
+		}
+		reached[key] = true
+		for _, member := range g.groups[key].Values() {
+			if h := member.hit; h != nil {
+				h.action = reprisev1.Action_ACTION_TERMINATE
+			} else {
+				hits = append(hits, &hit{job: member, action: reprisev1.Action_ACTION_TERMINATE, through: origin.job.id})
+			}
+		}
+	}
+	return hits
+}
+
+// notify revokes a job's windows and tells its parts. If every holder is
+// supervised and the job goes on, the parts that hold none hear nothing.
+func (g *Grid) notify(f *fault, h *hit) {
+	wholeJob := h.action == reprisev1.Action_ACTION_TERMINATE
+	notice := &g.out.notice
+	revoked, devices := g.out.revoked[:len(h.job.parts)], notice.Devices[:0]
+	var holds [model.MaxParts]bool
+	for _, r := range h.lost {
+		part := r.part.cell.Part()
+		holds[part], wholeJob = true, wholeJob || !r.supervised
+		if len(devices) == 0 || devices[len(devices)-1] != r.device.name {
+			devices = append(devices, r.device.name)
+		}
+		if r.status != voided {
+			// This also replaces a fault that withheld the window, which without this one might have been granted.
+			r.fault = f.info.Id
+			revoked[part] = append(revoked[part], r.id)
+		}
+		g.unshare(r, true)
+		g.takeBack(r)
+		f.keepUntil = max(f.keepUntil, r.End)
+		event := r.event(reprisev1.ReservationEvent_KIND_REVOKED, f.info.Reason)
+		event.Fault = f.info.Id
+		g.recordReservationEvent(r.part, event)
+	}
+	for i, p := range h.job.parts {
+		if wholeJob || holds[i] {
+			*notice = journalpb.FaultNotice{
+				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
+				Devices: devices[:min(len(devices), maxAgentDevices)], Revoked: revoked[i], WholeJob: wholeJob,
+			}
+			g.send(p, g.encode(faultField, notice), h.action == reprisev1.Action_ACTION_TERMINATE)
+		}
+		revoked[i] = revoked[i][:0]
+	}
+}
+
+// terminate marks a job whose parts have been told to end. Its windows stay in
+// the ledgers until the parts forfeit them.
+func (g *Grid) terminate(f *fault, h *hit) {
+	j := h.job
+	j.terminatedBy = append(j.terminatedBy, f.info.Id)
+	if j.stopped {
+		return
+	}
+	j.stopped, j.failed, j.info.Reason = true, h.own, f.info.Reason
+	switch {
+	case h.own:
+		j.info.Error = f.info.Detail
+	case len(h.lost) > 0:
+		j.info.Error = fmt.Sprintf("fault %d revoked its time on %s", f.info.Id, h.lost[0].device.name)
+	case h.through == 0:
+		j.info.Error = f.info.Detail
+	default:
+		j.info.Error = fmt.Sprintf("fault %d terminated job %d of the same group", f.info.Id, h.through)
+	}
+	g.setState(j, reprisev1.JobState_JOB_STATE_TERMINATING, f.info.Id)
+}

@@ -1,0 +1,242 @@
+package grid
+
+import (
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// Grid is the control lane's state machine. It is not safe for concurrent use.
+type Grid struct {
+	seal      model.Seal
+	lastInput uint64
+	lastJob   model.JobID
+
+	jobs          btree.Map[model.JobID, *job]
+	ended         []*job
+	endedBytes    int64
+	requests      map[requestKey]model.JobID
+	spentRequests []spentRequest
+	services      map[string]*job
+	groups        map[groupKey]*btree.Map[model.JobID, *job]
+	programs      btree.Map[string, *journalpb.GridProgram]
+	programBytes  int
+	admissions    []*journalpb.Submit
+
+	agents   btree.Map[model.NodeID, *agent]
+	devices  btree.Map[string, *device]
+	expiries expiryHeap
+	projects btree.Map[string, *journalpb.GridProject]
+
+	tokens btree.Map[string, *journalpb.Token]
+
+	faults  btree.Map[uint64, *fault] // overlay
+	omitted uint64
+
+	// These maps only shorten lookups. Whatever is listed or saved comes from the trees.
+	parts        map[model.CellID]*part
+	deviceByName map[string]*device
+
+	inputs []input
+	out    output
+	// backlogged are the parts with deferred decisions.
+	backlogged []*part
+}
+
+// input is a decoded input that waits for its seal. It is malformed if it holds no message.
+type input struct {
+	kind        model.Kind
+	source, seq uint64
+	control     *journalpb.Control
+	requests    *journalpb.Requests
+	unstamped   bool
+	// ordinal is the input's place in the lane, and the id of the fault that it may raise.
+	ordinal uint64
+}
+
+// New returns the grid of epoch 0.
+func New() *Grid {
+	return &Grid{
+		requests:     map[requestKey]model.JobID{},
+		services:     map[string]*job{},
+		parts:        map[model.CellID]*part{},
+		deviceByName: map[string]*device{},
+		groups:       map[groupKey]*btree.Map[model.JobID, *job]{},
+	}
+}
+
+// Epoch returns the epoch of the latest seal.
+func (g *Grid) Epoch() model.Epoch { return g.seal.Epoch }
+
+func (g *Grid) now() model.Time { return g.seal.Time }
+
+// Apply buffers a control input or a crossing until the next seal. It ignores
+// other kinds, and keeps no reference to the input.
+func (g *Grid) Apply(in *model.Input) {
+	if in.Kind == model.KindControl || in.Kind == model.KindCrossing {
+		g.inputs = append(g.inputs, decode(in))
+	}
+}
+
+// Omit makes the grid go on as if a fault had never happened. Its input keeps
+// its place and its other effects. This serves what-if replays, and is not saved.
+func (g *Grid) Omit(fault uint64) { g.omitted = fault }
+
+// ApplyUnstamped is Apply for a crossing that only a what-if replay has. It
+// takes no place in the numbering, so later faults keep their ids.
+func (g *Grid) ApplyUnstamped(in *model.Input) {
+	decoded := decode(in)
+	decoded.unstamped = true
+	g.inputs = append(g.inputs, decoded)
+}
+
+func decode(in *model.Input) input {
+	decoded := input{kind: in.Kind, source: in.Source, seq: in.Seq}
+	options := proto.UnmarshalOptions{DiscardUnknown: true}
+	if in.Kind == model.KindControl {
+		if control := new(journalpb.Control); options.Unmarshal(in.Body, control) == nil {
+			decoded.control = control
+		}
+	} else if requests := new(journalpb.Requests); options.Unmarshal(in.Body, requests) == nil {
+		decoded.requests = requests
+	}
+	return decoded
+}
+
+// Seal is Decide and Report in one.
+func (g *Grid) Seal(seal model.Seal) *Outcome {
+	g.Decide(seal)
+	return g.Report()
+}
+
+// Decide ends an epoch: the buffered inputs take effect in order, at the seal's time. It returns
+// Outcome.Decisions, which every lane waits for, and leaves all else to Report. That must be called next.
+func (g *Grid) Decide(seal model.Seal) []model.Input {
+	before := g.now()
+	seal.Time = max(seal.Time, before)
+	g.seal = seal
+
+	g.expireReservations()
+	g.forgetJobs()
+	if before/sweepInterval != g.now()/sweepInterval {
+		g.forgetFaults()
+		g.forgetPrograms()
+	}
+	g.resumeDeferred()
+	g.admitWaiting()
+	for i := range g.inputs {
+		g.execute(&g.inputs[i])
+	}
+	clear(g.inputs)
+	g.inputs = g.inputs[:0]
+	g.closeGaps()
+	g.announceDrained()
+	if seal.Checkpoint {
+		g.recallPrograms()
+	}
+	return g.collectDecisions()
+}
+
+func (g *Grid) execute(in *input) {
+	if in.unstamped {
+		in.ordinal = 1<<63 | in.source
+	} else {
+		g.lastInput++
+		in.ordinal = g.lastInput
+	}
+	switch {
+	case in.control != nil:
+		g.executeControl(in)
+	case in.requests != nil:
+		g.executeRequests(in)
+	default:
+		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
+	}
+}
+
+func (g *Grid) executeControl(in *input) {
+	if in.control.Kind == nil {
+		return
+	}
+	reason := reprisev1.Reason_REASON_DOMAIN_BREACH
+	switch model.SourceNode(in.source).Role() {
+	case model.Agent:
+		reason = g.fromAgent(in)
+	case model.Journal:
+		reason = g.fromJournal(in)
+	case model.Worker:
+		if shed := in.control.GetShed(); shed != nil {
+			reason = g.shed(in.ordinal, model.SourceNode(in.source), shed)
+		}
+	}
+	if reason != accepted {
+		g.reject(in, reason)
+	}
+}
+
+// accepted is the reason that steps return when they refuse nothing.
+const accepted = reprisev1.Reason_REASON_UNSPECIFIED
+
+// fromJournal executes what a journal node says, for itself or for a client that it has checked.
+func (g *Grid) fromJournal(in *input) reprisev1.Reason {
+	switch kind := in.control.Kind.(type) {
+	case *journalpb.Control_Submit:
+		g.admissions = append(g.admissions, kind.Submit)
+		g.admitWaiting()
+	case *journalpb.Control_Cancel:
+		return g.cancel(model.JobID(kind.Cancel))
+	case *journalpb.Control_Finish:
+		return g.finish(model.JobID(kind.Finish))
+	case *journalpb.Control_Share:
+		return g.share(kind.Share)
+	case *journalpb.Control_DevicesDown:
+		return g.devicesDown(in.ordinal, nil, kind.DevicesDown)
+	case *journalpb.Control_Divergence:
+		g.divergence(in.ordinal, kind.Divergence)
+	case *journalpb.Control_GrantToken:
+		return g.grantToken(kind.GrantToken)
+	case *journalpb.Control_RevokeToken:
+		g.revokeToken(kind.RevokeToken)
+	case *journalpb.Control_Quota:
+		return g.setQuota(kind.Quota)
+	case *journalpb.Control_Maintenance:
+		return g.setMaintenance(kind.Maintenance)
+	default:
+		return reprisev1.Reason_REASON_DOMAIN_BREACH
+	}
+	return accepted
+}
+
+func (g *Grid) executeRequests(in *input) {
+	p := g.parts[model.CellID(in.source)]
+	for _, request := range in.requests.Requests {
+		if p == nil || p.ended {
+			g.reject(in, reprisev1.Reason_REASON_JOB_ENDED)
+			return
+		}
+		switch kind := request.Kind.(type) {
+		case *journalpb.Request_Book:
+			g.reserve(in, p, kind.Book, false)
+		case *journalpb.Request_Claim:
+			p.borrow()
+			g.reserve(in, p, kind.Claim, true)
+		case *journalpb.Request_Borrow:
+			p.borrow()
+		case *journalpb.Request_Release:
+			g.giveUp(p, kind.Release, g.release)
+		case *journalpb.Request_Forfeit:
+			g.giveUp(p, kind.Forfeit, g.forfeit)
+		case *journalpb.Request_Escalate:
+			g.escalate(in.ordinal, p, kind.Escalate)
+		case *journalpb.Request_Idle:
+			g.idle(p, kind.Idle)
+		case *journalpb.Request_Ended:
+			g.endPart(p, kind.Ended)
+		default:
+			g.reject(in, reprisev1.Reason_REASON_MALFORMED)
+		}
+	}
+}

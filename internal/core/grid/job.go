@@ -1,0 +1,324 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+type job struct {
+	id model.JobID
+	// info is what clients see. Its state, reason, error and faults are overlay.
+	info *reprisev1.Job
+	// encodedInfo is kept from the last Save until the job changes.
+	encodedInfo []byte
+	changed     bool
+
+	// parts is nil once all of them have ended.
+	parts []*part
+	// policy and project repeat the spec, which is two cache misses away.
+	policy  reprisev1.OnFault
+	project string
+	// hit is set while a fault is finding its scope.
+	hit     *hit
+	links   []model.JobID
+	callers btree.Map[model.JobID, *job]
+	// serving says that new links to its service name lead to this job.
+	serving bool
+	// verdict is the state in which part 0 ended.
+	verdict reprisev1.JobState
+	// prepaid is forfeited time, for which the job's project has already been charged.
+	prepaid model.Time
+	// refusal is why the job's latest booking failed, if it did.
+	refusal reprisev1.Reason
+	// weight is what an ended job counts toward maxEndedBytes.
+	weight int64
+
+	// The rest is overlay.
+	finishing, drained bool
+	// stopped says that every part has been told to end.
+	stopped bool
+	// failed says that the job's own fault was the first to terminate it.
+	failed       bool
+	terminatedBy []uint64
+}
+
+// part is the grid's view of one cell.
+type part struct {
+	job   *job
+	cell  model.CellID
+	ended bool
+	idle  *journalpb.Idle
+	// borrows says that its movable windows may move into spare time.
+	borrows bool
+	// held is what the ledgers hold for the part, by id, whatever faults did to it.
+	held btree.Map[uint64, *reservation]
+	// withheld is overlay: the reservations that wait for their device, even past their end.
+	withheld btree.Map[uint64, *reservation]
+
+	// decisions are this epoch's, as they are hashed. If start is set, it is sent in place of their first bareBytes.
+	decisions   []byte
+	start       []byte
+	bareBytes   int
+	answerBytes int
+	deferred    [][]byte
+}
+
+type groupKey struct{ owner, group string }
+
+// spentRequest is the request id of an ended job, which a retry may still name.
+type spentRequest struct {
+	key     requestKey
+	job     model.JobID
+	expires model.Time
+}
+
+func partCount(spec *reprisev1.JobSpec) int { return int(max(spec.GetParts(), 1)) }
+
+func (j *job) live() bool { return j.parts != nil }
+
+func (j *job) groupKey() groupKey { return groupKey{j.info.Owner, j.info.Spec.Group} }
+
+func (g *Grid) makeParts(j *job) {
+	j.policy, j.project = j.info.Spec.OnFault, cmp.Or(j.info.Spec.Project, j.info.Owner)
+	j.parts = make([]*part, partCount(j.info.Spec))
+	for i := range j.parts {
+		p := &part{job: j, cell: model.CellOf(j.id, i, int(j.info.Lanes))}
+		j.parts[i], g.parts[p.cell] = p, p
+	}
+}
+
+func (g *Grid) job(id model.JobID) *job {
+	j, _ := g.jobs.Get(id)
+	return j
+}
+
+// enrol enters a live job in the indexes of services, callers and groups.
+func (g *Grid) enrol(j *job, serving bool) {
+	if j.serving = serving; serving {
+		if replaced := g.services[j.info.Spec.Serves]; replaced != nil {
+			replaced.serving = false
+		}
+		g.services[j.info.Spec.Serves] = j
+	}
+	for _, id := range j.links {
+		if service := g.job(id); service != nil && service.live() {
+			service.callers.Set(j.id, j)
+		}
+	}
+	// A fault never escalates into a service, so a service is in no group.
+	if j.info.Spec.Serves == "" {
+		if g.groups[j.groupKey()] == nil {
+			g.groups[j.groupKey()] = new(btree.Map[model.JobID, *job])
+		}
+		g.groups[j.groupKey()].Set(j.id, j)
+	}
+}
+
+// withdraw undoes enrol, and tells a service's callers that it is gone.
+func (g *Grid) withdraw(j *job) {
+	if j.serving {
+		j.serving = false
+		delete(g.services, j.info.Spec.Serves)
+	}
+	for _, caller := range j.callers.Values() {
+		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_LinkDown{LinkDown: uint64(j.id)}}, caller.parts...)
+	}
+	j.callers.Clear()
+	for _, id := range j.links {
+		if service := g.job(id); service != nil {
+			service.callers.Delete(j.id)
+		}
+	}
+	if group := g.groups[j.groupKey()]; group != nil {
+		if group.Delete(j.id); group.Len() == 0 {
+			delete(g.groups, j.groupKey())
+		}
+	}
+}
+
+// snapshot returns the job as it is now. It shares the spec, the result and the times, which are replaced and never changed.
+func (j *job) snapshot() *reprisev1.Job {
+	i := j.info
+	return &reprisev1.Job{
+		Id: i.Id, Owner: i.Owner, Spec: i.Spec, State: i.State, Result: i.Result, Reason: i.Reason, Error: i.Error,
+		ProgramHash: i.ProgramHash, StartEpoch: i.StartEpoch, EndEpoch: i.EndEpoch, SubmittedAt: i.SubmittedAt, EndedAt: i.EndedAt,
+		Lanes: i.Lanes, RequestId: i.RequestId, Faults: slices.Clip(i.Faults),
+	}
+}
+
+func (g *Grid) touchJob(j *job) {
+	if !j.changed {
+		j.changed = true
+		g.out.jobs = append(g.out.jobs, j)
+	}
+}
+
+func (g *Grid) setState(j *job, state reprisev1.JobState, fault uint64) {
+	j.info.State = state
+	g.touchJob(j)
+	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Job{Job: &reprisev1.JobEvent{
+		Job: uint64(j.id), State: state, Reason: j.info.Reason, Result: j.info.Result, Fault: fault,
+	}}})
+}
+
+func (g *Grid) cancel(id model.JobID) reprisev1.Reason {
+	j := g.job(id)
+	if j == nil || !j.live() {
+		return reprisev1.Reason_REASON_JOB_ENDED
+	}
+	if !j.stopped {
+		j.info.Reason = reprisev1.Reason_REASON_CANCELLED
+		g.setState(j, reprisev1.JobState_JOB_STATE_CANCELLING, 0)
+		g.stop(j, reprisev1.JobState_JOB_STATE_CANCELLED)
+	}
+	return accepted
+}
+
+func (g *Grid) stop(j *job, state reprisev1.JobState) {
+	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: state}}, j.parts...)
+	j.stopped = true
+}
+
+func (g *Grid) finish(id model.JobID) reprisev1.Reason {
+	j := g.job(id)
+	if j == nil || !j.live() {
+		return reprisev1.Reason_REASON_JOB_ENDED
+	}
+	if !j.stopped && !j.finishing {
+		j.finishing = true
+		g.setState(j, reprisev1.JobState_JOB_STATE_FINISHING, 0)
+		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Finish{Finish: true}}, j.parts...)
+	}
+	return accepted
+}
+
+func (g *Grid) idle(p *part, idle *journalpb.Idle) {
+	if j := p.job; j.finishing && !j.drained && len(j.parts) > 1 {
+		p.idle = idle
+		if !slices.Contains(g.out.draining, j) {
+			g.out.draining = append(g.out.draining, j)
+		}
+	}
+}
+
+func (g *Grid) announceDrained() {
+	for _, j := range g.out.draining {
+		if j.live() && !j.stopped && j.quiet() {
+			j.drained = true
+			g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Drained{Drained: true}}, j.parts...)
+		}
+	}
+}
+
+// quiet reports whether every part is idle with no message on its way. The
+// reports are of different moments, yet they suffice: the first message to wake
+// a part after its report would be counted by its sender and not by that part.
+func (j *job) quiet() bool {
+	if slices.ContainsFunc(j.parts, func(p *part) bool { return p.idle == nil }) {
+		return false
+	}
+	count := func(counts []uint64, part int) uint64 {
+		if part < len(counts) {
+			return counts[part]
+		}
+		return 0
+	}
+	for from, sender := range j.parts {
+		for to, receiver := range j.parts {
+			if from != to && count(sender.idle.Sent, to) != count(receiver.idle.Received, from) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
+	j, state := p.job, ended.State
+	if state < reprisev1.JobState_JOB_STATE_SUCCEEDED || state > reprisev1.JobState_JOB_STATE_TERMINATED {
+		state = reprisev1.JobState_JOB_STATE_FAILED
+	}
+	giveUp := g.release
+	if state == reprisev1.JobState_JOB_STATE_FAILED || state == reprisev1.JobState_JOB_STATE_TERMINATED {
+		giveUp = g.forfeit
+	}
+	g.giveUp(p, &journalpb.ReservationSet{All: true}, giveUp)
+	p.ended, p.deferred = true, nil
+	if p.cell.Part() == 0 {
+		j.verdict, j.info.Result = state, ended.Result
+		g.touchJob(j)
+	}
+	switch {
+	case !slices.ContainsFunc(j.parts, func(p *part) bool { return !p.ended }):
+		g.withdraw(j)
+		g.conclude(j, j.finalState())
+	case p.cell.Part() == 0 && !j.stopped:
+		if !j.finishing {
+			g.setState(j, reprisev1.JobState_JOB_STATE_FINISHING, 0)
+		}
+		g.stop(j, state)
+	}
+}
+
+// finalState trusts part 0, which may have returned before an order to stop reached it.
+func (j *job) finalState() reprisev1.JobState {
+	if j.failed && j.verdict != reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		return reprisev1.JobState_JOB_STATE_FAILED
+	}
+	return j.verdict
+}
+
+// conclude gives a job its final state, and queues it to be forgotten.
+func (g *Grid) conclude(j *job, state reprisev1.JobState) {
+	if state == reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		j.info.Reason, j.info.Error = accepted, ""
+	}
+	for _, p := range j.parts {
+		delete(g.parts, p.cell)
+	}
+	j.parts, j.links = nil, nil
+	j.info.EndEpoch, j.info.EndedAt = uint64(g.Epoch()), timestamp(g.now())
+	g.setState(j, state, j.firstTerminator())
+	// The weight leaves out what faults wrote, or they would change when others are forgotten.
+	const overhead = 256
+	j.weight = int64(overhead + proto.Size(j.info.Spec) + proto.Size(j.info.Result))
+	g.ended = append(g.ended, j)
+	g.endedBytes += j.weight
+	if j.info.RequestId != "" {
+		g.spentRequests = append(g.spentRequests, spentRequest{keyOf(j.info.Owner, j.info.RequestId), j.id, g.now() + retention})
+	}
+}
+
+func (j *job) firstTerminator() uint64 {
+	if len(j.terminatedBy) == 0 {
+		return 0
+	}
+	return j.terminatedBy[0]
+}
+
+func (g *Grid) forgetJobs() {
+	for len(g.ended) > 0 {
+		j := g.ended[0]
+		age := g.now() - model.Time(j.info.EndedAt.AsTime().UnixNano())
+		if age < minRetention || age < retention && g.endedBytes <= maxEndedBytes {
+			break
+		}
+		g.jobs.Delete(j.id)
+		g.endedBytes -= j.weight
+		g.ended[0] = nil
+		g.ended = g.ended[1:]
+	}
+	for len(g.spentRequests) > 0 && g.spentRequests[0].expires <= g.now() {
+		if spent := g.spentRequests[0]; g.requests[spent.key] == spent.job {
+			delete(g.requests, spent.key)
+		}
+		g.spentRequests = g.spentRequests[1:]
+	}
+}

@@ -1,0 +1,48 @@
+package grid
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// These values are part of the semantics: changing one changes decisions.
+const (
+	// Lead is the least time between a decision and the window that it grants.
+	// It lets the agent hear of the window, and covers the skew of its clock.
+	Lead = model.Time(50 * time.Millisecond)
+	// Handover is the lead of a movable window, and how soon time that is given up is free. It is short
+	// because the device is idle meanwhile, whereas an agent that hears late loses only the window's start.
+	Handover = model.Time(10 * time.Millisecond)
+	// MaxWindow is the longest reservation.
+	MaxWindow = model.Time(7 * 24 * time.Hour)
+	// Horizon is how far ahead a window may start.
+	Horizon = model.Time(366 * 24 * time.Hour)
+	// MaxHeld is the most reservations that one part of a job may hold.
+	MaxHeld = 1 << 16
+	// MaxSubmit is the most bytes in a job's program and spec together.
+	MaxSubmit = 8 << 20
+
+	maxLiveJobs     = 1 << 20
+	maxName         = 256
+	maxNames        = 1024
+	maxAgentDevices = 16_384
+	maxDetail       = 16 << 10
+	maxJobFaults    = 256
+
+	// An epoch's decisions for a lane are one entry of that lane, so they are
+	// bounded. startBudget is for programs and specs, of which each part gets a
+	// copy, and answerBudget for all else. cellBudget is one cell's share of that.
+	startBudget  = 24 << 20
+	answerBudget = 16 << 20
+	cellBudget   = 2 << 20
+
+	// retention is how long ended jobs, their request ids, faults and programs are kept.
+	retention = model.Time(10 * time.Minute)
+	// Past maxEndedBytes, ended jobs are kept only for minRetention. The catalog has the rest,
+	// and each one here is in two grids on every control replica, and in every checkpoint.
+	minRetention    = model.Time(10 * time.Second)
+	maxEndedBytes   = 4 << 20
+	maxProgramBytes = 32 << 20
+	sweepInterval   = model.Time(time.Minute)
+)

@@ -1,0 +1,194 @@
+package grid
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// Load restores what Save returned. No bytes stand for the grid of epoch 0.
+func Load(saved []byte) (*Grid, error) {
+	g := New()
+	if len(saved) == 0 {
+		return g, nil
+	}
+	var state journalpb.GridState
+	err := proto.Unmarshal(saved, &state)
+	if err == nil && state.Format != stateFormat {
+		return nil, fmt.Errorf("the grid's checkpoint has format %d, and this release reads format %d; use a newer release", state.Format, stateFormat)
+	}
+	if err == nil {
+		err = g.load(&state)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the grid's checkpoint is damaged; start from an earlier one: %w", err)
+	}
+	return g, nil
+}
+
+func (g *Grid) load(state *journalpb.GridState) error {
+	g.seal = model.Seal{Epoch: model.Epoch(state.Epoch), Time: model.Time(state.Time)}
+	g.lastInput, g.lastJob = state.LastInput, model.JobID(state.LastJob)
+	g.admissions = state.Admissions
+	for _, p := range state.Programs {
+		g.keepProgram(p)
+	}
+	for _, t := range state.Tokens {
+		g.tokens.Set(t.Id, t)
+	}
+	for _, project := range state.Projects {
+		if project.Quota == nil {
+			return errors.New("a project has no quota")
+		}
+		g.projects.Set(project.Quota.Project, project)
+	}
+	for _, f := range state.Faults {
+		if f.Fault == nil {
+			return errors.New("a fault is empty")
+		}
+		g.addFault(f.Fault, model.Time(f.KeepUntil))
+	}
+	if err := g.loadDevices(state); err != nil {
+		return err
+	}
+	if err := g.loadSpentRequests(state.SpentRequests); err != nil {
+		return err
+	}
+	devices := g.devices.Values()
+	for i, saved := range state.Jobs {
+		if err := g.loadJob(saved, devices); err != nil {
+			return fmt.Errorf("job entry %d: %w", i, err)
+		}
+	}
+	for _, id := range state.Ended {
+		j := g.job(model.JobID(id))
+		if j == nil || j.live() {
+			return fmt.Errorf("job %d is wrongly listed as ended", id)
+		}
+		g.ended = append(g.ended, j)
+		g.endedBytes += j.weight
+	}
+	return nil
+}
+
+func (g *Grid) loadDevices(state *journalpb.GridState) error {
+	for _, a := range state.Agents {
+		node := model.NodeID(a.Node)
+		g.agents.Set(node, &agent{node: node, incarnation: a.Incarnation, appliedSeq: a.AppliedSeq, provider: a.Provider})
+	}
+	for _, saved := range state.Devices {
+		a, known := g.agents.Get(model.NodeID(saved.Agent))
+		if !known {
+			return fmt.Errorf("device %q has no agent", saved.Name)
+		}
+		d := &device{
+			name: saved.Name, domain: saved.Domain, size: saved.Size, agent: a, retired: saved.Retired,
+			down: saved.Down, maintenance: saved.Maintenance,
+			calendar: unpackLedger(saved.Calendar), spare: unpackLedger(saved.Spare), voided: unpackLedger(saved.Voided),
+			lookAt: model.Time(saved.LookAt), left: ledger.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
+		}
+		g.addDevice(d)
+		if !d.retired {
+			a.devices = append(a.devices, d)
+		}
+	}
+	return nil
+}
+
+func unpackLedger(packed []int64) (l ledger.Ledger) {
+	for ; len(packed) >= 3; packed = packed[3:] {
+		l.Add(ledger.Span{Start: model.Time(packed[0]), End: model.Time(packed[1])}, uint64(packed[2]))
+	}
+	return l
+}
+
+func (g *Grid) loadSpentRequests(packed []byte) error {
+	if len(packed)%spentRequestBytes != 0 {
+		return errors.New("the request ids are cut short")
+	}
+	for entry := range slices.Chunk(packed, spentRequestBytes) {
+		numbers := entry[len(requestKey{}):]
+		spent := spentRequest{
+			key: requestKey(entry), job: model.JobID(binary.LittleEndian.Uint64(numbers)), expires: model.Time(binary.LittleEndian.Uint64(numbers[8:])),
+		}
+		g.spentRequests = append(g.spentRequests, spent)
+		g.requests[spent.key] = spent.job
+	}
+	return nil
+}
+
+// loadJob takes jobs in order of id, so a service comes before its callers.
+func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
+	info := new(reprisev1.Job)
+	if err := proto.Unmarshal(saved.Info, info); err != nil {
+		return err
+	}
+	if info.Spec == nil || len(saved.Parts) > 0 && (len(saved.Parts) != partCount(info.Spec) || len(saved.Parts) > model.MaxParts || info.Lanes == 0) {
+		return errors.New("its parts do not fit its spec")
+	}
+	j := &job{
+		id: model.JobID(info.Id), info: info, encodedInfo: saved.Info,
+		finishing: saved.Finishing, drained: saved.Drained, stopped: saved.Stopped, failed: saved.Failed, verdict: saved.Verdict,
+		terminatedBy: saved.TerminatedBy, prepaid: model.Time(saved.Prepaid), refusal: saved.Refusal, weight: saved.Weight,
+	}
+	g.jobs.Load(j.id, j)
+	if len(saved.Parts) == 0 {
+		return nil
+	}
+	for _, id := range saved.Links {
+		j.links = append(j.links, model.JobID(id))
+	}
+	g.makeParts(j)
+	g.enrol(j, saved.Serving)
+	g.rememberRequest(j)
+	for i, p := range j.parts {
+		p.ended, p.idle, p.deferred = saved.Parts[i].Ended, saved.Parts[i].Idle, saved.Parts[i].Deferred
+		if p.borrows = saved.Parts[i].Borrows; len(p.deferred) > 0 {
+			g.backlogged = append(g.backlogged, p)
+		}
+		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error {
+	for len(packed) > 0 {
+		var fields [fieldCount]int64
+		for i := range fields {
+			var n int
+			if fields[i], n = binary.Varint(packed); n <= 0 {
+				return errors.New("a reservation is cut short")
+			}
+			packed = packed[n:]
+		}
+		flags, start := fields[fieldFlags], g.now()+model.Time(fields[fieldStart])
+		if uint64(fields[fieldDevice]) >= uint64(len(devices)) || uint64(flags>>statusShift) > uint64(withheld) {
+			return errors.New("a reservation has an unknown device or status")
+		}
+		r := &reservation{
+			Span: ledger.Span{Start: start, End: start + model.Time(fields[fieldLength])},
+			part: p, id: uint64(fields[fieldID]), device: devices[fields[fieldDevice]],
+			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift),
+			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
+			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),
+			charged: fields[fieldCharged], chargedSince: fields[fieldChargedSince],
+		}
+		if r.End > g.now() {
+			g.hold(r)
+		}
+		if r.status == withheld {
+			r.withhold()
+		}
+	}
+	return nil
+}

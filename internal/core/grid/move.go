@@ -1,0 +1,148 @@
+package grid
+
+import (
+	"math"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// These values are part of the semantics.
+const (
+	// A window moves its own length before its new start, within these bounds. Moving late
+	// spares the queue behind it a move for every release. The longest spans two seals of an idle cluster.
+	shortestNotice = model.Time(60 * time.Millisecond)
+	longestNotice  = model.Time(time.Second) + Handover
+	// A gap that is closed opens again behind the window, and so costs a decision for every later one.
+	// One under longestLeft is therefore left idle, if such gaps are then at most 1/leftOneIn of the time.
+	longestLeft = model.Time(100 * time.Millisecond)
+	leftOneIn   = 200
+)
+
+// borrow lets the part's movable windows move into spare time.
+func (p *part) borrow() {
+	if p.borrows {
+		return
+	}
+	p.borrows = true
+	for _, r := range p.held.Values() {
+		r.device.lookAt = 0
+	}
+}
+
+// queued notes that a window is about to join the device's queue.
+func (d *device) queued(now model.Time) {
+	if d.lookAt = 0; d.held.Len() == 0 {
+		d.left = ledger.Span{Start: now, End: now}
+	}
+}
+
+// closeGaps moves windows into the idle time that is about to come. Like the ledgers,
+// it sees only requests and time: a window moves whatever a fault has done to it.
+func (g *Grid) closeGaps() {
+	g.devices.Scan(func(_ string, d *device) bool {
+		if d.lookAt <= g.now() {
+			d.lookAt = g.closeGapsOf(d)
+		}
+		return true
+	})
+}
+
+// closeGapsOf returns when to look again, unless a request comes first.
+func (g *Grid) closeGapsOf(d *device) model.Time {
+	for from := g.now() + Handover; ; {
+		idle := d.nextIdle(from)
+		r := d.heldFrom(idle)
+		if r == nil {
+			return math.MaxInt64
+		}
+		if idle > g.now()+longestNotice {
+			return idle - longestNotice
+		}
+		if gap := d.gapBefore(r, from); gap.Length() > 0 {
+			if due := gap.Start - min(max(r.Length(), shortestNotice), longestNotice); due > g.now() {
+				return due
+			}
+			if d.leaves(gap) {
+				return gap.End - Handover
+			}
+			g.move(r, gap)
+		}
+		from = r.End
+	}
+}
+
+// nextIdle returns the first instant, at or after from, that either ledger could hand out.
+func (d *device) nextIdle(from model.Time) model.Time {
+	return min(d.calendar.Next(from), d.spare.Next(from))
+}
+
+func (d *device) heldFrom(from model.Time) (first *reservation) {
+	d.held.Ascend(from, func(_ model.Time, r *reservation) bool {
+		first = r
+		return false
+	})
+	return first
+}
+
+// gapBefore returns the time, after from, into which a window may move.
+func (d *device) gapBefore(r *reservation, from model.Time) ledger.Span {
+	gap := ledger.Span{Start: r.Start, End: r.Start}
+	for reached := gap.End + 1; r.movable && gap.Start < reached && gap.Start > from; {
+		if reached, gap.Start = gap.Start, d.calendar.Back(gap.Start); r.part.borrows {
+			gap.Start = d.spare.Back(gap.Start)
+		}
+	}
+	gap = gap.After(from)
+	for _, m := range d.maintenance {
+		if closed := spanOf(m); closed.Overlaps(gap) {
+			gap = gap.After(closed.End)
+		}
+	}
+	return gap
+}
+
+// leaves reports whether a gap is too small to be worth closing, and if so, remembers it.
+func (d *device) leaves(gap ledger.Span) bool {
+	if d.left.Start <= gap.Start && gap.End <= d.left.End {
+		return true
+	}
+	if gap.Length() >= longestLeft || gap.Length()*leftOneIn > gap.Start-d.left.End {
+		return false
+	}
+	d.left = gap
+	return true
+}
+
+// move brings a window to the start of the gap before it. The time that it leaves goes to the calendar.
+func (g *Grid) move(r *reservation, gap ledger.Span) {
+	d, to := r.device, ledger.Span{Start: gap.Start, End: gap.Start + r.Length()}
+	for _, lent := range d.spare.Overlapping(to) {
+		g.noteLoan(r, ledger.Span{Start: max(lent.Start, to.Start), End: min(lent.End, to.End)})
+	}
+	d.calendar.Add(r.Span, 0)
+	d.calendar.Remove(to)
+	d.spare.Remove(to)
+	g.unhold(r)
+	if r.status == withheld {
+		d.withheld.Delete(r.Start)
+		d.withheld.Set(to.Start, r)
+	}
+	r.Span = to
+	g.hold(r)
+
+	g.recordReservation(reprisev1.ReservationEvent_KIND_MOVED, r, accepted)
+	if r.status != granted {
+		return
+	}
+	if r.epoch != g.Epoch() {
+		d.agent.added = append(d.agent.added, r)
+		g.touchAgent(d.agent)
+	}
+	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Moved{
+		Moved: &journalpb.Moved{Id: r.id, Start: int64(r.Start), End: int64(r.End)},
+	}}, r.part)
+}

@@ -1,0 +1,72 @@
+package grid
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// setQuota sets a project's quota and keeps its usage, or with a negative allowance, removes it.
+func (g *Grid) setQuota(q *journalpb.Quota) reprisev1.Reason {
+	if q.Project == "" || len(q.Project) > maxName || q.Period < 0 {
+		return reprisev1.Reason_REASON_MALFORMED
+	}
+	project, known := g.projects.Get(q.Project)
+	switch {
+	case q.Allowance < 0:
+		g.projects.Delete(q.Project)
+	case known:
+		project.Used, project.Since = g.usage(project)
+		project.Quota = q
+	default:
+		g.projects.Set(q.Project, &journalpb.GridProject{Quota: q, Since: int64(g.now())})
+	}
+	return accepted
+}
+
+// mayCharge reports whether a researcher may use a project. Everyone has one of their own name.
+func (g *Grid) mayCharge(researcher, name string) bool {
+	project, known := g.projects.Get(name)
+	return name == "" || name == researcher || known && slices.Contains(project.Quota.Members, researcher)
+}
+
+// projectOf returns the project that pays for a job, or nil if no quota applies.
+func (g *Grid) projectOf(j *job) *journalpb.GridProject {
+	project, _ := g.projects.Get(j.project)
+	return project
+}
+
+// usage returns what a project has booked in the present period, and since when that counts.
+func (g *Grid) usage(project *journalpb.GridProject) (used, since int64) {
+	if period := project.Quota.Period; period > 0 {
+		if start := int64(g.now()) / period * period; start > project.Since {
+			return 0, start
+		}
+	}
+	return project.Used, project.Since
+}
+
+// charge pays for a booking, first from time that the job forfeited, and reports whether it could.
+func (g *Grid) charge(r *reservation) bool {
+	j := r.part.job
+	prepaid := min(j.prepaid, r.Length())
+	if project, due := g.projectOf(j), int64(r.Length()-prepaid); project != nil && due > 0 {
+		project.Used, project.Since = g.usage(project)
+		if due > project.Quota.Allowance-project.Used {
+			return false
+		}
+		project.Used += due
+		r.charged, r.chargedSince = due, project.Since
+	}
+	j.prepaid -= prepaid
+	return true
+}
+
+// refund returns released time to the period that paid for it, unless that is over.
+func (g *Grid) refund(r *reservation, freed model.Time) {
+	if project := g.projectOf(r.part.job); project != nil && project.Since == r.chargedSince {
+		project.Used = max(project.Used-min(r.charged, int64(freed)), 0)
+	}
+}

@@ -1,0 +1,181 @@
+package grid
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// stateFormat is the version of the saved state.
+const stateFormat = 1
+
+// Save returns the state at the latest seal. Equal histories give equal bytes,
+// whatever was saved and loaded on the way. Buffered inputs are not included.
+func (g *Grid) Save() []byte {
+	return g.SaveWith(func(steps []func()) {
+		for _, step := range steps {
+			step()
+		}
+	})
+}
+
+// jobsPerStep makes a step of SaveWith a few milliseconds.
+const jobsPerStep = 1024
+
+// SaveWith is Save for a caller with several cores. run must call each step once, in any order or all at once.
+func (g *Grid) SaveWith(run func(steps []func())) []byte {
+	for i, d := range g.devices.Values() {
+		d.index = i
+	}
+	// Messages that are joined end to end read as one.
+	chunks := slices.Collect(slices.Chunk(g.jobs.Values(), jobsPerStep))
+	pieces := make([][]byte, 1+len(chunks))
+	steps := []func(){func() { pieces[0] = g.saveAllButJobs() }}
+	for i, jobs := range chunks {
+		steps = append(steps, func() { pieces[1+i] = saveJobs(jobs, g.now()) })
+	}
+	run(steps)
+	return bytes.Join(pieces, nil)
+}
+
+func saveJobs(jobs []*job, now model.Time) []byte {
+	state, packer := new(journalpb.GridState), reservationPacker{now: now}
+	for _, j := range jobs {
+		state.Jobs = append(state.Jobs, j.save(&packer))
+	}
+	return model.Marshal(state)
+}
+
+func (g *Grid) saveAllButJobs() []byte {
+	state := &journalpb.GridState{
+		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
+		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
+		Admissions: g.admissions,
+	}
+	for _, a := range g.agents.Values() {
+		state.Agents = append(state.Agents, &journalpb.GridAgent{
+			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
+		})
+	}
+	for _, d := range g.devices.Values() {
+		state.Devices = append(state.Devices, &journalpb.GridDevice{
+			Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
+			Calendar: packLedger(d.calendar), Spare: packLedger(d.spare), Voided: packLedger(d.voided), Maintenance: d.maintenance,
+			LookAt: int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End),
+		})
+	}
+	for _, j := range g.ended {
+		state.Ended = append(state.Ended, uint64(j.id))
+	}
+	state.SpentRequests = make([]byte, 0, spentRequestBytes*len(g.spentRequests))
+	for _, spent := range g.spentRequests {
+		state.SpentRequests = append(state.SpentRequests, spent.key[:]...)
+		state.SpentRequests = binary.LittleEndian.AppendUint64(state.SpentRequests, uint64(spent.job))
+		state.SpentRequests = binary.LittleEndian.AppendUint64(state.SpentRequests, uint64(spent.expires))
+	}
+	for _, f := range g.faults.Values() {
+		state.Faults = append(state.Faults, &journalpb.GridFault{Fault: f.info, KeepUntil: int64(f.keepUntil)})
+	}
+	return model.Marshal(state)
+}
+
+const spentRequestBytes = len(requestKey{}) + 8 + 8
+
+func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
+	if j.encodedInfo == nil {
+		j.encodedInfo = model.Marshal(j.info)
+	}
+	saved := &journalpb.GridJob{
+		Info: j.encodedInfo, Serving: j.serving,
+		Finishing: j.finishing, Drained: j.drained, Stopped: j.stopped, Failed: j.failed, Verdict: j.verdict,
+		TerminatedBy: j.terminatedBy, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight,
+	}
+	for _, id := range j.links {
+		saved.Links = append(saved.Links, uint64(id))
+	}
+	for _, p := range j.parts {
+		saved.Parts = append(saved.Parts, &journalpb.GridPart{
+			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows,
+		})
+	}
+	return saved
+}
+
+func packLedger(l ledger.Ledger) []int64 {
+	packed := make([]int64, 0, 3*len(l))
+	for _, entry := range l {
+		packed = append(packed, int64(entry.Start), int64(entry.End), int64(entry.Label))
+	}
+	return packed
+}
+
+// The varints of one saved reservation, in order. Reservations are most of the
+// state, so they are not messages of their own.
+const (
+	fieldID = iota
+	fieldDevice
+	// fieldStart counts from the time of the seal.
+	fieldStart
+	fieldLength
+	fieldFlags
+	fieldEpoch
+	fieldFault
+	fieldCharged
+	fieldChargedSince
+	fieldCount
+)
+
+// The bits of fieldFlags. The status lies above them.
+const (
+	flagBorrowed = 1 << iota
+	flagSupervised
+	flagMovable
+	flagSpread
+	statusShift = iota
+)
+
+type reservationPacker struct {
+	now     model.Time
+	buf     []byte
+	scratch []*reservation
+	copies  []reservation
+}
+
+func (w *reservationPacker) pack(p *part) []byte {
+	// Saving waits mostly for memory. Copying first lets those waits overlap.
+	w.scratch, w.copies = p.reservations(w.scratch[:0]), w.copies[:0]
+	for _, r := range w.scratch {
+		w.copies = append(w.copies, *r)
+	}
+	buf := w.buf
+	for i := range w.copies {
+		r := &w.copies[i]
+		fields := [fieldCount]int64{
+			fieldID: int64(r.id), fieldDevice: int64(r.device.index), fieldStart: int64(r.Start - w.now), fieldLength: int64(r.Length()),
+			fieldFlags: int64(r.status) << statusShift, fieldEpoch: int64(r.epoch), fieldFault: int64(r.fault),
+			fieldCharged: r.charged, fieldChargedSince: r.chargedSince,
+		}
+		if r.borrowed {
+			fields[fieldFlags] |= flagBorrowed
+		}
+		if r.supervised {
+			fields[fieldFlags] |= flagSupervised
+		}
+		if r.movable {
+			fields[fieldFlags] |= flagMovable
+		}
+		if r.spread {
+			fields[fieldFlags] |= flagSpread
+		}
+		for _, v := range fields {
+			buf = binary.AppendVarint(buf, v)
+		}
+	}
+	packed := buf[len(w.buf):]
+	w.buf = buf
+	return packed
+}

@@ -1,0 +1,167 @@
+package grid
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// fault is a fault with its scope. All of it is overlay.
+type fault struct {
+	// info's lists only grow, so snapshots can share them.
+	info    *reprisev1.Fault
+	changed bool
+	// keepUntil is when the scope was last able to grow. It is forgotten a retention later.
+	keepUntil model.Time
+
+	// These index info's lists.
+	scope          map[uint64]bool
+	exposedJobs    map[uint64]bool
+	exposedDevices map[string]bool
+}
+
+func setOf[T comparable](values ...T) map[T]bool {
+	set := make(map[T]bool, len(values))
+	for _, v := range values {
+		set[v] = true
+	}
+	return set
+}
+
+func (g *Grid) addFault(info *reprisev1.Fault, keepUntil model.Time) *fault {
+	f := &fault{
+		info: info, keepUntil: keepUntil, scope: setOf(slices.Concat(info.Joined, info.Heirs)...),
+		exposedJobs: setOf(info.ExposedJobs...), exposedDevices: setOf(info.ExposedDevices...),
+	}
+	for _, a := range info.Affected {
+		f.scope[a.Job] = true
+	}
+	g.faults.Set(info.Id, f)
+	return f
+}
+
+func (g *Grid) newFault(id uint64, reason reprisev1.Reason, detail string) *fault {
+	f := g.addFault(&reprisev1.Fault{
+		Id: id, Epoch: uint64(g.Epoch()), At: timestamp(g.now()), Reason: reason, Detail: shorten(detail, maxDetail),
+	}, g.now())
+	g.touchFault(f)
+	return f
+}
+
+func (g *Grid) touchFault(f *fault) {
+	if !f.changed {
+		f.changed = true
+		g.out.faults = append(g.out.faults, f)
+	}
+}
+
+func (f *fault) record() *reprisev1.Record {
+	return &reprisev1.Record{Kind: &reprisev1.Record_Fault{Fault: f.snapshot()}}
+}
+
+// snapshot returns the fault as it is now, in time that does not follow its size.
+func (f *fault) snapshot() *reprisev1.Fault {
+	i := f.info
+	return &reprisev1.Fault{
+		Id: i.Id, Epoch: i.Epoch, At: i.At, Reason: i.Reason, Detail: i.Detail, Revoked: i.Revoked,
+		Devices: slices.Clip(i.Devices), Affected: slices.Clip(i.Affected), Joined: slices.Clip(i.Joined), Heirs: slices.Clip(i.Heirs),
+		ExposedDevices: slices.Clip(i.ExposedDevices), ExposedJobs: slices.Clip(i.ExposedJobs),
+	}
+}
+
+// enterScope puts a job in a fault's scope, and adds the devices that it holds
+// and the jobs that it is linked with to the exposure.
+func (g *Grid) enterScope(f *fault, j *job) {
+	f.scope[uint64(j.id)] = true
+	g.touchFault(f)
+	j.info.Faults = append(j.info.Faults[max(len(j.info.Faults)+1-maxJobFaults, 0):], f.info.Id)
+	g.touchJob(j)
+
+	for _, p := range j.parts {
+		p.held.Scan(func(_ uint64, r *reservation) bool {
+			g.exposeDevice(f, r.device)
+			return true
+		})
+	}
+	for _, linked := range [...][]model.JobID{j.links, j.callers.Keys()} {
+		for _, id := range linked {
+			if id := uint64(id); !f.exposedJobs[id] {
+				f.exposedJobs[id] = true
+				f.info.ExposedJobs = append(f.info.ExposedJobs, id)
+			}
+		}
+	}
+}
+
+func (g *Grid) exposeDevice(f *fault, d *device) {
+	if d.exposedTo == f {
+		return
+	}
+	if d.exposedTo = f; !f.exposedDevices[d.name] {
+		f.exposedDevices[d.name] = true
+		f.info.ExposedDevices = append(f.info.ExposedDevices, d.name)
+		g.touchFault(f)
+	}
+}
+
+// widenScope logs that a job has met an earlier fault, on a device or, with
+// none, as a replacement. It must come before the fault has any effect on the
+// job. It reports whether the fault is known.
+func (g *Grid) widenScope(id uint64, j *job, d *device, heir bool) bool {
+	f, known := g.faults.Get(id)
+	if !known {
+		return false
+	}
+	var met string
+	if d != nil {
+		met = d.name
+		g.exposeDevice(f, d)
+	}
+	if f.scope[uint64(j.id)] {
+		return true
+	}
+	if heir {
+		f.info.Heirs = append(f.info.Heirs, j.info.Id)
+	} else {
+		f.info.Joined = append(f.info.Joined, j.info.Id)
+	}
+	g.enterScope(f, j)
+	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Scope{Scope: &reprisev1.ScopeChange{Fault: id, Job: j.info.Id, Heir: heir, Device: met}}})
+	return true
+}
+
+// inherit makes a new job an heir of the faults that terminated the job that it replaces.
+func (g *Grid) inherit(j *job) (heir bool) {
+	replaced := g.job(model.JobID(j.info.Spec.Replaces))
+	if replaced == nil || replaced.info.Owner != j.info.Owner {
+		return false
+	}
+	for _, id := range replaced.terminatedBy {
+		heir = g.widenScope(id, j, nil, true) || heir
+	}
+	return heir
+}
+
+func (g *Grid) keepFault(id uint64, until model.Time) {
+	if f, known := g.faults.Get(id); known {
+		f.keepUntil = max(f.keepUntil, until)
+	}
+}
+
+func (g *Grid) forgetFaults() {
+	for _, d := range g.devices.Values() {
+		for _, id := range d.down {
+			g.keepFault(id, g.now())
+		}
+	}
+	// A terminated job can still forfeit windows or be replaced, which makes heirs.
+	canLeaveHeirs := func(a *reprisev1.Affected) bool {
+		return a.Action == reprisev1.Action_ACTION_TERMINATE && g.job(model.JobID(a.Job)) != nil
+	}
+	for _, f := range g.faults.Values() {
+		if f.keepUntil+retention <= g.now() && !slices.ContainsFunc(f.info.Affected, canLeaveHeirs) {
+			g.faults.Delete(f.info.Id)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// yieldsPerTrip lets other cells have the thread, and the Set a say, every few milliseconds.
+const yieldsPerTrip = 16
+
+// trip is a cell's stay on another thread, for work that cannot be cut into slices. The cell
+// takes its stack and its Env along, and comes back for anything that involves the Set. It is
+// that Env's cell.Sink meanwhile. Where a cell runs changes none of its output.
+type trip struct {
+	set  *Set
+	slot *slot
+	place
+	// fuel is the work that the Governor was told of.
+	fuel   int64
+	yields int
+	// The Env's own functions.
+	yield func(allocating int64)
+	long  func(fuel int64)
+}
+
+// long is called from deep within the running cell, and returns on the other thread.
+func (s *Set) long(fuel int64) {
+	sl := s.running
+	if sl == nil {
+		return
+	}
+	s.fuel += turnFuel
+	sl.spent += sliceFuel
+	t := &trip{set: s, slot: sl, fuel: fuel, yield: s.env.Yield, long: s.env.Long}
+	t.place = s.stepAside(sl)
+	t.env.Sink, t.env.Yield, t.env.Long = t, t.yieldAway, t.longAway
+	sl.trip, sl.away = t, true
+	s.departing = append(s.departing, sl)
+	t.stack.pause()
+}
+
+// sendAway starts the trips of the cells whose stacks have come to rest.
+func (s *Set) sendAway() {
+	for _, sl := range s.departing {
+		s.governor.Away(sl.trip.fuel, sl.resume, func() {
+			if sl.away = false; s.closed {
+				s.abandon(sl)
+			} else {
+				s.enqueue(sl)
+			}
+		})
+	}
+	s.departing = nil
+}
+
+// end returns on the Set's thread, in the cell's next turn.
+func (t *trip) end() {
+	t.stack.pause()
+	t.slot.trip, t.env.Sink, t.env.Yield, t.env.Long = nil, t.set.sink, t.yield, t.long
+	t.set.stepBack(t.slot, t.place)
+}
+
+// endRunning follows each call into a cell that may have gone away in it.
+func (s *Set) endRunning(sl *slot) {
+	if sl.trip != nil {
+		sl.trip.end()
+	}
+	s.running = nil
+}
+
+func (t *trip) yieldAway(allocating int64) {
+	granted := t.weighing || t.slot.cell.Footprint()+allocating <= t.slot.granted
+	if t.yields++; !granted || t.yields >= yieldsPerTrip {
+		t.end()
+		t.yield(allocating)
+		t.long(t.fuel) // the work that was announced may be still to come
+	}
+}
+
+func (t *trip) longAway(fuel int64) {
+	if fuel > 2*t.fuel {
+		t.end()
+		t.long(fuel)
+	}
+}
+
+func (t *trip) Crossing(in *model.Input, last bool) {
+	t.end()
+	t.set.sink.Crossing(in, last)
+}
+
+func (t *trip) Output(out *meshpb.Output) {
+	t.end()
+	t.set.sink.Output(out)
+}

@@ -1,0 +1,310 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Governor lets a worker choose when cells run, which changes none of their
+// output. Its methods are called from within the Set's.
+type Governor interface {
+	// Open returns the memory account of a cell.
+	Open(id model.CellID) Account
+	// Start runs a task on a stack of its own until it ends or calls pause. After
+	// a pause, resume carries on in the same way. Only one stack runs at a time.
+	Start(task func(pause func())) (resume func())
+	// Away calls work, which stands for about that much fuel, on another thread if it can.
+	// Afterwards it has back called as a method of the Set would be, and never from within one.
+	Away(fuel int64, work, back func())
+	// Keep returns the most bytes that are worth keeping of the checkpoint of an epoch.
+	Keep(epoch model.Epoch) int
+}
+
+// Account is one cell's part of a worker's memory.
+type Account interface {
+	// Scarce reports whether sizes matter enough to be worth weighing, before an allocation of that size.
+	Scarce(allocating int64) bool
+	// Note records the cell's size. One that is not exact may include garbage.
+	Note(bytes int64, exact bool)
+	// Hold says that the cell holds something that others may share. Repeats do nothing.
+	Hold(shared any, bytes int64)
+	// Room returns how far the cell may grow before it asks again, or 0 if it must wait.
+	Room() int64
+	// Doomed reports whether the cell's job has been picked to make room.
+	Doomed() bool
+	Close()
+}
+
+const (
+	// plentyStep is how far a cell grows between two questions while memory is not scarce.
+	plentyStep = 256 << 10
+	// A cell that does not grow is weighed again after working reweighAfter times as long as that takes.
+	reweighAfter = 20
+)
+
+// governed is the part of a slot that only a Set with a Governor uses.
+type governed struct {
+	account Account // nil until memory first matters to the cell
+	// The cell asks again when its footprint passes granted, which is at most step above it.
+	granted, step int64
+	// credit is the fuel that the cell may use before its weight is out of date.
+	credit int64
+	weight int64
+	// weighDue and saveDue are work for the cell's next turn.
+	weighDue, saveDue bool
+	// asking says that the account has the cell's size, and has given it no room yet.
+	asking    bool
+	throttled bool
+	held      bool // in Set.held
+	// resume is set while the cell is suspended within an operation.
+	resume func()
+	// away says that the cell has left for another thread. The Set must not touch it, nor its trip.
+	away bool
+	trip *trip
+}
+
+// stack is one run of turns under Governor.Start.
+type stack struct {
+	pause func()
+	// owner is the cell that was suspended on it. The stack ends with that cell's turn.
+	owner *slot
+}
+
+// Govern makes the Set suspend long operations and keep to the Governor's
+// limits. Call it before the first Run, and call Close in the end.
+func (s *Set) Govern(governor Governor) {
+	s.governor = governor
+	for _, sl := range s.slots {
+		if s.accountOf(sl).Scarce(0) {
+			s.weigh(sl)
+		}
+	}
+	s.env.Yield, s.env.Long = s.yield, s.long
+}
+
+// runGoverned takes turns on a stack that can be left to a cell in mid-operation.
+func (s *Set) runGoverned(fuel int64) {
+	st := new(stack)
+	resume := s.governor.Start(func(pause func()) {
+		st.pause, s.stack = pause, st
+		s.takeTurns(fuel)
+	})
+	if s.stack = nil; st.owner != nil {
+		st.owner.resume = resume
+	}
+	s.env.Tidy()
+	s.sendAway()
+}
+
+// continueTurn gives a suspended cell a turn.
+func (s *Set) continueTurn(sl *slot) {
+	sl.queued = false
+	own := s.stack
+	sl.resume()
+	s.stack = own
+}
+
+// abandoned unwinds the stack of a cell that was suspended when its Set was closed.
+type abandoned struct{}
+
+// yield is called from deep within the running cell.
+func (s *Set) yield(allocating int64) {
+	sl := s.running
+	if sl == nil {
+		return
+	}
+	if allocating == 0 {
+		s.giveWay(sl)
+	}
+	for !s.weighing && !s.mayRun(sl, allocating, false) {
+		s.hold(sl)
+		s.suspend(sl)
+	}
+}
+
+// giveWay ends a cell's turn in the middle of its work.
+func (s *Set) giveWay(sl *slot) {
+	s.fuel += sliceFuel
+	sl.spent += sliceFuel
+	s.enqueue(sl)
+	s.suspend(sl)
+}
+
+// savesInTurns reports whether a parked cell must be saved in turns of its own, where it can be suspended.
+func (s *Set) savesInTurns(sl *slot) bool {
+	const large = 1 << 20
+	return s.governor != nil && (sl.resume != nil || sl.cell.Footprint() > large)
+}
+
+func (s *Set) suspend(sl *slot) {
+	p := s.stepAside(sl)
+	p.stack.pause()
+	s.stepBack(sl, p)
+}
+
+// place is what a suspended cell needs to carry on. Its work in progress stays in its Env.
+type place struct {
+	stack    *stack
+	env      *cell.Env
+	running  *slot
+	weighing bool
+}
+
+// stepAside readies the Set to go on without the cell whose turn it is.
+func (s *Set) stepAside(sl *slot) place {
+	p := place{s.stack, s.env, s.running, s.weighing}
+	if s.env, s.spareEnv = s.spareEnv, nil; s.env == nil {
+		s.env = &cell.Env{Programs: p.env.Programs, Sink: s.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long}
+	}
+	p.stack.owner, s.turn, s.running, s.weighing = sl, nil, nil, false
+	return p
+}
+
+// stepBack undoes stepAside, once the cell has its turn again.
+func (s *Set) stepBack(sl *slot, p place) {
+	if s.closed {
+		panic(abandoned{})
+	}
+	if s.spareEnv != nil {
+		*s.spareEnv = cell.Env{} // idle cells still point to it
+	}
+	s.env.Tidy()
+	s.spareEnv, s.env = s.env, p.env
+	s.stack, s.turn, s.running, s.weighing = p.stack, sl, p.running, p.weighing
+}
+
+// mayRun reports whether a cell may go on, and allocate that much at once. Only one at rest can be weighed.
+func (s *Set) mayRun(sl *slot, allocating int64, atRest bool) bool {
+	if sl.throttled {
+		return false
+	}
+	size := sl.cell.Footprint() + allocating
+	if !sl.asking {
+		if size <= sl.granted {
+			sl.granted = min(sl.granted, size+sl.step)
+			return true
+		}
+		switch {
+		case !s.accountOf(sl).Scarce(allocating):
+			sl.granted, sl.step, sl.credit = size+plentyStep, plentyStep, 0
+			return true
+		case atRest:
+			s.weigh(sl)
+			size = sl.cell.Footprint()
+		default:
+			sl.account.Note(size, false)
+			sl.credit = 0
+		}
+	}
+	sl.step = sl.account.Room()
+	sl.granted, sl.asking = size+sl.step, sl.step == 0
+	return !sl.asking
+}
+
+func (s *Set) accountOf(sl *slot) Account {
+	if sl.account == nil {
+		sl.account = s.governor.Open(sl.cell.ID())
+	}
+	return sl.account
+}
+
+func (s *Set) weigh(sl *slot) {
+	s.running, s.weighing = sl, true
+	fuel := sl.cell.Weigh() + 10*turnFuel
+	s.endRunning(sl)
+	s.weighing = false
+	s.fuel += fuel
+	sl.credit, sl.weighDue = reweighAfter*fuel, false
+	sl.weight = sl.cell.Footprint()
+	if program := sl.cell.Program(); program != nil {
+		s.accountOf(sl).Hold(program, program.Footprint())
+	} else {
+		sl.credit = 0 // it may be about to start
+	}
+	s.accountOf(sl).Note(sl.weight, true)
+}
+
+// Weigh has the next Run bring every account up to date. It returns what the cells weighed before.
+func (s *Set) Weigh() (bytes int64) {
+	for _, sl := range s.slots {
+		bytes += sl.weight
+		if sl.credit <= 0 && sl.resume == nil {
+			sl.weighDue = true
+			s.enqueue(sl)
+		}
+	}
+	return bytes
+}
+
+func (s *Set) hold(sl *slot) {
+	if !sl.held {
+		sl.held = true
+		s.held = append(s.held, sl)
+	}
+}
+
+// Held reports whether any cell waits for memory or for Throttle.
+func (s *Set) Held() bool { return len(s.held) > 0 }
+
+// Retry has the cells that wait try again at the next Run.
+func (s *Set) Retry() {
+	for _, sl := range s.held {
+		if sl.held = false; s.byID[sl.cell.ID()] == sl {
+			s.enqueue(sl)
+		}
+	}
+	s.held = nil
+}
+
+// Throttle makes those cells wait, and lets all others go on.
+func (s *Set) Throttle(ids []model.CellID) {
+	for _, sl := range s.throttled {
+		sl.throttled = false
+	}
+	s.throttled = nil
+	for _, id := range ids {
+		if sl := s.byID[id]; sl != nil {
+			sl.throttled = true
+			s.throttled = append(s.throttled, sl)
+		}
+	}
+	s.Retry()
+}
+
+// Position returns the epoch that a cell has come to, and whether it waits for an input.
+func (s *Set) Position(id model.CellID) (epoch model.Epoch, idle bool) {
+	sl := s.byID[id]
+	if sl == nil || sl.at == nil {
+		return s.epoch, true
+	}
+	return sl.at.epoch, !sl.queued && !sl.held && !sl.away
+}
+
+// Close frees the stacks and accounts of a governed Set, which must not be used further.
+// Those of a cell that is away are freed when it comes back.
+func (s *Set) Close() {
+	s.closed = true
+	for _, sl := range slices.Clone(s.slots) {
+		if !sl.away {
+			s.abandon(sl)
+		}
+	}
+}
+
+func (s *Set) abandon(sl *slot) {
+	if sl.resume != nil {
+		sl.resume()
+	}
+	s.drop(sl)
+}
+
+// endTurns must be deferred by takeTurns.
+func (s *Set) endTurns() {
+	if s.closed {
+		if cause := recover(); cause != (abandoned{}) {
+			panic(cause)
+		}
+	}
+}

@@ -1,0 +1,297 @@
+package shard
+
+import (
+	"sort"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+)
+
+const (
+	// sliceFuel is how long one cell runs before the next has its turn.
+	sliceFuel = 200_000
+	// lightFuel is how long light cells may keep the heavy ones waiting.
+	lightFuel = 2 * sliceFuel
+	// turnFuel stands for the Set's own work on one input or epoch.
+	turnFuel = 50
+	// pendingBytes is the size of a queued input without its body.
+	pendingBytes = 96
+)
+
+// slot is one cell and its place in the lane.
+type slot struct {
+	cell   *cell.Cell
+	index  int // in Set.slots
+	inputs queue[pending]
+
+	// at is the epoch that the cell is in or enters next. It is nil while the
+	// cell is parked: up to date, with no block open.
+	at         *marker
+	entered    bool
+	unsettled  bool  // the cell has not finished with what it was last given
+	queued     bool  // in Set.light, Set.heavy or Set.group
+	spent      int64 // fuel, since the cell last had nothing to do
+	turnFuel   int64 // what is left of its turn
+	listedOpen bool  // in Set.open
+
+	wake      model.Time // 0 if not in Set.timers
+	heapIndex int
+
+	owed []*cut // checkpoints that still need this cell, oldest first
+	saving
+	governed
+}
+
+type pending struct {
+	input   model.Input
+	at      *marker
+	late    *body         // for a crossing that came without its body
+	program *cell.Program // for a start that came without it
+}
+
+func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
+
+// Run gives cells with work a slice each in turn, until about that much fuel
+// is spent. It reports whether work is left.
+func (s *Set) Run(fuel int64) (more bool) {
+	s.deciding = false
+	if s.governor != nil && s.busy() {
+		s.runGoverned(fuel)
+	} else {
+		s.takeTurns(fuel)
+	}
+	s.trimMarkers()
+	return s.busy()
+}
+
+func (s *Set) takeTurns(fuel int64) {
+	defer s.endTurns()
+	start, st := s.fuel, s.stack
+	limit := func(slice int64) int64 { return s.fuel + min(slice, fuel-(s.fuel-start)) }
+	for s.fuel-start < fuel && s.busy() {
+		switch sl := s.nextTurn(); {
+		case sl == nil:
+			s.saveSome(limit(sliceFuel))
+		case sl.away:
+			sl.queued = false // it gets a turn when it is back
+		case sl.resume != nil:
+			s.continueTurn(sl)
+		default:
+			if s.runTurn(sl, limit(sl.turnFuel)); st != nil && st.owner != nil {
+				sl.resume = nil
+				return
+			}
+		}
+	}
+}
+
+func (s *Set) busy() bool {
+	return len(s.group.paused) > 0 || s.light.len() > 0 || s.heavy.len() > 0 || s.canSave()
+}
+
+// nextTurn picks a cell, or with nil, the checkpoints. A cell is heavy from when it has
+// used up a slice until it has caught up. Light cells go first, so they wait for one slice
+// however many heavy ones there are. Heavy cells and checkpoints share the other turns.
+func (s *Set) nextTurn() *slot {
+	if sl := s.nextInGroup(); sl != nil {
+		return sl
+	}
+	if s.lightIsNext() {
+		return s.beginGroup(false)
+	}
+	s.lightSpent = 0
+	if s.savedLast = s.canSave() && (!s.savedLast || s.heavy.len() == 0); s.savedLast {
+		return nil
+	}
+	return s.beginGroup(true)
+}
+
+func (s *Set) lightIsNext() bool {
+	return s.light.len() > 0 && (s.lightSpent < lightFuel || s.heavy.len() == 0 && !s.canSave())
+}
+
+func (s *Set) runTurn(sl *slot, limit int64) {
+	start := s.fuel
+	s.turn, sl.queued = sl, false
+	sl.cell.Use(s.env)
+	if sl.weighDue && sl.saver == nil {
+		s.weigh(sl)
+	}
+	if sl.saveDue {
+		sl.saveDue = sl.at == nil && (!s.save(sl, s.epoch+1, limit) || len(sl.owed) > 0)
+	}
+	more := s.advance(sl, limit) || sl.saveDue
+	s.turn = nil
+	sl.credit -= s.fuel - start
+	if sl.spent < sliceFuel {
+		s.lightSpent += s.fuel - start
+	}
+	sl.spent += s.fuel - start
+	switch sl.turnFuel -= s.fuel - start; {
+	case !more:
+		sl.spent = 0
+	case sl.turnFuel > 0 && !sl.queued && (sl.cell.AtMix() || len(s.group.paused) > 0):
+		s.pause(sl)
+	default:
+		s.enqueue(sl)
+	}
+}
+
+// advance runs one cell until the Set's fuel count reaches limit, and reports
+// whether the cell could go on.
+func (s *Set) advance(sl *slot, limit int64) (more bool) {
+	for sl.at != nil {
+		switch next := sl.inputs.first(); {
+		case s.fuel >= limit:
+			return true
+		case sl.unsettled:
+			if s.governor != nil && !s.mayRun(sl, 0, true) {
+				s.hold(sl)
+				return false
+			}
+			s.running = sl
+			sl.cell.StopAtMix(len(s.group.paused) > 0 || s.mayGrow())
+			used, settled := sl.cell.Run(limit - s.fuel)
+			s.endRunning(sl)
+			s.fuel += used
+			if sl.unsettled = !settled; sl.cell.AtMix() {
+				return true
+			}
+		case !sl.entered:
+			if s.save(sl, sl.at.epoch, limit) {
+				s.enter(sl)
+			}
+		case next != nil && next.at == sl.at:
+			if next.late != nil && next.late.bytes == nil {
+				return false
+			}
+			s.apply(sl)
+		case sl.at == s.current:
+			s.timers.set(sl, sl.cell.Wake())
+			if !sl.listedOpen {
+				sl.listedOpen = true
+				s.open = append(s.open, sl)
+			}
+			return false
+		default:
+			s.leave(sl)
+		}
+	}
+	return false
+}
+
+// enter shows a cell its marker and decisions. No process runs between them,
+// so none outlives a decision that ends it.
+func (s *Set) enter(sl *slot) {
+	sl.cell.Begin(sl.at.epoch, sl.at.time)
+	sl.entered, sl.unsettled = true, true
+	s.fuel += turnFuel
+	for next := sl.inputs.first(); next != nil && next.at == sl.at && next.input.Kind == model.KindDecision; next = sl.inputs.first() {
+		s.apply(sl)
+	}
+}
+
+func (s *Set) apply(sl *slot) {
+	next := sl.inputs.first()
+	s.backlog -= next.size()
+	if next.late != nil {
+		next.input.Body = next.late.bytes
+	}
+	if next.program != nil {
+		sl.cell.Provide(next.program)
+	}
+	if next.input.Kind == model.KindDecision && s.governor != nil {
+		// A fault reaches every process, so the cell may be suspended, and its queue move meanwhile.
+		in := next.input
+		s.running = sl
+		sl.cell.Apply(&in)
+		s.endRunning(sl)
+	} else {
+		sl.cell.Apply(&next.input)
+	}
+	sl.inputs.pop()
+	sl.unsettled = true
+	s.fuel += turnFuel
+}
+
+// leave closes the cell's block, and moves it to the next epoch in which it has
+// an input or a timer, if there is one yet.
+func (s *Set) leave(sl *slot) {
+	if block := sl.cell.Records(); len(block) > 0 {
+		s.sink.Block(model.CellDigest{Epoch: sl.at.epoch, Cell: sl.cell.ID(), Digest: s.digest(sl, block)}, block)
+		s.fuel += int64(len(block))
+	}
+	sl.cell.Close()
+
+	wake := sl.cell.Wake()
+	next := s.firstMarker(sl.at.epoch, wake)
+	if in := sl.inputs.first(); in != nil && (next == nil || in.at.epoch < next.epoch) {
+		next = in.at
+	}
+	sl.at.pins--
+	sl.at, sl.entered = next, false
+	switch {
+	case next != nil:
+		next.pins++
+	case sl.cell.Live():
+		s.timers.set(sl, wake)
+		if len(sl.owed) > 0 {
+			s.unsaved.push(sl)
+		}
+	default:
+		s.save(sl, s.epoch+1, s.fuel) // an ended cell has nothing to write
+		s.drop(sl)
+	}
+}
+
+func (s *Set) digest(sl *slot, block []byte) model.Hash {
+	if s.governor == nil || len(block) < vm.LongFuel {
+		return record.Digest(block)
+	}
+	s.running = sl
+	s.long(int64(len(block)))
+	digest := record.Digest(block)
+	s.endRunning(sl)
+	return digest
+}
+
+// firstMarker returns the first marker after an epoch at which a wake time is due.
+func (s *Set) firstMarker(after model.Epoch, wake model.Time) *marker {
+	if wake == 0 {
+		return nil
+	}
+	i := sort.Search(len(s.markers), func(i int) bool { return s.markers[i].epoch > after && s.markers[i].time >= wake })
+	if i == len(s.markers) {
+		return nil
+	}
+	return s.markers[i]
+}
+
+// rouse gives a slot a turn, and brings a parked one into the open epoch.
+func (s *Set) rouse(sl *slot) {
+	if sl.at == nil {
+		sl.at = s.current
+		sl.at.pins++
+	}
+	s.enqueue(sl)
+}
+
+func (s *Set) enqueue(sl *slot) {
+	if !sl.queued {
+		sl.queued = true
+		if sl.spent < sliceFuel {
+			s.light.push(sl)
+		} else {
+			s.heavy.push(sl)
+		}
+	}
+}
+
+func (s *Set) trimMarkers() {
+	for len(s.markers) > 0 && s.markers[0].pins == 0 && s.markers[0] != s.current {
+		s.markers[0] = nil
+		s.markers = s.markers[1:]
+	}
+}

@@ -1,0 +1,160 @@
+package vm
+
+import (
+	"github.com/reprise-grid/reprise/internal/core/detmath"
+)
+
+// The exported constructors are for hosts, whose values have bounded sizes.
+// They count fuel and memory but cannot fail: an excess is found by the next
+// Run or Alloc. The unexported ones check the limits before they allocate.
+
+// String returns a string.
+func (m *Machine) String(s string) Value { return m.counted(textValue(KindString, s)) }
+
+// Bytes returns a bytes value holding a copy of b.
+func (m *Machine) Bytes(b []byte) Value {
+	m.used += textBytes(int64(len(b)))
+	m.fuel += fuelObject + wordFuel(len(b)/8, fuelNewWord)
+	return textValue(KindBytes, string(b))
+}
+
+// List returns a new list.
+func (m *Machine) List(elems ...Value) Value { return m.counted(filled(KindList, elems)) }
+
+// Tuple returns a tuple.
+func (m *Machine) Tuple(elems ...Value) Value { return m.counted(sealed(filled(KindTuple, elems))) }
+
+func filled(kind Kind, elems []Value) Value {
+	v := sequenceValue(kind, len(elems))
+	for i, e := range elems {
+		v.seq().elems[i] = e.or(None)
+	}
+	return v
+}
+
+// Struct returns a struct with one value for each field, in the order given
+// to NewShape.
+func (m *Machine) Struct(shape *Shape, fields ...Value) Value {
+	v := recordValue(shape)
+	elems := v.seq().elems
+	for i, slot := range shape.slots {
+		elems[slot] = fields[i].or(None)
+	}
+	return m.counted(sealed(v))
+}
+
+// Words returns a new array of wrapping words.
+func (m *Machine) Words(elems []uint64) Value {
+	v := arrayValue(KindWords, len(elems))
+	copy(v.array(), elems)
+	return m.counted(v)
+}
+
+// Ints returns a new array of ints.
+func (m *Machine) Ints(elems []int64) Value {
+	v := arrayValue(KindInts, len(elems))
+	for i, e := range elems {
+		v.array()[i] = uint64(e)
+	}
+	return m.counted(v)
+}
+
+// Floats returns a new array of floats.
+func (m *Machine) Floats(elems []float64) Value {
+	v := arrayValue(KindFloats, len(elems))
+	for i, e := range elems {
+		v.array()[i] = detmath.Bits(e)
+	}
+	return m.counted(v)
+}
+
+// Dict returns a new dict from alternating keys and values.
+func (m *Machine) Dict(keysAndValues ...Value) (v Value, err error) {
+	defer catch(&err)
+	m.enter()
+	v = m.newDict(KindDict)
+	for i := 0; i < len(keysAndValues); i += 2 {
+		m.put(v.dict(), keysAndValues[i], keysAndValues[i+1].or(None))
+	}
+	return v, nil
+}
+
+func (m *Machine) counted(v Value) Value {
+	size := ownBytes(v)
+	m.used += size
+	m.fuel += fuelObject + size/bytesPerFuel
+	return v
+}
+
+func (m *Machine) newSequence(kind Kind, n int) Value {
+	m.alloc(objectBytes + product(n, valueBytes))
+	m.chargeEach(n, missCost(n)/8) // fresh pages, and the collector's scan of them
+	return sequenceValue(kind, n)
+}
+
+// sequenceOf makes a list or tuple from a copy of elems.
+func (m *Machine) sequenceOf(kind Kind, elems ...Value) Value {
+	v := m.newSequence(kind, len(elems))
+	copyBulk(v.seq().elems, elems)
+	return finished(v)
+}
+
+// finished seals v if it is a tuple.
+func finished(v Value) Value {
+	if v.Kind() == KindTuple {
+		return sealed(v)
+	}
+	return v
+}
+
+func (m *Machine) appendTo(list *sequence, elems ...Value) {
+	n := int64(len(elems))
+	m.reserve(n * valueBytes)
+	m.charge(n * 2 * valueBytes / bytesPerFuel) // growing copies each element about once more
+	list.elems = appendBulk(m, list.elems, elems...)
+}
+
+// newArray returns an array whose elements the caller must all set.
+func (m *Machine) newArray(kind Kind, n int) Value {
+	m.reserve(arrayBytes(n))
+	m.charge(fuelObject + wordFuel(n, fuelNewWord))
+	return m.blankArray(kind, n)
+}
+
+// wordFuel prices a pass over an array: that much for each element if it stays in the cache, and else by its bytes.
+func wordFuel(n int, cached int64) int64 {
+	if n <= cachedWords {
+		return int64(n) * cached
+	}
+	return product(n, 8/bytesPerFuel)
+}
+
+func (m *Machine) newRecord(shape *Shape) Value {
+	m.alloc(shape.structBytes())
+	return recordValue(shape)
+}
+
+func (m *Machine) newDict(kind Kind) Value {
+	m.alloc(dictBytes)
+	return object(kind, new(dict))
+}
+
+func (m *Machine) newRange(s span) Value {
+	v := rangeValue(s)
+	if v.header() != nil {
+		m.alloc(objectBytes)
+	}
+	return v
+}
+
+// allocText pays for a string of n bytes that the caller is about to build.
+func (m *Machine) allocText(n int64) { m.alloc(textBytes(n)) }
+
+// copyText copies s, so that a small piece never keeps a large string alive.
+func copyText[T string | []byte](m *Machine, kind Kind, s T) Value {
+	m.allocText(int64(len(s)))
+	if text, ok := any(s).(string); ok {
+		return textValue(kind, concatText(bytesIn(text), nil))
+	}
+	return textValue(kind, string(s))
+}

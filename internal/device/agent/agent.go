@@ -1,0 +1,210 @@
+package agent
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// heartbeatInterval paces WatchSchedule, whose absence the grid takes for silence.
+	heartbeatInterval = 250 * time.Millisecond
+	// askNothing is an epoch that no grid reaches, so a WatchSchedule that names it is only a heartbeat.
+	askNothing = model.Epoch(math.MaxUint64)
+	// maxUnsavedBytes is how far the journal may fall behind before the agent
+	// stops taking results from its driver.
+	maxUnsavedBytes = 128 << 20
+)
+
+// ErrSuperseded stops an agent that the grid does not hold to be in charge of its devices.
+var ErrSuperseded = errors.New("the grid names another incarnation of this agent, or refused this one: " +
+	"run one process for each agent node, and give each device to one agent")
+
+type (
+	heartbeat struct{}
+	alarm     struct{ due time.Duration }
+)
+
+// Agent is the actor at an agent node's actor.PortMain.
+type Agent struct {
+	env      actor.Env
+	driver   Driver
+	listener Listener // nil unless the driver is one
+	outbox   *outbox
+	started  time.Duration // uptime
+
+	devices []*device
+	byName  map[string]*device
+	windows map[windowID]*window
+	// closed windows are remembered while an update could still name them.
+	closed []*window
+
+	// The schedule is held as of this epoch, which was sealed at gridTime.
+	epoch    model.Epoch
+	gridTime model.Time
+	// newest is the latest epoch that any update has named, and changed says that one
+	// has changed the schedule since the last heartbeat.
+	newest  model.Epoch
+	changed bool
+	// watchedAt is the uptime of the latest WatchSchedule.
+	watchedAt time.Duration
+	// inCharge says that the schedule names this incarnation, and applied how
+	// many of its control inputs the grid has taken into account.
+	inCharge bool
+	applied  uint64
+
+	queuedBytes int  // of commands waiting for their turn
+	due         bool // something has happened that the devices should see
+	// alarmAt is the uptime of the earliest pending alarm, or 0.
+	alarmAt   time.Duration
+	stopped   bool
+	refreshAt time.Duration
+}
+
+// New starts a new incarnation of the agent that env belongs to.
+func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
+	a := &Agent{
+		env: env, driver: driver, started: env.Uptime(), watchedAt: env.Uptime(),
+		outbox: newOutbox(producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
+		byName: map[string]*device{}, windows: map[windowID]*window{},
+	}
+	a.listener, _ = driver.(Listener)
+	provider, devices := driver.Describe()
+	for i, description := range devices {
+		d := &device{index: i, name: description.GetName()}
+		a.devices, a.byName[d.name] = append(a.devices, d), d
+	}
+	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{
+		AgentStart: &journalpb.AgentStart{Provider: provider, Devices: devices},
+	}})
+	env.After(0, heartbeat{})
+	return a
+}
+
+// Receive implements actor.Actor.
+func (a *Agent) Receive(from actor.Addr, msg any) {
+	if a.stopped {
+		return
+	}
+	// The heartbeat's timer waits behind all other mail, and an agent that works through that is not silent.
+	if _, timer := msg.(heartbeat); !timer && a.env.Uptime()-a.watchedAt > 2*heartbeatInterval {
+		a.watch(askNothing)
+	}
+	if a.outbox.producer.Receive(from, msg) {
+		a.outbox.collectSaved(a.resultsSaved)
+		a.due, a.outbox.deferred = a.due || a.outbox.deferred, false
+		return
+	}
+	switch m := msg.(type) {
+	case heartbeat:
+		a.heartbeat()
+	case alarm:
+		if m.due == a.alarmAt {
+			a.alarmAt, a.due = 0, true
+		}
+	default:
+		if from.Node.Role() == model.Journal {
+			a.receiveFromJournal(from, msg)
+		}
+	}
+}
+
+func (a *Agent) receiveFromJournal(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.ScheduleUpdate:
+		a.updateSchedule(m)
+	case *meshpb.Outputs:
+		for _, output := range m.GetOutputs() {
+			a.receiveOutput(output)
+		}
+	case *meshpb.ControlDevice:
+		answer := &meshpb.DeviceControlled{}
+		if err := a.driver.Control(a.env.Now(), m.GetRequest()); err != nil {
+			answer.Error = err.Error()
+		}
+		a.env.Send(from, answer)
+		a.due = true
+	}
+}
+
+// Flush implements actor.Actor.
+func (a *Agent) Flush() {
+	if a.stopped {
+		return
+	}
+	if a.due {
+		a.due = false
+		a.runDevices()
+	}
+	a.outbox.producer.Flush()
+}
+
+// Brief implements actor.Brief: drivers do not block.
+func (*Agent) Brief() bool { return true }
+
+// refreshInterval spaces out requests for the topology. No other answer tells an agent that the grid has moved.
+const refreshInterval = time.Second
+
+func (a *Agent) heartbeat() {
+	// While changes arrive without a gap, the rest are on their way. Asking would
+	// bring them again from every replica, or the whole schedule, to an agent that is only slow.
+	if a.inCharge && a.changed && a.epoch >= a.newest {
+		a.watch(askNothing)
+	} else {
+		a.watch(a.epoch)
+	}
+	a.changed = false
+	a.forgetClosed()
+	// A journal node that has restarted feeds workers at once, and drops their outputs until it hears this.
+	a.listen()
+	if now := a.env.Uptime(); now >= a.refreshAt {
+		a.refreshAt = now + refreshInterval
+		a.outbox.producer.Refresh()
+	}
+	// This also bounds how long a step of the wall clock goes unnoticed.
+	a.due = true
+	a.env.After(heartbeatInterval, heartbeat{})
+}
+
+// watch tells the grid that the agent lives, and asks for the schedule's changes after an epoch.
+func (a *Agent) watch(after model.Epoch) {
+	a.watchedAt = a.env.Uptime()
+	watch := &meshpb.WatchSchedule{Epoch: uint64(after)}
+	for _, replica := range a.outbox.producer.Topology().GetLanes()[model.ControlLane].GetReplicas() {
+		a.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, watch)
+	}
+}
+
+func (a *Agent) listen() {
+	listen := &meshpb.Listen{Addresses: []uint64{model.AgentAddress(a.env.Self().Node)}}
+	for _, node := range a.outbox.producer.Topology().GetNodes() {
+		a.env.Send(actor.Addr{Node: model.NodeID(node.GetId()), Port: actor.PortMain}, listen)
+	}
+}
+
+// startedAt is when this incarnation began, by the wall clock as it is set now.
+func (a *Agent) startedAt() model.Time { return a.env.Now() - model.Time(a.env.Uptime()-a.started) }
+
+// wakeAt sets an alarm, unless an earlier one is pending.
+func (a *Agent) wakeAt(now, at model.Time) {
+	wait := max(time.Duration(at-now), time.Microsecond)
+	due := a.env.Uptime() + wait
+	// Two readings of one deadline differ by the time between the two clocks' calls.
+	const slack = 100 * time.Microsecond
+	if wait < heartbeatInterval && (a.alarmAt == 0 || due < a.alarmAt-slack) {
+		a.alarmAt = due
+		a.env.After(wait, alarm{due})
+	}
+}
+
+func (a *Agent) resultsSaved(w *Window, results int) {
+	if a.listener != nil {
+		a.listener.Saved(a.env.Now(), w, results)
+	}
+}

@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// A cell sends each command again until it has an outcome, so one that arrives
+// past these limits is simply ignored.
+const (
+	// maxCommandsAhead bounds the commands that wait in one window.
+	maxCommandsAhead = 1024
+	// maxQueuedBytes bounds those that wait in all. It never keeps out the next
+	// command of an open window, so a full queue cannot stall a device.
+	maxQueuedBytes = 128 << 20
+)
+
+func (a *Agent) receiveOutput(output *meshpb.Output) {
+	cell := model.CellID(output.GetCell())
+	if output.GetReservation() == 0 {
+		if a.listener != nil {
+			a.listener.Reply(a.env.Now(), Reply{Cell: cell, Number: output.GetNumber(), Tag: output.GetTag(), Payload: output.GetPayload()})
+		}
+		return
+	}
+	w, number := a.windows[windowID{cell, output.GetReservation()}], output.GetNumber()
+	if w == nil || w.until <= w.Start || number < w.nextCommand || number-w.nextCommand >= maxCommandsAhead || w.queued[number] != nil {
+		return
+	}
+	command := &Command{Window: &w.Window, Number: number, Tag: output.GetTag(), Payload: output.GetPayload()}
+	urgent := number == w.nextCommand && w == a.devices[w.Device].acquired
+	if !urgent && a.queuedBytes+command.size() > maxQueuedBytes {
+		return
+	}
+	if w.queued == nil {
+		w.queued = map[uint64]*Command{}
+	}
+	w.queued[number] = command
+	a.queuedBytes += command.size()
+	a.due = true
+}
+
+func (c *Command) size() int {
+	const overhead = 256
+	return overhead + len(c.Payload.GetRaw()) + len(c.Payload.GetJson())
+}
+
+// ready returns the command whose turn it is, if it has arrived.
+func (w *window) ready() *Command {
+	if w.running != nil {
+		return nil
+	}
+	return w.queued[w.nextCommand]
+}
+
+func (a *Agent) startCommand(now model.Time, w *window) {
+	command := w.ready()
+	if command == nil || !w.contains(now) {
+		return
+	}
+	delete(w.queued, command.Number)
+	a.queuedBytes -= command.size()
+	w.running = command
+	w.nextCommand++
+	a.driver.Start(now, command)
+}
+
+func (a *Agent) dropCommands(w *window) {
+	for _, command := range w.queued {
+		a.queuedBytes -= command.size()
+	}
+	w.queued = nil
+}

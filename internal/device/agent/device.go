@@ -1,0 +1,198 @@
+package agent
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// device is the agent's view of one device.
+type device struct {
+	index int
+	name  string
+	// failed is the driver's word, and listedDown the grid's.
+	failed, listedDown bool
+	// reported is the Seq of the latest control input about this device.
+	reported uint64
+
+	// Both lists are in order of start. begun holds the windows that have not
+	// been closed: a driver may still be holding their results.
+	upcoming, begun []*window
+	// fedStart is the start of the latest window that has had a result.
+	fedStart model.Time
+	// acquired is the window that the driver has open, if any.
+	acquired *window
+}
+
+// window is a Window with its progress.
+type window struct {
+	Window
+	// until is when it really ends, which may be before End.
+	until model.Time
+	// cause is the causal epoch of its results.
+	cause model.Epoch
+	// closing says that cause has been raised for the closing item.
+	begun, closing bool
+
+	nextCommand uint64
+	queued      map[uint64]*Command // by number
+	running     *Command
+
+	// outlets has one entry for each part of the job if results are spread, and otherwise only the holder's.
+	outlets []outlet
+	// results counts those in the outlets. unsaved holds the offers that follow the first saved ones.
+	results int
+	unsaved []offer
+	saved   int
+}
+
+// offer is a run of a window's results, which may be in several lanes.
+type offer struct {
+	results int
+	// inputs counts those that are not yet saved.
+	inputs int
+}
+
+// outlet is a window's way to one cell.
+type outlet struct {
+	cell model.CellID
+	// reservation is the id by which that cell knows the window.
+	reservation uint64
+	// batch holds packed items that are not yet offered.
+	batch []byte
+}
+
+// outletFor returns the way of a result. Answers to commands always go to the holder.
+func (w *window) outletFor(command, key uint64) *outlet {
+	if command != 0 {
+		key = uint64(w.Cell.Part())
+	}
+	return &w.outlets[key%uint64(len(w.outlets))]
+}
+
+func (w *window) cutShort(at model.Time) { w.until = min(w.until, at) }
+
+func (w *window) contains(t model.Time) bool { return w.Start <= t && t < w.until }
+
+func (d *device) begin(w *window) {
+	w.begun = true
+	d.begun = insertByStart(d.begun, w)
+}
+
+// settled reports whether the schedule reflects all that the agent has said about a device.
+func (a *Agent) settled(d *device) bool { return a.inCharge && a.applied >= d.reported }
+
+func (a *Agent) runnable(d *device) bool { return a.settled(d) && !d.failed && !d.listedDown }
+
+// runDevices brings every device up to the present, and sets the next alarm.
+func (a *Agent) runDevices() {
+	now := a.env.Now()
+	congested := a.outbox.producer.Buffered() > maxUnsavedBytes
+	for _, d := range a.devices {
+		a.switchWindows(now, d)
+		if d.acquired != nil && !congested {
+			a.startCommand(now, d.acquired)
+		}
+	}
+	var progress Progress
+	if !congested {
+		progress = a.driver.Poll(now, reporter{a})
+	}
+	wake := now + model.Time(heartbeatInterval)
+	if progress.Next != 0 {
+		wake = min(wake, progress.Next)
+	}
+	for _, d := range a.devices {
+		a.offerResults(d, min(progress.Through, now))
+		if w := d.acquired; w != nil {
+			wake = min(wake, w.until)
+			if !congested && w.ready() != nil && w.contains(now) {
+				wake = now
+			}
+		}
+		if len(d.upcoming) > 0 && a.runnable(d) {
+			wake = min(wake, d.upcoming[0].Start)
+		}
+	}
+	a.wakeAt(now, wake)
+}
+
+// switchWindows ends the open window if its time is up, and opens the next.
+func (a *Agent) switchWindows(now model.Time, d *device) {
+	if w := d.acquired; w != nil && (now >= w.until || !a.runnable(d)) {
+		a.release(now, d)
+	}
+	for a.runnable(d) && len(d.upcoming) > 0 && d.upcoming[0].Start <= now {
+		w := d.upcoming[0]
+		d.upcoming[0], d.upcoming = nil, d.upcoming[1:]
+		d.begin(w)
+		if w.contains(now) {
+			a.release(now, d)
+			d.acquired = w
+			a.driver.Acquire(now, &w.Window)
+		}
+	}
+}
+
+func (a *Agent) release(now model.Time, d *device) {
+	if w := d.acquired; w != nil {
+		d.acquired = nil
+		w.cutShort(now)
+		a.driver.Release(now, &w.Window)
+	}
+}
+
+// offerResults sends a device's new results to the journal, and closes each
+// window whose results are all in.
+func (a *Agent) offerResults(d *device, through model.Time) {
+	// A cell gets one device's results in order, so its job's later windows wait behind a deferred one.
+	var waiting []model.JobID
+	defers := func(w *window) bool {
+		if slices.Contains(waiting, w.Cell.Job()) {
+			return true
+		}
+		deferred := a.outbox.defers(w)
+		if deferred {
+			waiting = append(waiting, w.Cell.Job())
+		}
+		return deferred
+	}
+	// Later windows have nothing to offer yet. A driver that is behind has many, and
+	// looking through them after each poll would put it further behind.
+	ripe := sort.Search(len(d.begun), func(i int) bool { return d.begun[i].Start > max(through, d.fedStart) })
+	open := slices.DeleteFunc(d.begun[:ripe], func(w *window) bool {
+		// A cell must hear why a window was cut short before it hears that it
+		// closed, or it would take a failure for the end of its time. So the
+		// closing item waits for the grid, and is placed after its decision.
+		early := w.until < w.End
+		closes := w != d.acquired && w.until <= through && (!early || a.settled(d))
+		if defers(w) {
+			return false
+		}
+		if !closes {
+			a.outbox.results(w)
+			return false
+		}
+		if early && !w.closing {
+			a.outbox.results(w)
+			if w.cause, w.closing = max(w.cause, a.epoch), true; defers(w) {
+				return false
+			}
+		}
+		for i := range w.outlets {
+			out := &w.outlets[i]
+			out.batch = (&model.Item{Flags: model.FlagClosed, Reservation: out.reservation}).Append(out.batch)
+		}
+		a.outbox.results(w)
+		w.outlets, w.running = nil, nil
+		w.cutShort(w.Start) // it takes nothing more, even if the clock steps back
+		a.dropCommands(w)
+		a.closed = append(a.closed, w)
+		return true
+	})
+	closed := ripe - len(open)
+	copy(d.begun[closed:], open)
+	clear(d.begun[:closed])
+	d.begun = d.begun[closed:]
+}

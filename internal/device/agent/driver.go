@@ -1,0 +1,111 @@
+package agent
+
+import (
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Driver runs a provider's devices for an agent. Its verbs follow QRMI's:
+// Acquire and Release a device, Start a task, and Poll for status and results.
+//
+// Every call comes from the agent's one thread and must not block. All times are
+// on the agent's clock, so a driver without goroutines is deterministic.
+type Driver interface {
+	// Describe is called once. Everywhere else, a device is its index in
+	// devices. Each needs Name ("provider/name"), Domain and Size, and starts up.
+	Describe() (provider string, devices []*reprisev1.Device)
+	// Acquire opens a window. A device has at most one open.
+	Acquire(now model.Time, window *Window)
+	// Release ends the open window, on time or early. The driver abandons a
+	// command that is still running in it.
+	Release(now model.Time, window *Window)
+	// Start runs a command in its open window. The window's next command starts
+	// only after this one has been answered with model.FlagLast.
+	Start(now model.Time, command *Command)
+	// Poll reports what has happened since the last call. It is called when
+	// Progress.Next comes, after each of the other calls, and sometimes besides;
+	// but not while the journal is too far behind to take more results.
+	Poll(now model.Time, report Reporter) Progress
+	// Control carries out an operator's request, or says why it cannot.
+	Control(now model.Time, request *reprisev1.ControlDeviceRequest) error
+}
+
+// Listener is for a Driver that also wants to hear back from the grid.
+type Listener interface {
+	// Saved says that the window's next so many results are in the journal.
+	Saved(now model.Time, window *Window, results int)
+	// Reply hands over a program's reply to a result that had
+	// model.FlagWantReply. A reply may be lost, or come more than once.
+	Reply(now model.Time, reply Reply)
+}
+
+// Reporter takes a driver's news. It is valid only during Poll, and copies payloads.
+type Reporter interface {
+	// Result reports what a free-running device produced. It returns the window
+	// that held the device at result.At, or nil if the result is lost to idle time.
+	Result(device int, result *Result) *Window
+	// Answer reports a streamed result of a command, or with model.FlagLast, its
+	// outcome. It is dropped unless result.At is inside the command's window.
+	Answer(command *Command, result *Result)
+	// Down reports devices that failed together, at that time, as one fault.
+	Down(at model.Time, devices []int, reason reprisev1.Reason, detail string)
+	// Up reports devices that work again.
+	Up(devices []int)
+}
+
+// Progress is how far a Poll got.
+type Progress struct {
+	// Through promises that every result produced before this time has been
+	// reported. It is normally now. A driver that holds results back keeps it
+	// back too, and so keeps their windows from closing.
+	Through model.Time
+	// Next is when to poll again, or 0 if nothing is expected. It sets the size
+	// of a free-running device's batches.
+	Next model.Time
+}
+
+// Window is a reservation of one device. The same pointer stands for it in
+// every call, and its fields never change.
+type Window struct {
+	Device      int
+	Cell        model.CellID
+	Reservation uint64
+	// Start and End are as granted. Release may come sooner.
+	Start, End model.Time
+	// Fence identifies the agent's incarnation. Equipment that several agents
+	// can reach must refuse any fence that a later Acquire has replaced.
+	Fence uint64
+}
+
+// Command is one task for a device. Its window's Cell and Reservation, with its
+// Number, identify it for ever.
+type Command struct {
+	Window *Window
+	// Number counts from 1 in the window.
+	Number uint64
+	// Tag is the program's label, which its answers carry back.
+	Tag     int64
+	Payload *reprisev1.Payload
+}
+
+// Result is one thing that a device produced.
+type Result struct {
+	// At is when it was produced.
+	At model.Time
+	// Flags are those of a model.Item, except FlagClosed.
+	Flags model.Flags
+	// Key picks one of the processes that listen to the window, and their part if the job spreads its results.
+	Key uint64
+	// Tag labels a free-running device's result. An answer has its command's.
+	Tag     int64
+	Payload []byte
+}
+
+// Reply is a program's message to a device.
+type Reply struct {
+	// Cell and Number identify the reply.
+	Cell    model.CellID
+	Number  uint64
+	Tag     int64
+	Payload *reprisev1.Payload
+}

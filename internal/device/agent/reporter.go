@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"fmt"
+	"sort"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// batchBytes is the size at which a window's items are offered without waiting
+// for the end of the poll.
+const batchBytes = 256 << 10
+
+// reporter is the agent as its driver sees it.
+type reporter struct{ *Agent }
+
+func (r reporter) Result(device int, result *Result) *Window {
+	begun := r.devices[device].begun
+	latest := sort.Search(len(begun), func(i int) bool { return begun[i].Start > result.At }) - 1
+	// A window that was cut to nothing may lie inside the one that took its time.
+	for latest >= 0 && begun[latest].until <= begun[latest].Start {
+		latest--
+	}
+	if latest < 0 || !begun[latest].contains(result.At) {
+		return nil
+	}
+	r.add(begun[latest], 0, result.Tag, result)
+	return &begun[latest].Window
+}
+
+func (r reporter) Answer(command *Command, result *Result) {
+	w := r.windows[command.Window.id()]
+	if w == nil || w.running != command || !w.contains(result.At) {
+		return
+	}
+	r.add(w, command.Number, command.Tag, result)
+	if result.Flags&model.FlagLast != 0 {
+		w.running = nil
+	}
+}
+
+func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
+	out := w.outletFor(command, result.Key)
+	item := model.Item{
+		Flags: result.Flags &^ model.FlagClosed, Reservation: out.reservation, Command: command,
+		Key: result.Key, Tag: tag, Payload: result.Payload,
+	}
+	if len(item.Payload) > model.MaxPayload {
+		item.Flags = item.Flags&^model.FlagJSON | model.FlagError
+		item.Payload = fmt.Appendf(nil, "the result has %d bytes, over the limit of %d: ask for less in one command", len(item.Payload), model.MaxPayload)
+	}
+	out.batch = item.Append(out.batch)
+	w.results++
+	d := r.devices[w.Device]
+	d.fedStart = max(d.fedStart, w.Start)
+	if len(out.batch) >= batchBytes {
+		r.outbox.results(w)
+	}
+}
+
+func (r reporter) Down(at model.Time, devices []int, reason reprisev1.Reason, detail string) {
+	changed := r.setFailed(devices, true)
+	for _, d := range changed {
+		for _, w := range d.begun {
+			w.cutShort(at)
+		}
+	}
+	r.report(changed, &journalpb.Control{Kind: &journalpb.Control_DevicesDown{
+		DevicesDown: &journalpb.DevicesDown{Devices: names(changed), Reason: reason, Detail: strings.ToValidUTF8(detail, "?")},
+	}})
+}
+
+func (r reporter) Up(devices []int) { r.reportUp(r.setFailed(devices, false)) }
+
+// setFailed returns the devices for which that is news.
+func (a *Agent) setFailed(devices []int, failed bool) (changed []*device) {
+	for _, index := range devices {
+		if d := a.devices[index]; d.failed != failed {
+			d.failed = failed
+			changed = append(changed, d)
+		}
+	}
+	return changed
+}
+
+func (a *Agent) reportUp(devices []*device) {
+	a.report(devices, &journalpb.Control{Kind: &journalpb.Control_DevicesUp{
+		DevicesUp: &journalpb.DevicesUp{Devices: names(devices)},
+	}})
+}
+
+// report journals news about some devices, which do not run until the grid has applied it.
+func (a *Agent) report(devices []*device, news *journalpb.Control) {
+	if len(devices) == 0 {
+		return
+	}
+	seq := a.outbox.control(news)
+	for _, d := range devices {
+		d.reported = seq
+	}
+}
+
+func names(devices []*device) []string {
+	names := make([]string, len(devices))
+	for i, d := range devices {
+		names[i] = d.name
+	}
+	return names
+}

@@ -1,0 +1,191 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+type windowID struct {
+	cell        model.CellID
+	reservation uint64
+}
+
+func idOf(w *journalpb.Window) windowID { return windowID{model.CellID(w.GetCell()), w.GetId()} }
+
+func (w *Window) id() windowID { return windowID{w.Cell, w.Reservation} }
+
+// updateSchedule applies an update, if it leads on from the epoch held.
+func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
+	epoch := model.Epoch(update.GetEpoch())
+	a.newest = max(a.newest, epoch)
+	if epoch <= a.epoch || !update.GetWhole() && model.Epoch(update.GetSince()) > a.epoch {
+		return
+	}
+	a.epoch = epoch
+	if schedule := update.GetSchedule(); schedule != nil || update.GetWhole() {
+		a.updateWindows(schedule, update.GetWhole(), model.Time(update.GetTime()))
+		a.updateStanding(schedule)
+		a.due, a.changed = true, true
+	}
+	a.gridTime = model.Time(update.GetTime())
+	if saved, ok := a.outbox.startSaved(); ok && !a.inCharge && epoch > saved {
+		a.stop()
+	}
+}
+
+// forgetClosed drops the closed windows that no update can name any more. The further
+// the schedule lags the more there are to look through, so this is not done for each update.
+func (a *Agent) forgetClosed() {
+	a.closed = slices.DeleteFunc(a.closed, func(w *window) bool {
+		if w.End <= a.gridTime {
+			delete(a.windows, w.id())
+		}
+		return w.End <= a.gridTime
+	})
+}
+
+// updateStanding takes in who is in charge, and which devices the grid holds to be down.
+func (a *Agent) updateStanding(schedule *journalpb.Schedule) {
+	mine := schedule.GetIncarnation() == a.outbox.source
+	switch {
+	case !mine && a.inCharge:
+		a.stop()
+		return
+	case !mine:
+		return
+	case !a.inCharge:
+		a.listen()
+	}
+	a.inCharge, a.applied = true, schedule.GetAppliedSeq()
+	for _, d := range a.devices {
+		d.listedDown = false
+	}
+	var working []*device
+	for _, name := range schedule.GetDown() {
+		if d := a.byName[name]; d != nil {
+			d.listedDown = true
+			// The grid took silence for a failure.
+			if !d.failed && a.settled(d) {
+				working = append(working, d)
+			}
+		}
+	}
+	a.reportUp(working)
+}
+
+// stop gives up every device, and ends the node.
+func (a *Agent) stop() {
+	if a.stopped {
+		return
+	}
+	for _, d := range a.devices {
+		a.release(a.env.Now(), d)
+	}
+	a.stopped = true
+	a.env.Fail(ErrSuperseded)
+}
+
+func (a *Agent) updateWindows(schedule *journalpb.Schedule, whole bool, sealed model.Time) {
+	added := make(map[windowID]bool, len(schedule.GetAdded()))
+	for _, w := range schedule.GetAdded() {
+		added[idOf(w)] = true
+	}
+	var removed []windowID
+	for _, w := range schedule.GetRemoved() {
+		removed = append(removed, idOf(w))
+	}
+	if whole {
+		for _, d := range a.devices {
+			for _, w := range slices.Concat(d.begun, d.upcoming) {
+				removed = append(removed, w.id())
+			}
+		}
+	}
+	for _, id := range removed {
+		if w := a.windows[id]; w != nil && !added[id] {
+			a.removeWindow(w, sealed)
+		}
+	}
+	for _, w := range schedule.GetAdded() {
+		a.addWindow(w)
+	}
+}
+
+func (a *Agent) addWindow(granted *journalpb.Window) {
+	start, end := model.Time(granted.GetStart()), model.Time(granted.GetEnd())
+	if known := a.windows[idOf(granted)]; known != nil {
+		a.changeWindow(known, start, end)
+		return
+	}
+	d := a.byName[granted.GetDevice()]
+	// An earlier incarnation may have run commands in a window that has begun,
+	// and this one may have in a window so old that it is forgotten.
+	if d == nil || start < a.startedAt() || end <= a.gridTime {
+		return
+	}
+	w := &window{
+		Window: Window{
+			Device: d.index, Cell: model.CellID(granted.GetCell()), Reservation: granted.GetId(),
+			Start: start, End: end, Fence: a.outbox.source,
+		},
+		until: end, cause: model.Epoch(granted.GetEpoch()), nextCommand: 1, outlets: outletsOf(granted),
+	}
+	a.windows[w.id()] = w
+	d.upcoming = insertByStart(d.upcoming, w)
+}
+
+func outletsOf(w *journalpb.Window) []outlet {
+	holder := model.CellID(w.GetCell())
+	if w.GetParts() == 0 {
+		return []outlet{{cell: holder, reservation: w.GetId()}}
+	}
+	outlets := make([]outlet, w.GetParts())
+	for part := range outlets {
+		outlets[part] = outlet{cell: model.CellOf(holder.Job(), part, int(w.GetLanes())), reservation: model.SharedReservation(holder.Part(), w.GetId())}
+	}
+	outlets[holder.Part()].reservation = w.GetId()
+	return outlets
+}
+
+// changeWindow follows a window that has moved earlier. If the news comes after it has begun, only its end can.
+func (a *Agent) changeWindow(w *window, start, end model.Time) {
+	if w.until = min(w.until, end); w.begun || start >= w.Start {
+		return
+	}
+	d := a.devices[w.Device]
+	d.unqueue(w)
+	w.Start, w.End = start, end
+	d.upcoming = insertByStart(d.upcoming, w)
+}
+
+func (d *device) unqueue(w *window) {
+	if i := slices.Index(d.upcoming, w); i >= 0 {
+		d.upcoming = slices.Delete(d.upcoming, i, i+1)
+	}
+}
+
+// removeWindow handles a window that was revoked, released or has expired.
+func (a *Agent) removeWindow(w *window, sealed model.Time) {
+	d := a.devices[w.Device]
+	if !w.begun {
+		d.unqueue(w)
+		if !a.inCharge || w.Start > sealed {
+			a.dropCommands(w)
+			delete(a.windows, w.id())
+			return
+		}
+		// By the grid's clock it has begun, so its cell waits for it to close.
+		d.begin(w)
+		w.until = w.Start
+	}
+	w.cutShort(a.env.Now())
+}
+
+func insertByStart(windows []*window, w *window) []*window {
+	at, _ := slices.BinarySearchFunc(windows, w, func(a, b *window) int { return cmp.Compare(a.Start, b.Start) })
+	return slices.Insert(windows, at, w)
+}

@@ -1,0 +1,247 @@
+package copies
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// creditBytes of feed may be on the way or waiting in the machine's backlog.
+	creditBytes = 4 << 20
+	// TickEvery is how often the embedding actor calls Tick.
+	TickEvery = 250 * time.Millisecond
+	// renewEvery keeps a subscription alive. The replica answers each renewal,
+	// so a lost feed message is noticed within this time even on a quiet lane.
+	renewEvery = 450 * time.Millisecond
+	// rewindGap spaces out requests to start the feed again.
+	rewindGap = 20 * time.Millisecond
+)
+
+// Machine is the state machine that a copy runs.
+type Machine interface {
+	// Restore discards all state and starts from the end of an epoch. An empty
+	// checkpoint is the start of the lane.
+	Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint) error
+	// Advance passes a seal or marker, with its input.
+	Advance(seal model.Seal, in *model.Input) error
+	// Push passes any other input. Its body may be kept.
+	Push(in *model.Input) error
+	// Backlog returns the bytes pushed and not yet worked through.
+	Backlog() int
+}
+
+// Follower is embedded in the actor that runs a copy.
+type Follower struct {
+	env     actor.Env
+	lane    model.LaneID
+	shard   int
+	machine Machine
+	// leader sends to the lane's leader.
+	leader func(msg any)
+
+	replica model.NodeID
+	standby bool
+	session uint64
+	restore *restore // until the machine has its checkpoint
+
+	next, attempt    uint64
+	received, limit  uint64
+	renewAt, rewound time.Duration
+
+	epoch model.Epoch
+	// cutPending says that the latest marker asked for a checkpoint.
+	cutPending bool
+	// News is what the replica last said about the lane's present.
+	News News
+	// MayLoad, if set, is asked before a checkpoint of that size is fetched, and again at each Tick until it agrees.
+	MayLoad func(bytes int64) bool
+
+	reporter reporter
+	uploads  uploads
+}
+
+// News is the state of the lane, which may be far ahead of the copy.
+type News struct {
+	Verified, Checkpoint, Settled model.Epoch
+	// VerifiedAtStart was Verified when this copy began. Other copies have
+	// already sent everything that the epochs through it produce.
+	VerifiedAtStart model.Epoch
+}
+
+// New starts a copy that is fed by replica.
+func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, machine Machine, leader func(msg any)) *Follower {
+	f := &Follower{env: env, lane: lane, shard: shard, machine: machine, leader: leader, replica: replica}
+	f.begin()
+	return f
+}
+
+// begin starts a new session from the latest checkpoint.
+func (f *Follower) begin() {
+	f.session = f.env.Rand().Uint64()
+	f.restore, f.reporter, f.uploads, f.cutPending = &restore{}, reporter{}, uploads{}, false
+	f.askRestore()
+}
+
+// Restored reports whether the machine has a state.
+func (f *Follower) Restored() bool { return f.restore == nil }
+
+// Next returns the first entry that has not been passed to the machine.
+func (f *Follower) Next() uint64 { return f.next }
+
+// Replica returns the node that feeds the copy.
+func (f *Follower) Replica() model.NodeID { return f.replica }
+
+// SetReplica moves the feed to another replica.
+func (f *Follower) SetReplica(replica model.NodeID) {
+	if replica == f.replica {
+		return
+	}
+	f.replica = replica
+	if f.Restored() {
+		f.rewind()
+	} else {
+		f.askRestore()
+	}
+}
+
+// SetStandby says whether the feed may come in larger, later batches.
+func (f *Follower) SetStandby(standby bool) {
+	changed := standby != f.standby
+	if f.standby = standby; changed && f.Restored() {
+		f.subscribe()
+	}
+}
+
+// Receive handles msg and returns true if it is the follower's.
+func (f *Follower) Receive(from actor.Addr, msg any) bool {
+	if from.Node.Role() != model.Journal {
+		return false
+	}
+	var err error
+	switch m := msg.(type) {
+	case *meshpb.Feed:
+		err = f.feed(m)
+	case *meshpb.FoundCheckpoint:
+		err = f.found(m)
+	case *meshpb.GotChunk:
+		err = f.gotChunk(m)
+	case *meshpb.ReportAck:
+		f.acknowledged(m)
+	case *meshpb.OfferReply:
+		return f.chunkAnswered(m)
+	default:
+		return false
+	}
+	if err != nil {
+		f.env.Fail(fmt.Errorf("lane %d, shard %d: %w", f.lane, f.shard, err))
+	}
+	return true
+}
+
+// Tick retries whatever has gone unanswered.
+func (f *Follower) Tick() {
+	if !f.Restored() {
+		f.retryRestore()
+	} else if f.env.Uptime() >= f.renewAt {
+		f.subscribe()
+	}
+}
+
+// Flush gives the replica more credit once half is used.
+func (f *Follower) Flush() {
+	if f.Restored() && f.allowed() >= f.limit+creditBytes/2 {
+		f.subscribe()
+	}
+}
+
+func (f *Follower) allowed() uint64 {
+	return f.received + uint64(max(0, creditBytes-f.machine.Backlog()))
+}
+
+func (f *Follower) rewind() {
+	f.attempt++
+	f.received, f.limit, f.rewound = 0, 0, f.env.Uptime()
+	f.subscribe()
+}
+
+func (f *Follower) subscribe() {
+	f.limit, f.renewAt = max(f.limit, f.allowed()), f.env.Uptime()+renewEvery
+	f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)}, &meshpb.Subscribe{
+		Shard: uint32(f.shard), Session: f.session, Attempt: f.attempt, Next: f.next, Limit: f.limit, Received: f.received,
+		Standby: f.standby,
+	})
+}
+
+func (f *Follower) feed(m *meshpb.Feed) error {
+	if m.Session != f.session || m.Attempt != f.attempt || !f.Restored() {
+		return nil
+	}
+	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))
+	f.News.Checkpoint = max(f.News.Checkpoint, model.Epoch(m.CheckpointEpoch))
+	f.News.Settled = max(f.News.Settled, model.Epoch(m.SettledEpoch))
+	if len(m.States) > 0 {
+		f.uploads.agreed = m.States
+	}
+	switch {
+	case m.Gone:
+		f.begin()
+		return nil
+	case m.From > f.next && f.env.Uptime() >= f.rewound+rewindGap:
+		f.rewind()
+		return nil
+	case m.From != f.next:
+		return nil
+	}
+	f.next = m.Next
+	f.received += uint64(len(m.Inputs))
+	indexes, unread := m.SealIndexes, m.Inputs
+	for in, packed := range model.Inputs(m.Inputs) {
+		unread = unread[len(packed):]
+		switch {
+		case in.Kind == model.KindSeal || in.Kind == model.KindMarker:
+			if err := f.advance(in, indexes[0]); err != nil {
+				return err
+			}
+			indexes = indexes[1:]
+		case in.Kind.ForMachines():
+			if err := f.machine.Push(in); err != nil {
+				return err
+			}
+		case in.Kind == model.KindEviction && in.Source == f.session:
+			// Stopping here bounds the epochs in which this copy can have sent wrong crossings.
+			f.env.Log().Error("this copy was outvoted by two others; starting again from a checkpoint",
+				"lane", f.lane, "shard", f.shard)
+			f.begin()
+			return nil
+		}
+	}
+	return model.Validate(unread)
+}
+
+func (f *Follower) advance(in *model.Input, index uint64) error {
+	seal, err := in.Seal()
+	if err != nil {
+		return err
+	}
+	// The grid's checkpoint lies just after a seal, so its feed resumes with
+	// that seal again. A data lane's lies just before the next marker.
+	if seal.Epoch <= f.epoch {
+		return nil
+	}
+	if f.epoch == 0 {
+		f.reporter.start(seal.Epoch - 1)
+	}
+	switch {
+	case f.lane == model.ControlLane && seal.Checkpoint:
+		f.uploads.cut(seal.Epoch, index)
+	case f.lane != model.ControlLane && f.cutPending:
+		f.uploads.cut(f.epoch, index)
+	}
+	f.epoch, f.cutPending = seal.Epoch, seal.Checkpoint
+	return f.machine.Advance(seal, in)
+}

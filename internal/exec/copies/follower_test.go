@@ -1,0 +1,93 @@
+package copies
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
+	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
+)
+
+var replica = actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.LanePort(1)}
+
+type idleMachine struct{}
+
+func (idleMachine) Restore(model.Epoch, *journalpb.ShardCheckpoint) error { return nil }
+func (idleMachine) Advance(model.Seal, *model.Input) error                { return nil }
+func (idleMachine) Push(*model.Input) error                               { return nil }
+func (idleMachine) Backlog() int                                          { return 0 }
+
+// started returns a copy at the start of lane 1.
+func started() (*Follower, *actortest.Env) {
+	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
+	f := New(env, 1, 0, replica.Node, idleMachine{}, func(msg any) { env.Send(replica, msg) })
+	f.Receive(replica, &meshpb.FoundCheckpoint{Session: f.session})
+	return f, env
+}
+
+func give(f *Follower, m *meshpb.Feed) {
+	m.Session, m.Attempt, m.From, m.Next = f.session, f.attempt, f.next, f.next+uint64(len(m.SealIndexes))
+	f.Receive(replica, m)
+}
+
+// A leader acknowledges the reports of a copy that it outvotes, or that lags too far to be compared.
+func TestOnlyTheAgreedCheckpointIsUploaded(t *testing.T) {
+	f, env := started()
+	cut, next := model.Seal{Epoch: 1, Lanes: 1, Checkpoint: true}.Input(model.KindMarker), model.Seal{Epoch: 2, Lanes: 1}.Input(model.KindMarker)
+	give(f, &meshpb.Feed{Inputs: next.Append(cut.Append(nil)), SealIndexes: []uint64{1, 2}})
+	f.AddCheckpoint(&journalpb.ShardCheckpoint{State: []byte("this copy's state")})
+	f.Report(Status{Complete: 1})
+	reported, err := model.ReadDigests(actortest.Take[*meshpb.Report](env)[0].Digests)
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := binary.BigEndian.Uint64(reported[0].Digest[:])
+	f.Receive(replica, &meshpb.ReportAck{Session: f.session, Have: 1})
+
+	uploads := func(agreed uint64) bool {
+		give(f, &meshpb.Feed{VerifiedEpoch: 1, States: []*journalpb.StateDigest{{Epoch: 1, Digest: agreed}}})
+		f.Upload(true, 1)
+		return len(actortest.Take[*meshpb.Offer](env)) > 0
+	}
+	if uploads(own + 1) {
+		t.Fatal("the copy uploads its checkpoint, although two others agreed on another")
+	}
+	if !uploads(own) {
+		t.Fatal("the copy keeps the agreed checkpoint to itself")
+	}
+}
+
+func TestACopyStopsAtAnInputThatItCannotRead(t *testing.T) {
+	f, env := started()
+	later := model.Input{Kind: 99}
+	give(f, &meshpb.Feed{Inputs: later.Append(nil)})
+	if env.Err == nil || !strings.Contains(env.Err.Error(), "upgrade") {
+		t.Fatalf("the copy went on without the rest of its feed, or says %v", env.Err)
+	}
+}
+
+func TestALongBacklogOfDigestsIsReportedInMessagesThatFit(t *testing.T) {
+	const epochs, cells = 2000, 1000
+	f, env := started()
+	for i := range epochs * cells {
+		f.AddDigest(model.CellDigest{Epoch: model.Epoch(1 + i/cells), Cell: model.CellOf(model.JobID(1+i%cells), 0, 1)})
+	}
+	reported := 0
+	for through := uint64(0); through < epochs; {
+		f.Report(Status{Complete: epochs})
+		report := actortest.Take[*meshpb.Report](env)[0]
+		digests, err := model.ReadDigests(report.Digests)
+		if err != nil || report.After != through || report.Through == through || len(report.Digests) > wire.MaxBody(env.Self().Node, replica.Node) {
+			t.Fatalf("after epoch %d, a report of %d to %d has %d bytes: %v", through, report.After, report.Through, len(report.Digests), err)
+		}
+		through, reported = report.Through, reported+len(digests)
+	}
+	if reported != epochs*cells {
+		t.Errorf("%d digests were reported", reported)
+	}
+}

@@ -1,0 +1,172 @@
+package copies
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+)
+
+const (
+	// chunkBytes is small enough that an input behind a chunk in a lane barely waits.
+	chunkBytes = 64 << 10
+	// Chunks go out at uploadRate bytes a second, or faster where that would take longer than uploadWithin.
+	uploadRate   = 256 << 10
+	uploadWithin = 15 * time.Second
+	// uploadWindow chunks may be unanswered.
+	uploadWindow = 8
+	// An upload that makes no progress is resent, and in the end begun again
+	// under a new source, well within the time that a lane remembers it.
+	uploadResend  = time.Second
+	uploadRestart = time.Minute
+)
+
+// uploads holds a copy's checkpoints until the lane has them.
+type uploads struct {
+	// cuts are the checkpoints that the feed has passed and the machine has not yet saved.
+	cuts   []checkpoint
+	saved  []checkpoint
+	active *upload
+	// agreed are the digests that the lane has journaled. This copy's own may be wrong.
+	agreed []*journalpb.StateDigest
+	// lastCut is the epoch of the latest checkpoint that the feed has passed.
+	lastCut model.Epoch
+}
+
+type checkpoint struct {
+	epoch       model.Epoch
+	resumeIndex uint64
+	// previous is the epoch of the checkpoint before, if this copy saw it.
+	previous model.Epoch
+	digest   uint64
+	encoding
+}
+
+type upload struct {
+	checkpoint
+	source             uint64
+	total, sent, acked uint64
+	began, progressed  time.Duration
+	resendAt           time.Duration
+}
+
+func (u *uploads) cut(epoch model.Epoch, resumeIndex uint64) {
+	u.cuts = append(u.cuts, checkpoint{epoch: epoch, resumeIndex: resumeIndex, previous: u.lastCut})
+	u.lastCut = epoch
+}
+
+// Keep returns the most bytes that are worth keeping of the checkpoint at an epoch that the feed has passed.
+// A copy that does not upload would need it only if the keeper failed within seconds, and the shard
+// can skip one checkpoint. After one that has not reached the lane, every copy keeps the next.
+func (f *Follower) Keep(epoch model.Epoch, keeper bool) int {
+	overdue := func(c checkpoint) bool { return c.epoch == epoch && c.previous > f.News.Checkpoint }
+	switch {
+	case epoch <= f.News.Checkpoint:
+		return 0
+	case keeper || slices.ContainsFunc(f.uploads.cuts, overdue):
+		return math.MaxInt
+	}
+	return chunkBytes
+}
+
+// savedThrough keeps reports from passing an epoch whose checkpoint is still being saved.
+func (u *uploads) savedThrough() model.Epoch {
+	if len(u.cuts) == 0 {
+		return math.MaxUint64
+	}
+	return u.cuts[0].epoch - 1
+}
+
+// AddCheckpoint takes the machine's state at the next epoch that asked for one.
+func (f *Follower) AddCheckpoint(state *journalpb.ShardCheckpoint) {
+	f.AddHashedCheckpoint([][]byte{state.State}, xxhash.Sum64(state.State), state.Outbox)
+}
+
+// AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state, which is in pieces.
+// Without the state itself, the checkpoint is compared but never uploaded.
+func (f *Follower) AddHashedCheckpoint(state [][]byte, stateHash uint64, outbox []byte) {
+	u := &f.uploads
+	c := u.cuts[0]
+	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
+	digest, hash := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, xxhash.NewWithSeed(stateHash)
+	_, _ = hash.Write(outbox)
+	c.digest = hash.Sum64()
+	binary.BigEndian.PutUint64(digest.Digest[:], c.digest)
+	f.AddDigest(digest)
+	if u.cuts = u.cuts[1:]; state != nil {
+		c.encoding = encode(state, outbox)
+		u.saved = append(u.saved, c)
+	}
+	if len(u.saved) > ledger.HeldCheckpoints {
+		u.saved = slices.Delete(u.saved, 0, 1)
+	}
+}
+
+// StateOf returns what a report's digest of StateCell says about a shard.
+func StateOf(shard int, d model.CellDigest) *journalpb.StateDigest {
+	return &journalpb.StateDigest{Shard: uint32(shard), Epoch: uint64(d.Epoch), Digest: binary.BigEndian.Uint64(d.Digest[:])}
+}
+
+func (u *uploads) isAgreed(c checkpoint) bool {
+	return slices.ContainsFunc(u.agreed, func(s *journalpb.StateDigest) bool { return s.Epoch == uint64(c.epoch) && s.Digest == c.digest })
+}
+
+// Upload moves checkpoints into the lane, at a pace that spreads them out. Only
+// the keeper of a shard sends, but any copy that has kept it can take over. A checkpoint
+// is sent once the lane has journaled its very digest, and if its epoch is at most safe.
+func (f *Follower) Upload(keeper bool, safe model.Epoch) {
+	u := &f.uploads
+	u.saved = slices.DeleteFunc(u.saved, func(c checkpoint) bool { return c.epoch <= f.News.Checkpoint })
+	now := f.env.Uptime()
+	if a := u.active; a != nil && (!keeper || a.epoch <= f.News.Checkpoint || now > a.progressed+uploadRestart) {
+		u.active = nil
+	}
+	if at := slices.IndexFunc(u.saved, u.isAgreed); u.active == nil && keeper && at >= 0 && u.saved[at].epoch <= safe {
+		u.active = &upload{
+			checkpoint: u.saved[at], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
+			total: u.saved[at].chunks(), began: now, progressed: now,
+		}
+	}
+	if u.active != nil {
+		f.sendChunks(u.active, now)
+	}
+}
+
+func (f *Follower) sendChunks(a *upload, now time.Duration) {
+	if now >= a.resendAt {
+		a.sent, a.resendAt = a.acked, now+uploadResend
+	}
+	rate := max(uploadRate, float64(a.total*chunkBytes)/uploadWithin.Seconds())
+	due := 1 + uint64((now-a.began).Seconds()*rate/chunkBytes)
+	for ; a.sent < min(a.total, due, a.acked+uploadWindow); a.sent++ {
+		in := model.Input{
+			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
+			Body: model.Marshal(&journalpb.Chunk{
+				Shard: uint32(f.shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex,
+				Data: a.chunk(a.sent),
+			}),
+		}
+		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil)})
+	}
+}
+
+func (f *Follower) chunkAnswered(m *meshpb.OfferReply) bool {
+	a := f.uploads.active
+	if a == nil || m.Id-a.source-1 >= a.total {
+		return false
+	}
+	// Chunks are saved in order, so one answer covers those before it.
+	if seq := m.Id - a.source; m.Status == meshpb.OfferReply_STATUS_SAVED && seq > a.acked {
+		a.acked, a.sent, a.progressed = seq, max(a.sent, seq), f.env.Uptime()
+		a.resendAt = a.progressed + uploadResend
+		f.sendChunks(a, a.progressed) // or a large state would get only one window for each tick
+	}
+	return true
+}

@@ -1,0 +1,120 @@
+package gridhost
+
+import (
+	"time"
+
+	reprisev1 "github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// SilenceLimit is how long an agent may go unheard before its devices count as down.
+	SilenceLimit = 5 * time.Second
+	// Silence is counted in ticks of a leader whose epochs advance, so that a
+	// pause or an election on this side is never blamed on an agent.
+	silentTicks = int(SilenceLimit / copies.TickEvery)
+	// keptChanges of an agent's schedule spare it a whole one when it lags a little.
+	keptChanges = 128
+)
+
+// schedules is what the host knows of each agent.
+type schedules struct {
+	agents map[model.NodeID]*agentWatch
+	// tickEpoch was the epoch at the last tick on which it had changed.
+	tickEpoch  model.Epoch
+	stuckTicks int
+}
+
+type agentWatch struct {
+	addr    actor.Addr
+	expires time.Duration
+	silent  int
+	// changes are the latest updates, which together lead from the Since of the first to now.
+	changes []*meshpb.ScheduleUpdate
+	// changed is the epoch from which the schedule is known to have stayed the same.
+	changed model.Epoch
+	// wholeAt spaces out whole schedules.
+	wholeAt time.Duration
+}
+
+func (h *Host) agent(node model.NodeID) *agentWatch {
+	if h.schedules.agents == nil {
+		h.schedules.agents = map[model.NodeID]*agentWatch{}
+	}
+	if h.schedules.agents[node] == nil {
+		h.schedules.agents[node] = &agentWatch{changed: h.seal.Epoch}
+	}
+	return h.schedules.agents[node]
+}
+
+func (h *Host) update(since model.Epoch, schedule *journalpb.Schedule) *meshpb.ScheduleUpdate {
+	return &meshpb.ScheduleUpdate{Epoch: uint64(h.seal.Epoch), Since: uint64(since), Schedule: schedule, Time: int64(h.seal.Time)}
+}
+
+func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
+	for _, change := range changes {
+		node := model.NodeID(change.Agent)
+		_, known := h.schedules.agents[node]
+		a := h.agent(node)
+		if !known {
+			a.changed--
+		}
+		update := h.update(a.changed, change)
+		a.changed, a.changes = h.seal.Epoch, append(a.changes[max(0, len(a.changes)+1-keptChanges):], update)
+		if h.env.Uptime() < a.expires {
+			h.env.Send(a.addr, update)
+		}
+	}
+}
+
+func (h *Host) watchSchedule(from actor.Addr, have model.Epoch) {
+	a := h.agent(from.Node)
+	now := h.env.Uptime()
+	a.addr, a.expires, a.silent = from, now+watchLease, 0
+	if have >= h.seal.Epoch {
+		return
+	}
+	if have > 0 && (have >= a.changed || len(a.changes) > 0 && uint64(have) >= a.changes[0].Since) {
+		for _, update := range a.changes {
+			if update.Epoch > uint64(have) {
+				h.env.Send(from, update)
+			}
+		}
+		h.env.Send(from, h.update(a.changed, nil))
+	} else if now >= a.wholeAt {
+		a.wholeAt = now + copies.TickEvery/2
+		whole := h.update(0, h.grid.Schedule(from.Node))
+		whole.Whole = true
+		h.env.Send(from, whole)
+	}
+}
+
+func (h *Host) reportSilentAgents() {
+	s := &h.schedules
+	if s.stuckTicks++; h.seal.Epoch != s.tickEpoch {
+		s.tickEpoch, s.stuckTicks = h.seal.Epoch, 0
+	}
+	counting := h.leading() && s.stuckTicks <= int(time.Second/copies.TickEvery)
+	for _, agent := range h.grid.Agents() {
+		a := h.agent(agent.Node)
+		if a.silent++; !counting || len(agent.Up) == 0 {
+			a.silent = 0
+		}
+		if a.silent <= silentTicks {
+			continue
+		}
+		a.silent = 0
+		down := model.Input{
+			Kind: model.KindControl, Source: model.SourceOf(h.env.Self().Node, 0),
+			Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
+				Devices: agent.Up, Reason: reprisev1.Reason_REASON_AGENT_SILENT,
+				Detail: agent.Node.String() + " has been silent for " + SilenceLimit.String(),
+			}}}),
+		}
+		h.toLeader(&meshpb.Offer{Inputs: down.Append(nil)})
+	}
+}

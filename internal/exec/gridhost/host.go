@@ -1,0 +1,170 @@
+// Package gridhost runs the grid on a control replica, and hands out what it
+// decides: markers to data lanes, schedules to agents, and jobs to the gateway and the catalog.
+// Every control replica runs one, so each receiver can listen to several.
+package gridhost
+
+import (
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/cache"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// watchLease is how long a watcher is served without a renewal.
+const watchLease = 3 * time.Second
+
+// Host is the actor at PortGrid.
+type Host struct {
+	env       actor.Env
+	follower  *copies.Follower
+	telemetry *cache.Writer
+	changes   *history.Changes
+	leader    model.NodeID
+
+	grid *grid.Grid
+	seal model.Seal
+	// unsealed says that the grid holds inputs that wait for a seal.
+	unsealed bool
+
+	markers   markers
+	schedules schedules
+	jobs      jobUpdates
+	queries   queries
+}
+
+type tick struct{}
+
+// New starts the grid from the latest checkpoint in the node's replica of the control lane.
+func New(env actor.Env, store *cache.Store, changes *history.Changes) *Host {
+	h := &Host{env: env, telemetry: store.Writer(), changes: changes}
+	h.follower = copies.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
+	actor.OnBeat(env, copies.TickEvery, tick{})
+	return h
+}
+
+func (h *Host) toLeader(msg any) {
+	if h.leader != 0 {
+		h.env.Send(actor.Addr{Node: h.leader, Port: actor.LanePort(model.ControlLane)}, msg)
+	}
+}
+
+func (h *Host) leading() bool { return h.leader == h.env.Self().Node }
+
+// Receive implements actor.Actor.
+func (h *Host) Receive(from actor.Addr, msg any) {
+	if h.follower.Receive(from, msg) {
+		return
+	}
+	switch m := msg.(type) {
+	case tick:
+		h.tick()
+		actor.OnBeat(h.env, copies.TickEvery, tick{})
+	case lane.Leadership:
+		h.leader = m.Leader
+	case lane.BarrierPassed:
+		h.queries.passed(m)
+	case *meshpb.WatchSchedule:
+		if from.Node.Role() == model.Agent && h.follower.Restored() {
+			h.watchSchedule(from, model.Epoch(m.Epoch))
+		}
+	}
+	if from.Node.Role() != model.Journal || !h.follower.Restored() {
+		return
+	}
+	switch m := msg.(type) {
+	case *meshpb.WatchMarkers:
+		h.markers.watch(h.env, from, m)
+	case *meshpb.WatchGrid:
+		h.jobs.watch(h.env, from, model.Epoch(m.Epoch), h.seal)
+	case *meshpb.GridQuery:
+		h.queries.add(h.env, from, m.Query)
+	}
+}
+
+// Flush implements actor.Actor.
+func (h *Host) Flush() {
+	if !h.follower.Restored() {
+		return
+	}
+	h.markers.push(h.env)
+	h.answerQueries()
+	if h.follower.ReportDue(h.seal.Epoch) {
+		h.telemetry.Flush(h.env)
+		h.follower.Report(copies.Status{Complete: h.seal.Epoch})
+		h.upload()
+	}
+	h.follower.Flush()
+}
+
+// Lengthy implements actor.Lengthy. A marker must not wait for the seals after it, and least of all in only some lanes.
+func (*Host) Lengthy() {}
+
+// upload waits until the checkpoint's epoch is chained. Every lane is past it
+// then, so a host that starts from it has every decision that is still needed.
+func (h *Host) upload() { h.follower.Upload(h.leading(), h.seal.Chained) }
+
+func (h *Host) tick() {
+	h.follower.Tick()
+	if h.follower.Restored() {
+		h.upload()
+		h.reportSilentAgents()
+		h.env.Send(actor.Addr{Node: h.env.Self().Node, Port: actor.LanePort(model.ControlLane)}, lane.Congested(h.markers.congested()))
+	}
+}
+
+// Restore implements copies.Machine.
+func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint) (err error) {
+	h.seal, h.unsealed = model.Seal{Epoch: epoch}, false
+	h.markers, h.schedules, h.jobs = markers{first: epoch + 1}, schedules{}, jobUpdates{since: epoch}
+	h.changes.Restart(epoch)
+	h.grid, err = grid.Load(checkpoint.State)
+	return err
+}
+
+// Push implements copies.Machine.
+func (h *Host) Push(in *model.Input) error {
+	h.grid.Apply(in)
+	h.unsealed = true
+	return nil
+}
+
+// Advance implements copies.Machine.
+func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
+	h.seal, h.unsealed = seal, false
+	h.markers.add(seal, h.grid.Decide(seal))
+	h.markers.push(h.env)
+	outcome := h.grid.Report()
+	h.pushSchedules(outcome.Schedules)
+	h.changes.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
+	h.jobs.add(h.env, seal, outcome)
+	if len(outcome.Records) > 0 {
+		digest := model.CellDigest{Epoch: seal.Epoch, Cell: model.Grid, Digest: sha256.Sum256(outcome.Records)}
+		h.follower.AddDigest(digest)
+		h.telemetry.Add(h.env, digest, outcome.Records)
+	}
+	if seal.Checkpoint {
+		h.follower.AddCheckpoint(&journalpb.ShardCheckpoint{State: h.grid.SaveWith(sideBySide)})
+	}
+	return nil
+}
+
+// sideBySide runs steps on every core, since the next marker waits for them.
+func sideBySide(steps []func()) {
+	var running sync.WaitGroup
+	for _, step := range steps {
+		running.Go(step)
+	}
+	running.Wait()
+}
+
+// Backlog implements copies.Machine. The grid works through its inputs as they come.
+func (*Host) Backlog() int { return 0 }

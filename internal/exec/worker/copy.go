@@ -1,0 +1,273 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history/cache"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// sliceFuel is about half a millisecond: the longest that an output or a new
+	// input waits for the cells that are running.
+	sliceFuel = 500_000
+	// resendCommandsEvery covers a command that neither copy's relay delivered.
+	resendCommandsEvery = 500 * time.Millisecond
+	// outputsBytes closes one message. All of a shard's resent commands may be more than the mesh carries in one.
+	outputsBytes = 1 << 20
+	// loadPeriod is the time over which a copy's share of a core is measured.
+	loadPeriod = 2 * time.Second
+)
+
+// orders tell a copy its part, and are sent again when they change.
+type orders struct {
+	leader, replica model.NodeID
+	keeper, standby bool
+	quarantined     model.CellID
+}
+
+type (
+	dismiss   struct{}
+	dismissed struct{}
+	copyTick  struct{}
+	runMore   struct{}
+)
+
+// shardCopy is the actor that runs one copy of a shard. It is the
+// copies.Machine that takes the feed, and the shard.Sink that takes the results.
+type shardCopy struct {
+	env       actor.Env
+	orders    orders
+	placed    *placedCopy // only a name for the manager; never read here
+	programs  *cell.Programs
+	telemetry *cache.Writer
+	follower  *copies.Follower
+
+	cells    *shard.Set
+	outbox   outbox
+	governor governor
+	// What the cells have sent since the last Flush, and what quarantine holds back.
+	ready, held      sent
+	running, leaving bool
+
+	resendAt, loadSince, busy time.Duration
+	millicores                int
+}
+
+type sent struct {
+	crossings []crossing
+	outputs   []*meshpb.Output
+}
+
+func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
+	programs *cell.Programs, writer *cache.Writer, pool *budget.Pool, errands *errands,
+) *shardCopy {
+	c := &shardCopy{env: env, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
+	c.follower = copies.New(env, lane, index, o.replica, c, func(msg any) {
+		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
+	})
+	c.startGoverning(pool, errands)
+	c.follower.SetStandby(o.standby)
+	actor.OnBeat(env, copies.TickEvery, copyTick{})
+	return c
+}
+
+func (c *shardCopy) Receive(from actor.Addr, msg any) {
+	if done, ok := msg.(errandDone); ok {
+		done.then(done.took)
+	}
+	if c.leaving || c.follower.Receive(from, msg) {
+		return
+	}
+	switch msg := msg.(type) {
+	case runMore:
+		c.running = false
+	case retryHeld:
+		if c.governor.retrying = false; c.follower.Restored() {
+			c.cells.Retry()
+		}
+	case throttle:
+		c.governor.unstamped = msg
+		c.throttle()
+	case copyTick:
+		c.tick()
+		actor.OnBeat(c.env, copies.TickEvery, copyTick{})
+	case orders:
+		if msg.quarantined != c.orders.quarantined {
+			c.ready.crossings = append(c.ready.crossings, c.held.crossings...)
+			c.ready.outputs = append(c.ready.outputs, c.held.outputs...)
+			c.held = sent{}
+		}
+		c.orders = msg
+		c.follower.SetReplica(msg.replica)
+		c.follower.SetStandby(msg.standby)
+	case dismiss:
+		c.leaving = true
+		c.closeCells()
+		c.governor.pool.Release(&c.governor)
+		c.telemetry.Flush(c.env)
+	}
+}
+
+// leave stops a dismissed copy, once none of its cells is away.
+func (c *shardCopy) leave() {
+	if c.governor.errands == 0 {
+		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, dismissed{})
+		c.env.Stop()
+	}
+}
+
+func (c *shardCopy) closeCells() {
+	if c.cells != nil {
+		c.cells.Close()
+		c.cells = nil
+	}
+}
+
+func (c *shardCopy) Flush() {
+	if c.leaving {
+		c.leave()
+		return
+	}
+	if !c.follower.Restored() {
+		return
+	}
+	began := c.env.Uptime()
+	if c.cells.Run(sliceFuel) && !c.running {
+		c.running = true
+		c.env.Send(c.env.Self(), runMore{})
+	}
+	c.busy += c.env.Uptime() - began
+	c.govern()
+
+	complete := c.cells.Complete()
+	report := c.follower.ReportDue(complete)
+	if report || len(c.ready.crossings) > 0 {
+		c.handOver(complete)
+	}
+	c.sendOutputs()
+	if report {
+		c.telemetry.Flush(c.env)
+		c.follower.Report(copies.Status{Complete: complete, Wake: c.cells.Wake(), Millicores: c.millicores})
+		c.follower.Upload(c.orders.keeper, complete)
+	}
+	c.follower.Flush()
+}
+
+// Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog needs a thread of its own.
+func (c *shardCopy) Brief() bool { return c.follower.Restored() && !c.running }
+
+func (c *shardCopy) sendOutputs() {
+	for rest := c.ready.outputs; len(rest) > 0; {
+		n := 0
+		for size := 0; n < len(rest) && size < outputsBytes; n++ {
+			size += len(rest[n].Payload.GetRaw()) + len(rest[n].Payload.GetJson())
+		}
+		c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, &meshpb.Outputs{Outputs: rest[:n:n], Standby: c.orders.standby})
+		rest = rest[n:]
+	}
+	c.ready.outputs = nil
+}
+
+func (c *shardCopy) handOver(complete model.Epoch) {
+	if len(c.held.crossings) > 0 {
+		complete = min(complete, c.held.crossings[0].Epoch-1)
+	}
+	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
+		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete, bytes: max(c.governor.savedBytes, c.governor.liveBytes), standby: c.orders.standby})
+	c.ready.crossings = nil
+}
+
+func (c *shardCopy) tick() {
+	c.follower.Tick()
+	if !c.follower.Restored() {
+		return
+	}
+	c.outbox.trim()
+	c.review()
+	c.follower.Upload(c.orders.keeper, c.cells.Complete())
+	now := c.env.Uptime()
+	if now >= c.resendAt && c.cells.Complete() >= c.follower.News.Verified {
+		c.resendAt = now + resendCommandsEvery
+		for _, command := range c.cells.Commands() {
+			if model.CellID(command.Cell) != c.orders.quarantined {
+				c.ready.outputs = append(c.ready.outputs, command)
+			}
+		}
+	}
+	if elapsed := now - c.loadSince; elapsed >= loadPeriod {
+		c.millicores, c.busy, c.loadSince = int(1000*c.busy/elapsed), 0, now
+	}
+}
+
+func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint) error {
+	c.outbox, c.ready, c.held = outbox{}, sent{}, sent{}
+	// A cell's end must follow its other crossings, as it did when they were sent.
+	for _, last := range []bool{false, true} {
+		for in := range model.Inputs(checkpoint.Outbox) {
+			if endsCell(in) == last {
+				c.Crossing(in, last)
+			}
+		}
+	}
+	c.closeCells()
+	cells, err := shard.Load(checkpoint.State, c.programs, c)
+	if err == nil {
+		c.cells = cells
+		cells.Govern(&c.governor)
+		c.throttle()
+	}
+	c.governor.savedBytes = int64(len(checkpoint.State))
+	c.governor.pool.Release(&c.governor)
+	return err
+}
+
+func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
+	c.outbox.advance(marker)
+	return c.cells.Push(in)
+}
+
+func (c *shardCopy) Push(in *model.Input) error { return c.cells.Push(in) }
+
+// destination returns where something that a cell sends should go.
+func (c *shardCopy) destination(from model.CellID) *sent {
+	if from == c.orders.quarantined {
+		return &c.held
+	}
+	return &c.ready
+}
+
+func (c *shardCopy) Crossing(in *model.Input, last bool) {
+	c.outbox.sent = append(c.outbox.sent, *in)
+	c.follower.AddCrossing(in)
+	if in.Epoch > c.follower.News.Settled {
+		to := c.destination(model.CellID(in.Source))
+		to.crossings = append(to.crossings, crossing{*in, last})
+	}
+}
+
+func (c *shardCopy) Output(out *meshpb.Output) {
+	if model.Epoch(out.Epoch) > c.follower.News.VerifiedAtStart {
+		to := c.destination(model.CellID(out.Cell))
+		to.outputs = append(to.outputs, out)
+	}
+}
+
+func (c *shardCopy) Block(d model.CellDigest, records []byte) {
+	c.follower.AddDigest(d)
+	if c.orders.keeper {
+		c.telemetry.Add(c.env, d, records)
+	}
+}
+
+func (c *shardCopy) Checkpoint(_ model.Epoch, state shard.State) {
+	c.governor.savedBytes = int64(state.CellBytes)
+	c.follower.AddHashedCheckpoint(state.Pieces, state.Sum, c.outbox.save())
+}

@@ -1,0 +1,274 @@
+// Package worker runs cells. Its manager learns from the control lane which
+// lanes to serve and from their leaders which shards, and runs one actor for
+// each copy. A worker keeps nothing but a cache, and may be killed at any time.
+package worker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history/cache"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+const (
+	helloEvery = 200 * time.Millisecond
+	// While crossings settle, hellos come more often, since epoch hashes wait for that news.
+	eagerHelloEvery = 50 * time.Millisecond
+	enlistEvery     = 2 * time.Second
+)
+
+// Config describes a worker.
+type Config struct {
+	// Topology may be out of date, as long as one of its nodes still runs.
+	Topology *journalpb.Topology
+	Disk     disk.FS
+	// TelemetryBytes bounds the cache on disk; 0 means the default.
+	TelemetryBytes int64
+	// MemoryBytes is the worker's budget; 0 means no limit. Heap is as for budget.New.
+	MemoryBytes int64
+	Heap        budget.Heap
+	// Post sends a message from any goroutine. If it is nil, cells never leave their shard's thread.
+	Post func(to actor.Addr, msg any)
+}
+
+// Manager is the actor at a worker's PortMain.
+type Manager struct {
+	env       actor.Env
+	producer  *producer.Producer
+	programs  *cell.Programs
+	telemetry *cache.Store
+	pool      *budget.Pool
+	errands   *errands
+
+	lanes []*servedLane
+	// closing holds the ports of dismissed copies until they have given back their memory.
+	closing  []actor.Port
+	enlistAt time.Duration
+	// enlisted says that the last Enlist was answered.
+	enlisted bool
+	// news says that a copy has moved on since the last hello.
+	news bool
+}
+
+// servedLane is a lane that the worker serves, or is leaving.
+type servedLane struct {
+	id       model.LaneID
+	leaving  bool
+	answered bool
+	term     uint64
+	copies   [model.ShardsPerLane]*placedCopy
+}
+
+// placedCopy is the manager's view of a copy.
+type placedCopy struct {
+	orders orders
+	sent   sentCrossings
+	bytes  int64
+}
+
+type helloTick struct{}
+
+// CountCopies asks the manager of the same node how many copies of shards it runs. The answer is an int.
+type CountCopies struct{}
+
+// New starts a worker.
+func New(env actor.Env, cfg Config) *Manager {
+	env.Send(env.Self(), helloTick{})
+	return &Manager{
+		env:       env,
+		producer:  producer.New(env, cfg.Topology),
+		programs:  new(cell.Programs),
+		telemetry: cache.Start(env, cfg.Disk, cfg.TelemetryBytes),
+		pool:      budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap),
+		errands:   newErrands(cfg.Post),
+	}
+}
+
+// Receive implements actor.Actor.
+func (m *Manager) Receive(from actor.Addr, msg any) {
+	if m.producer.Receive(from, msg) {
+		return
+	}
+	switch msg := msg.(type) {
+	case *crossings:
+		msg.of.sent.add(m.producer, msg)
+		msg.of.bytes, m.news = msg.bytes, true
+	case helloTick:
+		m.tick()
+		if m.news {
+			actor.OnBeat(m.env, eagerHelloEvery, helloTick{})
+		} else {
+			actor.OnBeat(m.env, helloEvery, helloTick{})
+		}
+		m.news = false
+	case *journalpb.Shed:
+		if from.Node == m.env.Self().Node {
+			m.shed(msg)
+		}
+	case dismissed:
+		m.closing = slices.DeleteFunc(m.closing, func(port actor.Port) bool { return port == from.Port })
+	case CountCopies:
+		m.env.Send(from, m.copies())
+	case *meshpb.Roster:
+		if from.Node.Role() == model.Journal {
+			m.serve(msg)
+		}
+	case *meshpb.Assignments:
+		if id, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal && m.lane(id) != nil {
+			m.assign(m.lane(id), from.Node, msg)
+		}
+	}
+}
+
+// Flush implements actor.Actor.
+func (m *Manager) Flush() {
+	now := m.env.Uptime()
+	for _, lane := range m.lanes {
+		for shard, c := range lane.copies {
+			if c == nil {
+				continue
+			}
+			if c.sent.held > 0 {
+				c.sent.settle(m.producer)
+			}
+			if cells, changed := c.sent.recount(m.producer, now); changed {
+				m.env.Send(actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}, cells)
+			}
+		}
+	}
+	m.producer.Flush()
+}
+
+// Brief implements actor.Brief.
+func (*Manager) Brief() bool { return true }
+
+func (m *Manager) lane(id model.LaneID) *servedLane {
+	for _, lane := range m.lanes {
+		if lane.id == id {
+			return lane
+		}
+	}
+	return nil
+}
+
+func (m *Manager) copies() (n int) {
+	for _, lane := range m.lanes {
+		for _, c := range lane.copies {
+			if c != nil {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func (m *Manager) tick() {
+	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted {
+		if !m.enlisted && m.enlistAt > 0 {
+			m.producer.Suspect(model.ControlLane)
+			m.producer.Refresh()
+		}
+		enlist := &meshpb.Enlist{}
+		for _, lane := range m.lanes {
+			if !lane.leaving {
+				enlist.Lanes = append(enlist.Lanes, uint32(lane.id))
+			}
+		}
+		m.producer.Send(model.ControlLane, enlist)
+		m.enlistAt, m.enlisted = now+enlistEvery, false
+	}
+	for _, lane := range m.lanes {
+		if !lane.answered {
+			m.producer.Suspect(lane.id)
+		}
+		m.hello(lane)
+	}
+}
+
+func (m *Manager) hello(lane *servedLane) {
+	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane))}
+	for shard, c := range lane.copies {
+		if c != nil {
+			hello.Running = append(hello.Running, &meshpb.Running{
+				Shard: uint32(shard), Settled: uint64(c.sent.settle(m.producer)), Bytes: uint64(c.bytes),
+			})
+		}
+	}
+	lane.answered = false
+	m.producer.Send(lane.id, hello)
+}
+
+func (m *Manager) serve(roster *meshpb.Roster) {
+	m.enlisted = true
+	if roster.TopologyVersion > m.producer.Topology().Version {
+		m.producer.Refresh()
+	}
+	for _, lane := range m.lanes {
+		lane.leaving = !slices.Contains(roster.Lanes, uint32(lane.id))
+	}
+	for _, id := range roster.Lanes {
+		if m.lane(model.LaneID(id)) == nil {
+			lane := &servedLane{id: model.LaneID(id)}
+			m.lanes = append(m.lanes, lane)
+			m.producer.Suspect(lane.id)
+			m.hello(lane)
+		}
+	}
+}
+
+func (m *Manager) assign(lane *servedLane, leader model.NodeID, msg *meshpb.Assignments) {
+	if msg.Term < lane.term && leader != m.producer.Leader(lane.id) {
+		return
+	}
+	lane.term, lane.answered = msg.Term, true
+	var wanted [model.ShardsPerLane]*meshpb.Assignment
+	for _, a := range msg.Shards {
+		wanted[a.Shard%model.ShardsPerLane] = a
+	}
+	for shard, a := range wanted {
+		m.place(lane, shard, leader, a)
+	}
+	if lane.leaving && len(msg.Shards) == 0 {
+		m.lanes = slices.DeleteFunc(m.lanes, func(l *servedLane) bool { return l == lane })
+	}
+}
+
+// place starts, stops or redirects one copy.
+func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *meshpb.Assignment) {
+	addr := actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}
+	placed := lane.copies[shard]
+	if a == nil {
+		if placed != nil {
+			m.env.Send(addr, dismiss{})
+			lane.copies[shard], m.closing = nil, append(m.closing, addr.Port)
+		}
+		return
+	}
+	next := orders{
+		leader: leader, replica: model.NodeID(a.Replica), keeper: a.Keeper, standby: a.Standby, quarantined: model.CellID(a.Quarantined),
+	}
+	switch {
+	case slices.Contains(m.closing, addr.Port):
+		return // the next hello is answered with the same assignment
+	case placed == nil:
+		placed = &placedCopy{}
+		lane.copies[shard] = placed
+		id, programs, writer := lane.id, m.programs, m.telemetry.Writer()
+		m.env.Spawn(addr.Port, func(env actor.Env) actor.Actor {
+			return newShardCopy(env, id, shard, next, placed, programs, writer, m.pool, m.errands)
+		})
+	case placed.orders != next:
+		m.env.Send(addr, next)
+	}
+	placed.orders = next
+}

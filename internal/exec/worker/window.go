@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+)
+
+// A cell waits while too many of its crossings are on their way. That bounds the worker's buffers
+// when a lane is down, and what another job's crossing can find ahead of it when the lane is up.
+const (
+	cellWindow = 2 << 20
+	// Past copyWindow in all, every cell with a crossing on its way waits.
+	copyWindow = 32 << 20
+	// crossingWeight is what each counts for besides its body.
+	crossingWeight = 256
+	// A byte for the grid counts as gridWeight, since one goroutine answers the requests of all jobs.
+	gridWeight = 64
+
+	// More than manyUnstamped crossings are gone through only every recountEvery.
+	manyUnstamped = 2048
+	recountEvery  = 20 * time.Millisecond
+)
+
+// throttle goes from the manager to a copy, and lists the cells that must wait.
+type throttle []model.CellID
+
+// window is the state of one copy's limits.
+type window struct {
+	weight    int // of its unstamped crossings
+	throttled throttle
+	countedAt time.Duration
+}
+
+func weightOf(in *model.Input) int {
+	if in.Cell == model.Grid {
+		return crossingWeight + gridWeight*len(in.Body)
+	}
+	return crossingWeight + len(in.Body)
+}
+
+// recount returns the cells that must wait, and whether they have changed.
+func (s *sentCrossings) recount(p *producer.Producer, now time.Duration) (cells throttle, changed bool) {
+	if s.weight <= cellWindow && len(s.throttled) == 0 || len(s.unstamped) > manyUnstamped && now < s.countedAt+recountEvery {
+		return nil, false
+	}
+	s.countedAt = now
+	s.settle(p)
+	limit := cellWindow
+	if s.weight > copyWindow {
+		limit = 0
+	}
+	if s.weight > limit {
+		weights := map[uint64]int{}
+		for _, u := range s.unstamped {
+			before := weights[u.source]
+			if weights[u.source] += u.weight; before <= limit && before+u.weight > limit {
+				cells = append(cells, model.CellID(u.source))
+			}
+		}
+		slices.Sort(cells)
+	}
+	changed = !slices.Equal(cells, s.throttled)
+	s.throttled = cells
+	return cells, changed
+}

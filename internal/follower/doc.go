@@ -1,7 +1,0 @@
-// Package follower is what every running copy of a shard has in common, be it
-// cells on a worker or the grid on a control replica. A copy restores the
-// latest checkpoint, follows the lane's feed, reports its digests to the
-// lane's leader, and uploads checkpoints once they are verified.
-//
-// A copy holds nothing that cannot be derived again, so it never touches a disk.
-package follower

@@ -1,0 +1,287 @@
+// Package archive keeps the journal's closed segments in a folder or an
+// S3-compatible store, so that logs can let them go.
+//
+// The order is what makes that safe. A segment's object is written, made durable
+// and read back whole; only then is its receipt written; and a replica compacts
+// its log only past segments whose receipts it has read and found to match its
+// own index. Nothing that has a receipt is ever changed or deleted.
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/fileblob"
+	_ "gocloud.dev/blob/s3blob" // Registers s3:// URLs.
+	"gocloud.dev/gcerrors"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history/index"
+)
+
+const (
+	// requestTimeout bounds each request but those for a whole object.
+	requestTimeout = time.Minute
+	cachedReceipts = 256
+	cachedFrames   = 8
+	originKey      = "origin"
+)
+
+// ErrMissing marks a segment that the archive does not hold.
+var ErrMissing = errors.New("not in the archive")
+
+// Archive is an open archive. It is safe for concurrent use.
+type Archive struct {
+	location string
+	// folder is set if the archive is one.
+	folder   string
+	receipts *lru.Cache[segmentID, *historypb.Receipt]
+	frames   *lru.Cache[frameID, [][]byte]
+
+	mu sync.Mutex
+	// bucket is nil until the archive has been reached.
+	bucket *blob.Bucket
+	origin *historypb.Origin
+	parent *Archive
+}
+
+// Open returns the archive in a folder, or at an s3:// URL. It makes no request,
+// so a node starts while its archive is down.
+func Open(location string) (*Archive, error) {
+	a := &Archive{location: location}
+	switch {
+	case strings.HasPrefix(location, "s3://"):
+	case location == "" || strings.Contains(location, "://"):
+		return nil, fmt.Errorf("archive %q is neither a folder nor an S3 URL; use a path, or s3://BUCKET?region=REGION", location)
+	default:
+		var err error
+		if a.folder, err = filepath.Abs(location); err != nil {
+			return nil, err
+		}
+		a.location = a.folder
+	}
+	// The only error is for a size that is not positive.
+	a.receipts, _ = lru.New[segmentID, *historypb.Receipt](cachedReceipts)
+	a.frames, _ = lru.New[frameID, [][]byte](cachedFrames)
+	return a, nil
+}
+
+// Location returns the archive's URL, or the absolute path of its folder.
+func (a *Archive) Location() string { return a.location }
+
+// Close releases the archive's connections.
+func (a *Archive) Close() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var err error
+	if a.parent != nil {
+		err = a.parent.Close()
+	}
+	if a.bucket != nil {
+		err = errors.Join(err, a.bucket.Close())
+	}
+	return err
+}
+
+// connect opens the bucket and reads where the archive's history begins.
+func (a *Archive) connect(ctx context.Context) error {
+	a.mu.Lock()
+	connected := a.bucket != nil
+	a.mu.Unlock()
+	if connected {
+		return nil
+	}
+	bucket, err := a.openBucket(ctx)
+	if err != nil {
+		return fmt.Errorf("archive %s: %w", a.location, err)
+	}
+	var parent *Archive
+	origin := new(historypb.Origin)
+	if err = readMessage(ctx, bucket, originKey, origin); err == nil {
+		parent, err = Open(origin.Archive)
+	} else if errors.Is(err, ErrMissing) {
+		origin, err = nil, nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil {
+		return errors.Join(fmt.Errorf("archive %s: %w", a.location, err), bucket.Close())
+	}
+	if a.bucket != nil {
+		return bucket.Close()
+	}
+	a.bucket, a.origin, a.parent = bucket, origin, parent
+	return nil
+}
+
+// create makes the archive's folder if it is missing. Readers never do.
+func (a *Archive) create() error {
+	if a.folder == "" {
+		return nil
+	}
+	return os.MkdirAll(a.folder, 0o700)
+}
+
+func (a *Archive) openBucket(ctx context.Context) (*blob.Bucket, error) {
+	if a.folder == "" {
+		return blob.OpenBucket(ctx, a.location)
+	}
+	return fileblob.OpenBucket(a.folder, &fileblob.Options{DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+}
+
+// holder returns the archive that a segment belongs in: this one, or one that the cluster was restored from.
+func (a *Archive) holder(ctx context.Context, id segmentID) (*Archive, error) {
+	if err := a.connect(ctx); err != nil {
+		return nil, err
+	}
+	if inherited := a.origin.GetSegments(); int(id.lane) < len(inherited) && id.number < inherited[id.lane] {
+		return a.parent.holder(ctx, id)
+	}
+	return a, nil
+}
+
+// Origin says what the archive's cluster was restored from, or is nil. It makes the archive's folder if need be.
+func (a *Archive) Origin(ctx context.Context) (*historypb.Origin, error) {
+	if err := a.create(); err != nil {
+		return nil, err
+	}
+	if err := a.connect(ctx); err != nil {
+		return nil, err
+	}
+	return a.origin, nil
+}
+
+// SetOrigin makes an empty archive continue another. Nothing else may be using it.
+func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error {
+	if _, err := a.Origin(ctx); err != nil {
+		return err
+	}
+	if a.origin == nil {
+		if _, err := a.bucket.List(nil).Next(ctx); !errors.Is(err, io.EOF) {
+			return errors.Join(fmt.Errorf("archive %s is not empty; give the restored cluster a new one", a.location), err)
+		}
+		stored := new(historypb.Origin)
+		if err := a.createMessage(ctx, originKey, origin, stored); err != nil {
+			return err
+		}
+		parent, err := Open(stored.Archive)
+		if err != nil {
+			return err
+		}
+		a.origin, a.parent = stored, parent
+	}
+	if !proto.Equal(a.origin, origin) {
+		return fmt.Errorf("archive %s belongs to a cluster restored from %s at epoch %d; use that restore's --from and configuration, or a new archive",
+			a.location, a.origin.Archive, a.origin.Epoch)
+	}
+	return nil
+}
+
+// reading stops the S3 library from logging every read that comes without a
+// checksum of the store's. All that is read has one of ours.
+var reading = &blob.ReaderOptions{BeforeRead: func(as func(any) bool) error {
+	var options *[]func(*s3.Options)
+	if as(&options) {
+		*options = append(*options, func(o *s3.Options) { o.DisableLogOutputChecksumValidationSkipped = true })
+	}
+	return nil
+}}
+
+// readMessage reads a small object, which is a message and its checksum.
+func readMessage(ctx context.Context, bucket *blob.Bucket, key string, into proto.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var object bytes.Buffer
+	err := bucket.Download(ctx, key, &object, reading)
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return fmt.Errorf("%s is %w", key, ErrMissing)
+	}
+	if err != nil {
+		return err
+	}
+	data, size := object.Bytes(), object.Len()-4
+	if size <= 0 || index.Checksum(data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
+		return damaged(key)
+	}
+	return proto.Unmarshal(data[:size], into)
+}
+
+func damaged(key string) error {
+	return fmt.Errorf("the archive's object %s is damaged; restore it from a backup", key)
+}
+
+// createMessage writes a small object unless it exists, and reads back whichever is there.
+func (a *Archive) createMessage(ctx context.Context, key string, msg, stored proto.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	data := model.Marshal(msg)
+	data = binary.LittleEndian.AppendUint32(data, index.Checksum(data))
+	if err := a.createWhole(ctx, key, data); err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition {
+		return err
+	}
+	if err := a.sync(key); err != nil {
+		return err
+	}
+	return readMessage(ctx, a.bucket, key, stored)
+}
+
+// createWhole syncs an object in a folder before it gets its name. Fileblob only renames, so a
+// power cut could leave an empty object, which would count as damaged and could never be replaced.
+func (a *Archive) createWhole(ctx context.Context, key string, data []byte) error {
+	ctx, discard := context.WithCancel(ctx)
+	defer discard()
+	var temporary *os.File
+	object, err := a.bucket.NewWriter(ctx, key, &blob.WriterOptions{
+		ContentType: contentType, IfNotExist: true, MaxConcurrency: 1,
+		BeforeWrite: func(as func(any) bool) error {
+			as(&temporary)
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if _, err = object.Write(data); err == nil && a.folder != "" {
+		err = temporary.Sync()
+	}
+	if err != nil {
+		discard()
+	}
+	return cmp.Or(err, object.Close())
+}
+
+const contentType = "application/octet-stream"
+
+// sync makes an object in a folder durable, which fileblob does not. An S3 store
+// has done so before it answers.
+func (a *Archive) sync(key string) error {
+	if a.folder == "" {
+		return nil
+	}
+	for _, name := range []string{key, path.Dir(key), ".", ".."} {
+		file, err := os.Open(filepath.Join(a.folder, name))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,217 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
+)
+
+const (
+	// DefaultKeepLocal is how long a log keeps archived entries unless told otherwise.
+	// Replay of one job is fastest from the log, which has the carried bytes.
+	DefaultKeepLocal = time.Hour
+
+	// lowDiskBytes is the free space below which a log keeps nothing that it can let go.
+	lowDiskBytes = 4 << 30
+	// turnLength is how long each replica leaves a segment to the one before it in the topology.
+	turnLength = 15 * time.Second
+	pollEvery  = 250 * time.Millisecond
+	retryAfter = 2 * time.Second
+)
+
+// Archiver archives one replica of a lane, and compacts its log. It runs beside
+// the journal and holds nothing that the journal needs, so a slow archive only
+// makes the log grow.
+type Archiver struct {
+	Archive *Archive
+	Self    model.NodeID
+	Index   *index.Lane
+	// Await returns the cluster's head once hashes are saved through an epoch.
+	Await func(context.Context, model.Epoch) (history.Head, error)
+	// Compact asks the log to let go of its entries through index, given the saved ledger there.
+	Compact   func(index uint64, state []byte)
+	KeepLocal time.Duration
+
+	// archived and released count the segments that are known to be in the
+	// archive, and those that the log has let go.
+	archived, released uint64
+	// noted is archived when epoch was last set.
+	noted uint64
+
+	mu      sync.Mutex
+	problem error
+	epoch   model.Epoch
+}
+
+// Epoch returns the epoch through which the archive is known to hold the lane.
+func (a *Archiver) Epoch() model.Epoch {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epoch
+}
+
+// Problem returns why archiving is not getting on, or nil.
+func (a *Archiver) Problem() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.problem
+}
+
+// Run works until the context ends, and retries after any failure.
+func (a *Archiver) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		busy, err := a.step(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		a.report(err)
+		if err != nil {
+			history.Sleep(ctx, retryAfter)
+		} else if !busy {
+			history.Sleep(ctx, pollEvery)
+		}
+	}
+}
+
+func (a *Archiver) report(err error) {
+	if errors.Is(err, history.ErrBehind) {
+		return
+	}
+	if err != nil {
+		err = fmt.Errorf("lane %d is not being archived, so its log grows: %w", a.Index.Lane, err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil && a.problem == nil {
+		a.Index.Log.Warn("archiving has stopped and will be retried", "error", err)
+	}
+	a.problem = err
+}
+
+// step archives the next segment, if there is one, and compacts what it can.
+func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
+	lane := a.Index
+	if first := lane.Journal.First(lane.Lane); first > 1 {
+		// The log also shrinks when the leader sends a snapshot, and may have before a restart.
+		if _, err := lane.Await(ctx, (*historypb.Position).GetIndex, first-1); err != nil {
+			return false, err
+		}
+		oldest, err := lane.Find((*historypb.Position).GetIndex, first)
+		if gone := oldest.GetNumber(); err == nil && gone > a.released {
+			err = lane.Evict(gone)
+			a.archived, a.released = max(a.archived, gone), gone
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	if busy = a.archived < lane.Closed(); busy {
+		if err = a.archive(ctx, a.archived); err == nil {
+			a.archived++
+		}
+	}
+	return busy, errors.Join(err, a.noteEpoch(), a.compact(ctx))
+}
+
+func (a *Archiver) noteEpoch() error {
+	if a.archived == a.noted || a.archived == 0 || a.archived > a.Index.Closed() {
+		return nil
+	}
+	last, err := a.Index.Summary(a.archived - 1)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.noted, a.epoch = a.archived, model.Epoch(last.End.Epoch)
+	return nil
+}
+
+func (a *Archiver) archive(ctx context.Context, number uint64) error {
+	segment, err := a.Index.Summary(number)
+	if err != nil {
+		return err
+	}
+	// Until its epochs are verified, a divergence could still make carried bytes into recorded inputs.
+	head, err := a.Await(ctx, model.Epoch(segment.End.Epoch))
+	if err != nil {
+		return err
+	}
+	// A folder that has held segments and is gone is more likely unmounted than new.
+	if number == 0 {
+		if err := a.Archive.create(); err != nil {
+			return err
+		}
+	}
+	for turn := a.turnAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
+		if err := a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) {
+			return err
+		}
+		if time.Now().After(turn) || ctx.Err() != nil {
+			break
+		}
+	}
+	if err := a.Archive.upload(ctx, a.Self, a.Index, segment, head.Divergences); err != nil {
+		return err
+	}
+	return a.Archive.confirm(ctx, segment)
+}
+
+// turnAt says when this replica uploads a segment if no other has. Turns count from
+// the segment's own time, so that a dead replica delays a backlog only once.
+func (a *Archiver) turnAt(segment *historypb.Summary) time.Time {
+	rank := 1
+	if lanes := a.Index.Journal.Topology().GetLanes(); int(segment.Lane) < len(lanes) {
+		replicas := lanes[segment.Lane].Replicas
+		if at := slices.Index(replicas, uint32(a.Self)); at >= 0 {
+			rank = (at + int(segment.Lane)) % len(replicas)
+		}
+	}
+	closed := time.Unix(0, min(segment.End.Time, time.Now().UnixNano()))
+	return closed.Add(time.Duration(rank) * turnLength)
+}
+
+// compact lets go of the archived segments that are old enough, and that no shard needs to recover.
+func (a *Archiver) compact(ctx context.Context) error {
+	lane := a.Index
+	keep := a.KeepLocal
+	if free, err := lane.FS.Free(); err == nil && free < lowDiskBytes {
+		keep = 0
+	}
+	// All lanes go by the same age, since they share the log's files.
+	horizon, needed := lane.Status().Position.Time-keep.Nanoseconds(), lane.ResumeIndex()
+	var last *historypb.Summary
+	for number := a.released; number < min(a.archived, lane.Closed()); number++ {
+		segment, err := lane.Summary(number)
+		if err != nil {
+			return err
+		}
+		if segment.End.Time > horizon || segment.End.Index >= needed {
+			break
+		}
+		// The receipt was read a while ago, and this is the last chance to notice its loss.
+		if err := a.Archive.confirm(ctx, segment); err != nil {
+			if errors.Is(err, ErrMissing) {
+				a.archived = number
+			}
+			return err
+		}
+		last = segment
+	}
+	if last == nil {
+		return nil
+	}
+	state, err := a.Archive.State(ctx, lane.Lane, last.Number)
+	if err == nil {
+		a.Compact(last.End.Index, state)
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sort"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
+)
+
+type segmentID struct {
+	lane   model.LaneID
+	number uint64
+}
+
+func (id segmentID) key(suffix string) string {
+	return fmt.Sprintf("lane-%d/%012d.%s", id.lane, id.number, suffix)
+}
+
+type frameID struct {
+	segmentID
+	firstIndex uint64
+}
+
+var _ index.Archive = (*Archive)(nil)
+
+// receipt returns a segment's receipt, and the archive that holds it.
+func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt, *Archive, error) {
+	holder, err := a.holder(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	receipt, cached := holder.receipts.Get(id)
+	if !cached {
+		receipt = new(historypb.Receipt)
+		if err := readMessage(ctx, holder.bucket, id.key("receipt"), receipt); err != nil {
+			return nil, nil, fmt.Errorf("archive %s: %w", holder.location, err)
+		}
+		holder.receipts.Add(id, receipt)
+	}
+	return receipt, holder, nil
+}
+
+func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reader, err := a.bucket.NewRangeReader(ctx, key, int64(offset), int64(size), reading)
+	if err != nil {
+		return nil, fmt.Errorf("archive %s: %w", a.location, err)
+	}
+	defer reader.Close()
+	data := make([]byte, size)
+	if _, err := io.ReadFull(reader, data); err != nil {
+		return nil, fmt.Errorf("archive %s, object %s: %w", a.location, key, err)
+	}
+	return data, nil
+}
+
+func (a *Archive) readSection(ctx context.Context, key string, section *historypb.Section) ([]byte, error) {
+	data, err := a.readRange(ctx, key, section.GetOffset(), section.GetSize())
+	if err == nil && index.Checksum(data) != section.GetChecksum() {
+		return nil, damaged(key)
+	}
+	return data, err
+}
+
+// ReadIndex implements index.Archive.
+func (a *Archive) ReadIndex(ctx context.Context, lane model.LaneID, segment, offset, size uint64) ([]byte, error) {
+	receipt, holder, err := a.receipt(ctx, segmentID{lane, segment})
+	if err != nil {
+		return nil, err
+	}
+	if offset == 0 && size == uint64(len(receipt.Row)) {
+		return receipt.Row, nil
+	}
+	return holder.readRange(ctx, receipt.Object, offset, size)
+}
+
+// ReadEntries implements index.Archive.
+func (a *Archive) ReadEntries(ctx context.Context, lane model.LaneID, segment, lo, hi uint64) ([][]byte, error) {
+	id := segmentID{lane, segment}
+	receipt, holder, err := a.receipt(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if at := sort.Search(len(receipt.Frames), func(i int) bool { return receipt.Frames[i].FirstIndex > lo }); at > 0 {
+		frame := receipt.Frames[at-1]
+		entries, cached := a.frames.Get(frameID{id, frame.FirstIndex})
+		if !cached {
+			if entries, err = holder.readFrame(ctx, receipt.Object, frame.Section); err != nil {
+				return nil, err
+			}
+			a.frames.Add(frameID{id, frame.FirstIndex}, entries)
+		}
+		if first, end := lo-frame.FirstIndex, min(hi-frame.FirstIndex, uint64(len(entries))); first < end {
+			return entries[first:end:end], nil
+		}
+	}
+	return nil, fmt.Errorf("entry %d of lane %d is %w", lo, lane, ErrMissing)
+}
+
+func (a *Archive) readFrame(ctx context.Context, key string, section *historypb.Section) ([][]byte, error) {
+	compressed, err := a.readSection(ctx, key, section)
+	if err != nil {
+		return nil, err
+	}
+	data, err := zstd.DecodeTo(nil, compressed)
+	if err != nil {
+		return nil, damaged(key)
+	}
+	var entries [][]byte
+	for len(data) > 0 {
+		entry, size := protowire.ConsumeBytes(data)
+		if size < 0 {
+			return nil, damaged(key)
+		}
+		entries, data = append(entries, entry[:len(entry):len(entry)]), data[size:]
+	}
+	return entries, nil
+}
+
+// State returns the saved ledger of a lane after a segment.
+func (a *Archive) State(ctx context.Context, lane model.LaneID, segment uint64) ([]byte, error) {
+	receipt, holder, err := a.receipt(ctx, segmentID{lane, segment})
+	if err != nil {
+		return nil, err
+	}
+	return holder.readSection(ctx, receipt.Object, receipt.State)
+}
+
+// Summary describes an archived segment.
+func (a *Archive) Summary(ctx context.Context, lane model.LaneID, segment uint64) (*historypb.Summary, error) {
+	receipt, _, err := a.receipt(ctx, segmentID{lane, segment})
+	if err != nil {
+		return nil, err
+	}
+	return index.ReadSummary(receipt.Row, lane, segment)
+}
+
+// Last describes a lane's latest segment, or returns nil if it has none. Segments
+// are archived in order, so it needs only a few requests.
+func (a *Archive) Last(ctx context.Context, lane model.LaneID) (*historypb.Summary, error) {
+	var failure error
+	missing := func(number int) bool {
+		_, _, err := a.receipt(ctx, segmentID{lane, uint64(number)})
+		if err != nil && !errors.Is(err, ErrMissing) {
+			failure = err
+		}
+		return err != nil
+	}
+	limit := 0
+	for !missing(limit) {
+		limit = 2*limit + 1
+	}
+	count := sort.Search(limit, missing)
+	if failure != nil || count == 0 {
+		return nil, failure
+	}
+	return a.Summary(ctx, lane, uint64(count-1))
+}
+
+// Topology returns the one in force after a segment of the control lane.
+func (a *Archive) Topology(ctx context.Context, segment uint64) (*journalpb.Topology, error) {
+	books, err := a.ledgerBefore(ctx, segmentID{model.ControlLane, segment + 1})
+	if err != nil {
+		return nil, err
+	}
+	return books.Topology, nil
+}
+
+// Extent returns how many segments the archive holds of each lane, from the control lane.
+func (a *Archive) Extent(ctx context.Context) ([]uint64, error) {
+	control, err := a.Last(ctx, model.ControlLane)
+	if err != nil {
+		return nil, err
+	}
+	if control == nil {
+		return nil, fmt.Errorf("archive %s holds no journal; check its location", a.location)
+	}
+	topology, err := a.Topology(ctx, control.Number)
+	if err != nil {
+		return nil, err
+	}
+	extent := make([]uint64, max(len(topology.GetLanes()), 1))
+	extent[model.ControlLane] = control.Number + 1
+	for lane := 1; lane < len(extent); lane++ {
+		last, err := a.Last(ctx, model.LaneID(lane))
+		if err != nil {
+			return nil, err
+		}
+		if last != nil {
+			extent[lane] = last.Number + 1
+		}
+	}
+	return extent, nil
+}

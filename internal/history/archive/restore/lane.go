@@ -1,0 +1,141 @@
+package restore
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+)
+
+const (
+	// term is that of every restored entry. The new cluster's first leader has a later one.
+	term       = 1
+	batchBytes = 8 << 20
+)
+
+// lanePlan says which of a lane's old entries go into its new log.
+type lanePlan struct {
+	index *index.Lane
+	// The first inherited segments, which end with the entry base, stay in the old archive.
+	inherited, base uint64
+	// cut is the entry with the seal or marker after the last epoch. From there up to
+	// last, only what vouches for earlier epochs is kept.
+	cut, last uint64
+}
+
+func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan, error) {
+	cut, err := lane.EntryOf(ctx, end+1)
+	plan := lanePlan{index: lane, cut: cut}
+	if err != nil {
+		return plan, err
+	}
+	vouching, err := lane.Find(index.Vouched(lane.Lane), uint64(end))
+	if err != nil {
+		return plan, err
+	}
+	plan.last = max(plan.cut, vouching.End.Index)
+	resume := plan.cut
+	for shard := range lane.Lane.Shards() {
+		ref, err := lane.FindCheckpoint(ctx, shard, end)
+		if err != nil {
+			return plan, err
+		}
+		resume, plan.last = min(resume, ref.GetResumeIndex()), slices.Max(append([]uint64{plan.last}, ref.GetIndexes()...))
+	}
+	first, err := lane.Find((*historypb.Position).GetIndex, resume)
+	plan.inherited, plan.base = first.GetNumber(), first.GetStart().GetIndex()
+	return plan, err
+}
+
+func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) error {
+	id := plan.index.Lane
+	batch, size, last := &wal.Write{Lane: id}, 0, plan.base
+	if plan.inherited > 0 {
+		state, err := r.old.Archive().State(ctx, id, plan.inherited-1)
+		if err != nil {
+			return err
+		}
+		voters := slices.Sorted(slices.Values(r.topology.Lanes[id].Founders))
+		batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: term, Members: &journalpb.Members{Voters: voters}, Data: state}
+	}
+	add := func(entry []byte) {
+		last++
+		batch.Entries, size = append(batch.Entries, wal.Entry{Index: last, Term: term, Data: entry}), size+len(entry)
+	}
+	carrier := r.carriers.For(id, model.Grid)
+	err := plan.index.EachEntry(ctx, plan.base+1, plan.last+1, func(at uint64, old []byte) error {
+		var entry []byte
+		for in := range model.Inputs(old) {
+			body, keep, err := in.Body, true, error(nil)
+			opensEpoch := at == plan.cut && (in.Kind == model.KindSeal || in.Kind == model.KindMarker || in.Kind == model.KindDecision)
+			if at >= plan.cut && !opensEpoch {
+				body, keep, err = vouchingPart(in, r.old.End)
+			} else if in.Kind.Carried() && len(body) == 0 {
+				body, err = carrier(ctx, in)
+			}
+			if err != nil {
+				return err
+			}
+			if keep {
+				entry = history.AppendWithBody(entry, in, body)
+			}
+		}
+		// Up to the cut each entry keeps its index, by which checkpoints name it.
+		if at <= plan.cut || len(entry) > 0 {
+			add(entry)
+		}
+		if size < batchBytes {
+			return nil
+		}
+		full := batch
+		batch, size = &wal.Write{Lane: id}, 0
+		return log.Seed(full)
+	})
+	if err != nil {
+		return err
+	}
+	if id == model.ControlLane {
+		add((&model.Input{Kind: model.KindTopology, Body: model.Marshal(r.topology)}).Append(nil))
+	}
+	batch.State = &wal.State{Term: term, Commit: last}
+	return log.Seed(batch)
+}
+
+// vouchingPart returns what an input says about the epochs through end, if anything.
+func vouchingPart(in *model.Input, end model.Epoch) (body []byte, keep bool, err error) {
+	switch in.Kind {
+	case model.KindDigests:
+		var saved journalpb.Digests
+		if err := proto.Unmarshal(in.Body, &saved); err != nil {
+			return nil, false, err
+		}
+		digests, err := model.ReadDigests(saved.Cells)
+		saved.Cells = model.AppendDigests(nil, slices.DeleteFunc(digests, func(d model.CellDigest) bool { return d.Epoch > end })...)
+		saved.ThroughEpoch = min(saved.ThroughEpoch, uint64(end))
+		return model.Marshal(&saved), saved.FromEpoch <= uint64(end), err
+	case model.KindHashes:
+		var saved journalpb.Hashes
+		if err := proto.Unmarshal(in.Body, &saved); err != nil || saved.FromEpoch > uint64(end) {
+			return nil, false, err
+		}
+		hashes := model.SplitHashes(saved.Hashes)
+		saved.Hashes = model.JoinHashes(hashes[:min(uint64(len(hashes)), uint64(end)+1-saved.FromEpoch)])
+		return model.Marshal(&saved), true, nil
+	case model.KindChunk:
+		var chunk journalpb.Chunk
+		err := proto.Unmarshal(in.Body, &chunk)
+		return in.Body, chunk.Epoch <= uint64(end), err
+	case model.KindEviction:
+		var divergence journalpb.Divergence
+		err := proto.Unmarshal(in.Body, &divergence)
+		return in.Body, divergence.FromEpoch <= uint64(end), err
+	}
+	return nil, false, nil
+}

@@ -1,0 +1,191 @@
+// Package restore fills the disks of a new cluster from the archive of an old one.
+//
+// The old history is cut where one epoch is whole and verified in every lane, and
+// the next has just begun. Each lane's new log starts at its shards' checkpoints,
+// has its carried bytes derived again, and ends with the digests and hashes through
+// that epoch. To the new nodes it looks like any log after a restart.
+//
+// The old archive is only read, so a restore can be rehearsed while its cluster runs.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// staging is the folder that a node's log is built in, so that no node starts on half of one.
+const staging = "restoring"
+
+// Options describe the restore of one journal node. Every journal node of the new
+// cluster is restored with the same From, Archive and Topology.
+type Options struct {
+	// From is the old cluster's archive, which the new cluster goes on reading.
+	From string
+	// Archive is the new cluster's own. It must be empty when the first node is restored.
+	Archive string
+	// Topology is the one that the new cluster is configured with.
+	Topology *journalpb.Topology
+	Node     model.NodeID
+	// Dir is the node's data folder, which must hold no journal.
+	Dir string
+}
+
+// End says where a restored history ends. Later inputs of the old cluster are lost.
+type End struct {
+	Epoch model.Epoch
+	Time  time.Time
+	Hash  model.Hash
+}
+
+// Node restores one journal node.
+func Node(ctx context.Context, o Options) (End, error) {
+	if o.Archive == "" {
+		return End{}, errors.New("a restored cluster needs an archive of its own, which records where its earlier history is; set one")
+	}
+	dir, err := disk.OpenDir(o.Dir)
+	if err != nil {
+		return End{}, err
+	}
+	defer dir.Close()
+	if _, err := os.Stat(filepath.Join(o.Dir, wal.Dir)); !errors.Is(err, fs.ErrNotExist) {
+		return End{}, errors.Join(fmt.Errorf("%s already holds a journal; restore into a new folder", o.Dir), err)
+	}
+	work := filepath.Join(o.Dir, staging)
+	if err := os.RemoveAll(work); err != nil {
+		return End{}, err
+	}
+	defer os.RemoveAll(work)
+	own, err := archive.Open(o.Archive)
+	if err != nil {
+		return End{}, err
+	}
+	defer own.Close()
+	// The old archive may still be growing, so later nodes read only what the first one saw.
+	begun, err := own.Origin(ctx)
+	if err != nil {
+		return End{}, err
+	}
+	old, err := keeper.OpenArchiveAt(ctx, o.From, filepath.Join(work, "history"), begun.GetExtent())
+	if err != nil {
+		return End{}, err
+	}
+	defer old.Close()
+
+	r := &restorer{Options: o, old: old, carriers: rederive.NewCarriers(old.Source())}
+	if err := r.plan(ctx, own); err != nil {
+		return End{}, err
+	}
+	end, err := r.describeEnd(ctx)
+	if err == nil {
+		err = r.writeLog(ctx, work)
+	}
+	if err == nil {
+		err = server.SaveTopology(dir, r.topology)
+	}
+	if err != nil {
+		return End{}, err
+	}
+	// A node that replicates none of the old lanes has no log.
+	if err := os.Rename(filepath.Join(work, wal.Dir), filepath.Join(o.Dir, wal.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return End{}, err
+	}
+	return end, dir.SyncDir(".")
+}
+
+// Lanes returns how many data lanes the cluster that wrote an archive had.
+func Lanes(ctx context.Context, location string) (int, error) {
+	old, err := archive.Open(location)
+	if err != nil {
+		return 0, err
+	}
+	defer old.Close()
+	extent, err := old.Extent(ctx)
+	return len(extent) - 1, err
+}
+
+type restorer struct {
+	Options
+	old      *keeper.Archived
+	carriers *rederive.Carriers
+	// topology follows the old cluster's last one.
+	topology *journalpb.Topology
+	// lanes are those that have any history.
+	lanes []lanePlan
+}
+
+// plan finds the cut, and records it in the new archive. That fails for a node
+// which finds another cut than the first did.
+func (r *restorer) plan(ctx context.Context, own *archive.Archive) error {
+	previous, end := r.old.Topology, r.old.End
+	if len(r.Topology.GetLanes()) < len(previous.Lanes) {
+		return fmt.Errorf("the archived cluster has %d data lanes; configure the new one with at least as many", len(previous.Lanes)-1)
+	}
+	r.topology = proto.CloneOf(r.Topology)
+	r.topology.Version, r.topology.Semantics = max(previous.Version, r.Topology.Version)+1, previous.Semantics
+	origin := &historypb.Origin{Archive: r.old.Archive().Location(), Epoch: uint64(end), Extent: r.old.Extent, Topology: r.topology}
+	for lane, config := range r.topology.Lanes {
+		if config.AfterEpoch = uint64(end) + 1; lane < len(previous.Lanes) {
+			config.AfterEpoch = min(config.AfterEpoch, previous.Lanes[lane].AfterEpoch)
+		}
+		if config.AfterEpoch < uint64(end) {
+			plan, err := planLane(ctx, r.old.Index(model.LaneID(lane)), end)
+			if err != nil {
+				return err
+			}
+			r.lanes, origin.Segments = append(r.lanes, plan), append(origin.Segments, plan.inherited)
+		}
+	}
+	if own.Location() == origin.Archive {
+		return errors.New("the restored cluster cannot write to the archive that it is restored from; give it a new one")
+	}
+	return own.SetOrigin(ctx, origin)
+}
+
+func (r *restorer) describeEnd(ctx context.Context) (End, error) {
+	end := r.old.End
+	hashes, err := r.old.Source().Hashes(ctx, end, end)
+	if err != nil {
+		return End{}, err
+	}
+	times, err := r.old.Source().Times(ctx, end, end)
+	if err != nil {
+		return End{}, err
+	}
+	return End{Epoch: end, Time: time.Unix(0, int64(times[0])), Hash: hashes[0]}, nil
+}
+
+func (r *restorer) writeLog(ctx context.Context, folder string) error {
+	dir, err := disk.OpenDir(folder)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	log, err := wal.Open(dir, wal.Options{})
+	if err != nil {
+		return err
+	}
+	for _, plan := range r.lanes {
+		if err == nil && slices.Contains(r.topology.Lanes[plan.index.Lane].Founders, uint32(r.Node)) {
+			err = r.writeLane(ctx, log, plan)
+		}
+	}
+	return errors.Join(err, log.Close())
+}

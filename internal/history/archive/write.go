@@ -1,0 +1,185 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"gocloud.dev/blob"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+)
+
+const (
+	frameBytes = 4 << 20
+	// uploadTimeout bounds the writing and reading back of one segment.
+	uploadTimeout = 15 * time.Minute
+)
+
+// confirm checks that the archive durably holds this very segment. The error for
+// one that it lacks matches ErrMissing.
+func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error {
+	id := segmentID{model.LaneID(segment.Lane), segment.Number}
+	a.receipts.Remove(id)
+	archived, err := a.Summary(ctx, id.lane, id.number)
+	if err != nil {
+		return err
+	}
+	if !proto.Equal(archived, segment) {
+		return fmt.Errorf("archive %s holds another cluster's journal (segment %d of lane %d differs); give each cluster its own archive",
+			a.location, id.number, id.lane)
+	}
+	receipt, holder, err := a.receipt(ctx, id)
+	if err == nil {
+		// This fails if the object has gone since its receipt was written.
+		_, err = holder.readSection(ctx, receipt.Object, receipt.State)
+	}
+	if err != nil || holder != a {
+		return err
+	}
+	return a.sync(id.key("receipt"))
+}
+
+// upload archives a closed segment. Each node names its objects after itself, so
+// two that upload at once cannot spoil what the other has verified.
+func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, divergences []*journalpb.Divergence) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	id := segmentID{lane.Lane, segment.Number}
+	books, err := a.ledgerBefore(ctx, id)
+	if err != nil {
+		return err
+	}
+	indexFile, err := lane.File(id.number)
+	if err != nil {
+		return err
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: id.key(node.String())}
+	object, err := a.bucket.NewWriter(ctx, receipt.Object, &blob.WriterOptions{ContentType: contentType, MaxConcurrency: 2})
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	w := &objectWriter{out: io.MultiWriter(object, sum), receipt: receipt, encoder: encoder}
+	w.section(indexFile)
+	var stripped []byte
+	err = lane.EachEntry(ctx, segment.Start.Index+1, segment.End.Index+1, func(index uint64, entry []byte) error {
+		if err := books.Apply(index, entry); err != nil {
+			return err
+		}
+		// The control lane stays whole: it is small, and the grid can then run without any cell.
+		if id.lane != model.ControlLane {
+			stripped = strip(stripped[:0], entry, divergences)
+			entry = stripped
+		}
+		w.entry(index, entry)
+		return w.err
+	})
+	w.endFrame()
+	receipt.State, receipt.Sha256 = w.section(books.Save()), sum.Sum(nil)
+	if err = errors.Join(err, w.err); err != nil {
+		// Closing after a cancellation discards the object.
+		cancel()
+		object.Close()
+		return err
+	}
+	if err := object.Close(); err != nil {
+		return err
+	}
+	if err := a.verify(ctx, receipt); err != nil {
+		return err
+	}
+	return a.createMessage(ctx, id.key("receipt"), receipt, new(historypb.Receipt))
+}
+
+func (a *Archive) ledgerBefore(ctx context.Context, id segmentID) (*ledger.Ledger, error) {
+	if id.number == 0 {
+		return ledger.New(id.lane), nil
+	}
+	state, err := a.State(ctx, id.lane, id.number-1)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Load(id.lane, state)
+}
+
+// verify makes an object durable and reads all of it back.
+func (a *Archive) verify(ctx context.Context, receipt *historypb.Receipt) error {
+	if err := a.sync(receipt.Object); err != nil {
+		return err
+	}
+	sum := sha256.New()
+	if err := a.bucket.Download(ctx, receipt.Object, sum, reading); err != nil {
+		return err
+	}
+	if !bytes.Equal(sum.Sum(nil), receipt.Sha256) {
+		return fmt.Errorf("archive %s returned other bytes for %s than it was given", a.location, receipt.Object)
+	}
+	return nil
+}
+
+// strip appends an entry without the bodies that replay can derive. The inputs
+// themselves stay, so the index still finds them.
+func strip(buf, entry []byte, divergences []*journalpb.Divergence) []byte {
+	for in, packed := range model.Inputs(entry) {
+		if history.Derivable(in, divergences) {
+			buf = history.AppendWithBody(buf, in, nil)
+		} else {
+			buf = append(buf, packed...)
+		}
+	}
+	return buf
+}
+
+// objectWriter lays out a segment's object. Its first error is kept in err.
+type objectWriter struct {
+	out     io.Writer
+	receipt *historypb.Receipt
+	size    uint64
+	err     error
+
+	encoder           *zstd.Encoder
+	frame, compressed []byte
+	firstIndex        uint64
+}
+
+func (w *objectWriter) section(data []byte) *historypb.Section {
+	if w.err == nil {
+		_, w.err = w.out.Write(data)
+	}
+	section := &historypb.Section{Offset: w.size, Size: uint64(len(data)), Checksum: index.Checksum(data)}
+	w.size += section.Size
+	return section
+}
+
+func (w *objectWriter) entry(index uint64, entry []byte) {
+	if len(w.frame) == 0 {
+		w.firstIndex = index
+	}
+	if w.frame = protowire.AppendBytes(w.frame, entry); len(w.frame) >= frameBytes {
+		w.endFrame()
+	}
+}
+
+func (w *objectWriter) endFrame() {
+	if len(w.frame) > 0 {
+		w.compressed, w.frame = w.encoder.EncodeAll(w.frame, w.compressed[:0]), w.frame[:0]
+		w.receipt.Frames = append(w.receipt.Frames, &historypb.Frame{FirstIndex: w.firstIndex, Section: w.section(w.compressed)})
+	}
+}

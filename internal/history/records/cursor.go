@@ -1,0 +1,190 @@
+package records
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+const (
+	// stalledAfter is how long a reader may take over one response and keep its derivations.
+	stalledAfter = 5 * time.Second
+	// idleEpochs is how far a query may get without a derivation and keep it.
+	// Starting again costs a replay from the last checkpoint.
+	idleEpochs = 2000
+	// After a block of more than aheadBytes, a derivation waits until the query wants the next.
+	aheadBytes = 256 << 10
+)
+
+type shardID struct {
+	lane  model.LaneID
+	shard int
+}
+
+func shardOf(cell model.CellID) shardID { return shardID{cell.Lane(), cell.Shard()} }
+
+// cursor yields the blocks of one shard, in order.
+type cursor struct {
+	reader *reader
+	id     shardID
+	// digests are those still to come in this window, and blocks is what the cache
+	// held for the first of them.
+	digests  []model.CellDigest
+	blocks   [][]byte
+	maxBytes int
+	// checked says that blocks[0] matches its digest.
+	checked    bool
+	err        error
+	derivation *derivation
+}
+
+// prepare makes the next block ready.
+func (c *cursor) prepare() error {
+	if c.checked || c.err != nil {
+		return c.err
+	}
+	r, want := c.reader, c.digests[0]
+	if len(c.blocks) == 0 {
+		if c.err = replay.CheckRoom(r.ctx, int64(c.maxBytes)); c.err != nil {
+			return c.err
+		}
+		if c.blocks, c.err = r.src.Blocks(r.ctx, c.digests, c.maxBytes); c.err != nil {
+			return c.err
+		}
+	}
+	if sha256.Sum256(c.blocks[0]) == want.Digest {
+		r.cached.Add(1)
+	} else {
+		c.blocks[0], c.err = c.derive(want)
+		r.derived.Add(1)
+	}
+	c.checked = c.err == nil
+	return c.err
+}
+
+func (c *cursor) next() ([]byte, error) {
+	if err := c.prepare(); err != nil {
+		return nil, err
+	}
+	block := c.blocks[0]
+	c.blocks[0] = nil
+	c.digests, c.blocks, c.checked = c.digests[1:], c.blocks[1:], false
+	return block, nil
+}
+
+func (c *cursor) endWindow(through model.Epoch) {
+	c.digests, c.blocks = nil, nil
+	if c.derivation != nil && c.derivation.at+idleEpochs < through {
+		c.stopDeriving()
+	}
+}
+
+type derivedBlock struct {
+	digest  model.CellDigest
+	records []byte
+	// resume, if set, must be closed for the derivation to go on.
+	resume chan struct{}
+}
+
+// derivation is a replay that runs just ahead of the query, so that a long gap
+// costs one pass from one checkpoint.
+type derivation struct {
+	blocks chan derivedBlock
+	// err is set before blocks is closed.
+	err  error
+	stop context.CancelFunc
+	at   model.Epoch
+	// resume is that of the last block taken.
+	resume chan struct{}
+}
+
+func (c *cursor) stopDeriving() {
+	if c.derivation != nil {
+		c.derivation.stop()
+		c.derivation = nil
+	}
+}
+
+func (c *cursor) startDeriving(from model.Epoch) {
+	r := c.reader
+	ctx, stop := context.WithCancel(r.derivations)
+	d := &derivation{blocks: make(chan derivedBlock, 4), stop: stop}
+	c.derivation = d
+	cells := slices.DeleteFunc(slices.Clone(r.cells), func(cell model.CellID) bool { return shardOf(cell) != c.id })
+	// A follower can learn of its job's end while it is already beyond it.
+	through := max(model.Epoch(r.last.Load()), c.digests[len(c.digests)-1].Epoch)
+	go func() {
+		defer close(d.blocks)
+		d.err = replay.Derive(ctx, r.src, c.id.lane, c.id.shard, cells, from, through, func(digest model.CellDigest, records []byte) error {
+			return d.offer(ctx, derivedBlock{digest: digest, records: records})
+		})
+	}()
+}
+
+// offer passes a block to the query. Running ahead of large ones would hold many, and use cores without a slot.
+func (d *derivation) offer(ctx context.Context, block derivedBlock) error {
+	var resume chan struct{}
+	if len(block.records) > aheadBytes {
+		resume = make(chan struct{})
+		block.resume = resume
+	}
+	select {
+	case d.blocks <- block:
+	case <-ctx.Done():
+	}
+	if resume != nil {
+		select {
+		case <-resume:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// take returns the next block, or false if the derivation has ended.
+func (d *derivation) take() (block derivedBlock, ok bool) {
+	if d.resume != nil {
+		close(d.resume)
+	}
+	block, ok = <-d.blocks
+	d.resume = block.resume
+	return block, ok
+}
+
+// derive returns the block with that digest, from replay.
+func (c *cursor) derive(want model.CellDigest) ([]byte, error) {
+	r := c.reader
+	select {
+	case r.deriving <- struct{}{}:
+		defer func() { <-r.deriving }()
+	case <-r.ctx.Done():
+		return nil, r.ctx.Err()
+	}
+	if c.derivation == nil {
+		c.startDeriving(want.Epoch)
+	}
+	d := c.derivation
+	d.at = want.Epoch
+	mismatch := func() error {
+		return fmt.Errorf("%w: the records of %s in epoch %d cannot be shown; `reprise replay` names the first difference",
+			ErrDiverged, want.Cell, want.Epoch)
+	}
+	for block, ok := d.take(); ok; block, ok = d.take() {
+		order := model.CompareDigests(block.digest, want)
+		if order == 0 && sha256.Sum256(block.records) == want.Digest {
+			return block.records, nil
+		}
+		if order >= 0 {
+			return nil, mismatch()
+		}
+	}
+	if d.err != nil {
+		return nil, fmt.Errorf("deriving the records of %s in epoch %d: %w", want.Cell, want.Epoch, d.err)
+	}
+	return nil, mismatch()
+}

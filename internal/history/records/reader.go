@@ -1,0 +1,189 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
+)
+
+const (
+	// windowDigests is about how many digests a query holds at once.
+	windowDigests = 32 << 10
+	// windowBytes is about how much of the cache it holds at once.
+	windowBytes     = 16 << 20
+	parallelFetches = 16
+)
+
+var errWindowFull = errors.New("the window is full")
+
+// reader is one query in progress. It works through windows of epochs.
+type reader struct {
+	*Service
+	ctx context.Context
+	// cells are those asked for, unless everything is.
+	cells      []model.CellID
+	everything bool
+	out        *responder
+	// done is the epoch through which all has been sent, and last is where the query ends.
+	done, last atomic.Uint64
+
+	shards map[shardID]*cursor
+	// derivations ends every derivation in progress when it is cancelled.
+	derivations       context.Context
+	cancelDerivations context.CancelFunc
+}
+
+func newReader(ctx context.Context, s *Service, query Query, kinds kindSet, send func(*reprisev1.LogsResponse) error) *reader {
+	r := &reader{Service: s, ctx: ctx, shards: map[shardID]*cursor{}}
+	r.derivations, r.cancelDerivations = context.WithCancel(ctx)
+	r.out = &responder{src: s.src, kinds: kinds, binary: query.Binary, whole: query.Whole, send: func(response *reprisev1.LogsResponse) error {
+		// A derivation holds a whole shard in memory, which a stalled reader must not keep.
+		stalled := time.AfterFunc(stalledAfter, r.cancelDerivations)
+		err := send(response)
+		if !stalled.Stop() {
+			r.stopDeriving()
+			r.derivations, r.cancelDerivations = context.WithCancel(ctx)
+		}
+		return err
+	}}
+	switch job := query.Job; {
+	case job == nil && query.Request.GetGridOnly():
+		r.cells = []model.CellID{model.Grid}
+	case job == nil:
+		r.everything = true
+	case job.Lanes > 0 && job.State != reprisev1.JobState_JOB_STATE_REFUSED:
+		for part := range max(int(job.GetSpec().GetParts()), 1) {
+			r.cells = append(r.cells, model.CellOf(model.JobID(job.Id), part, int(job.Lanes)))
+		}
+	}
+	return r
+}
+
+func (r *reader) stopDeriving() {
+	r.cancelDerivations()
+	for _, c := range r.shards {
+		c.stopDeriving()
+	}
+}
+
+func (r *reader) run(from model.Epoch, head history.Head) error {
+	if last := model.Epoch(r.last.Load()); from > last {
+		// Even an empty answer says how far it reaches.
+		return r.out.flush(r.ctx, min(last, head.Chained))
+	}
+	for from <= model.Epoch(r.last.Load()) {
+		if from > head.Chained {
+			pace := followPace
+			if model.Epoch(r.last.Load()) == forever {
+				pace = r.stretch(pace)
+			}
+			history.Sleep(r.ctx, pace)
+			var err error
+			if head, err = r.src.Await(r.ctx, from); err != nil {
+				return err
+			}
+		}
+		digests, through, err := r.window(head, from, max(from, min(head.Chained, model.Epoch(r.last.Load()))))
+		if err == nil {
+			err = r.send(digests, through)
+		}
+		if err != nil {
+			return err
+		}
+		r.done.Store(uint64(through))
+		from = through + 1
+	}
+	return nil
+}
+
+// window returns the digests, in order, of as many of those epochs as fit.
+func (r *reader) window(head history.Head, from, through model.Epoch) ([]model.CellDigest, model.Epoch, error) {
+	streams := len(r.cells)
+	if r.everything {
+		streams = len(head.Topology.GetLanes())
+	}
+	var digests []model.CellDigest
+	for i := range streams {
+		limit := len(digests) + max(windowDigests/streams, 1)
+		// A piece holds whole epochs, so the window can end with any epoch of it.
+		collect := func(piece []model.CellDigest) error {
+			if digests = append(digests, piece...); len(digests) < limit {
+				return nil
+			}
+			through = digests[limit-1].Epoch
+			return errWindowFull
+		}
+		var err error
+		switch {
+		case !r.everything:
+			err = r.src.CellDigests(r.ctx, r.cells[i], from, through, collect)
+		case head.Topology.Lanes[i].AfterEpoch < uint64(through):
+			err = r.src.LaneDigests(r.ctx, model.LaneID(i), from, through, collect)
+		}
+		if errors.Is(err, errWindowFull) {
+			digests = slices.DeleteFunc(digests, func(d model.CellDigest) bool { return d.Epoch > through })
+		} else if err != nil {
+			return nil, 0, err
+		}
+	}
+	slices.SortFunc(digests, model.CompareDigests)
+	return digests, through, nil
+}
+
+// send sends the blocks of a window that ends with that epoch.
+func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
+	var busy []*cursor
+	for _, d := range digests {
+		c := r.cursor(d.Cell)
+		if len(c.digests) == 0 {
+			busy = append(busy, c)
+		}
+		c.digests = append(c.digests, d)
+	}
+	var fetching errgroup.Group
+	var held atomic.Int64
+	fetching.SetLimit(parallelFetches)
+	for _, c := range busy {
+		c.maxBytes = windowBytes / max(len(busy), 8)
+		fetching.Go(func() error {
+			// One block can be larger than a cursor's part of the window.
+			if held.Load() < windowBytes && c.prepare() == nil {
+				held.Add(int64(len(c.blocks[0])))
+			}
+			return nil // a failure is met again below, after the blocks that come before it
+		})
+	}
+	_ = fetching.Wait()
+
+	for _, d := range digests {
+		block, err := r.cursor(d.Cell).next()
+		if err != nil {
+			return errors.Join(err, r.out.flush(r.ctx, d.Epoch-1))
+		}
+		if err := r.out.add(r.ctx, d, block, through); err != nil {
+			return err
+		}
+	}
+	for _, c := range r.shards {
+		c.endWindow(through)
+	}
+	return r.out.flush(r.ctx, through)
+}
+
+func (r *reader) cursor(cell model.CellID) *cursor {
+	id := shardOf(cell)
+	c := r.shards[id]
+	if c == nil {
+		c = &cursor{reader: r, id: id}
+		r.shards[id] = c
+	}
+	return c
+}

@@ -1,0 +1,120 @@
+package records
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+)
+
+const (
+	// responseBytes is the size at which a response is sent.
+	responseBytes = 512 << 10
+	// blockOverhead is about what a block adds to its records.
+	blockOverhead = 32
+	// timesAtOnce is how many epochs' times are read ahead.
+	timesAtOnce = 4096
+)
+
+var recordsField = (*reprisev1.Block)(nil).ProtoReflect().Descriptor().Fields().ByName("records").Number()
+
+// responder gathers blocks into responses.
+type responder struct {
+	src    Source
+	kinds  kindSet
+	binary bool
+	whole  bool
+	send   func(*reprisev1.LogsResponse) error
+
+	blocks []*reprisev1.Block
+	bytes  int
+	// times holds the times of the epochs from timesFrom on.
+	times     []model.Time
+	timesFrom model.Epoch
+}
+
+// add appends a checked block of a window that ends with that epoch.
+func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte, through model.Epoch) error {
+	var encoded []byte
+	if r.kinds == allKinds {
+		encoded = r.newPiece(len(records))
+	}
+	for packed := range record.All(records) {
+		if r.kinds>>uint(packed.Kind())&1 == 0 {
+			continue
+		}
+		// A response is copied on its way out, and decoded it takes many times its size. In pieces, the client reads while we write.
+		if !r.whole && len(encoded) >= responseBytes {
+			if err := r.addEncoded(ctx, d, encoded, through); err != nil {
+				return err
+			}
+			encoded = r.newPiece(len(records))
+		}
+		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, recordsField, protowire.BytesType), packed)
+	}
+	return r.addEncoded(ctx, d, encoded, through)
+}
+
+// newPiece returns room for as much of a block of that size as goes into one response.
+func (r *responder) newPiece(size int) []byte {
+	if !r.whole {
+		size = min(size, responseBytes)
+	}
+	return make([]byte, 0, size+size/8+1)
+}
+
+// addEncoded appends records, encoded as the field of a Block.
+func (r *responder) addEncoded(ctx context.Context, d model.CellDigest, encoded []byte, through model.Epoch) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	if r.bytes > 0 && r.bytes+len(encoded) > responseBytes {
+		if err := r.flush(ctx, d.Epoch-1); err != nil {
+			return err
+		}
+	}
+	block := new(reprisev1.Block)
+	if r.binary {
+		block.ProtoReflect().SetUnknown(encoded)
+	} else if err := proto.Unmarshal(encoded, block); err != nil {
+		return err
+	}
+	at, err := r.timeOf(ctx, d.Epoch, through)
+	if err != nil {
+		return err
+	}
+	block.Epoch, block.Time, block.Job, block.Part = uint64(d.Epoch), at, uint64(d.Cell.Job()), uint32(d.Cell.Part())
+	r.blocks, r.bytes = append(r.blocks, block), r.bytes+len(encoded)+blockOverhead
+	return nil
+}
+
+// flush sends what has gathered, with which nothing is missing through that epoch.
+func (r *responder) flush(ctx context.Context, through model.Epoch) error {
+	response := &reprisev1.LogsResponse{Blocks: r.blocks, ThroughEpoch: uint64(through)}
+	r.blocks, r.bytes = nil, 0
+	if through > 0 {
+		var err error
+		if response.ThroughTime, err = r.timeOf(ctx, through, through); err != nil {
+			return err
+		}
+	}
+	return r.send(response)
+}
+
+// timeOf returns an epoch's time. It may read ahead through a later epoch.
+func (r *responder) timeOf(ctx context.Context, epoch, through model.Epoch) (*timestamppb.Timestamp, error) {
+	if epoch < r.timesFrom || epoch >= r.timesFrom+model.Epoch(len(r.times)) {
+		times, err := r.src.Times(ctx, epoch, min(through, epoch+timesAtOnce))
+		if err != nil {
+			return nil, err
+		}
+		r.times, r.timesFrom = times, epoch
+	}
+	return timestamppb.New(time.Unix(0, int64(r.times[epoch-r.timesFrom]))), nil
+}

@@ -1,0 +1,187 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// maxPendingBytes may be uncommitted, and maxHeldBytes may wait for an epoch,
+	// before offers are refused as busy.
+	maxPendingBytes = 32 << 20
+	maxHeldBytes    = 64 << 20
+	// holdFor is how long an offer waits for its epoch. Its sender offers it again.
+	holdFor = 2 * time.Second
+	// requestsPerEpoch from gateways are about what the grid can admit in an epoch. More would only make markers late.
+	requestsPerEpoch = 256
+)
+
+// heldOffers wait for their causal epoch.
+type heldOffers struct {
+	offers []heldOffer
+	bytes  int
+	// requests counts the control inputs that gateways have had admitted in this epoch.
+	requests int
+}
+
+type heldOffer struct {
+	from    actor.Addr
+	offer   *meshpb.Offer
+	epoch   model.Epoch
+	expires time.Duration
+}
+
+func (h *heldOffers) expire(now time.Duration) {
+	for len(h.offers) > 0 && now > h.offers[0].expires {
+		h.bytes -= len(h.offers[0].offer.Inputs)
+		h.offers = slices.Delete(h.offers, 0, 1)
+	}
+}
+
+func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
+	refuse := func(status meshpb.OfferReply_Status, detail string) {
+		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: status, Detail: detail})
+	}
+	epoch, err := l.inspect(from.Node, offer.Inputs)
+	switch {
+	case err != nil:
+		refuse(meshpb.OfferReply_STATUS_INVALID, err.Error())
+	case !l.raft.Writable():
+		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space")
+	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes:
+		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", l.ID))
+	case l.congested && startsJob(offer.Inputs):
+		refuse(meshpb.OfferReply_STATUS_BUSY, "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing")
+	default:
+		l.admitOrHold(heldOffer{from, offer, epoch, l.env.Uptime() + holdFor})
+	}
+}
+
+func startsJob(inputs []byte) bool {
+	for in := range model.Inputs(inputs) {
+		var control journalpb.Control
+		if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetSubmit() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *leader) admitOrHold(h heldOffer) {
+	wait := h.epoch > l.epoch
+	if h.from.Node.Role() == model.Journal {
+		// A gateway's offers belong to different clients, so they do not queue behind each other.
+		wait = wait || l.held.requests >= requestsPerEpoch
+	} else {
+		wait = wait || slices.ContainsFunc(l.held.offers, func(earlier heldOffer) bool { return earlier.from == h.from })
+	}
+	if wait {
+		l.held.offers, l.held.bytes = append(l.held.offers, h), l.held.bytes+len(h.offer.Inputs)
+	} else {
+		l.admit(h.from, h.offer)
+	}
+}
+
+func (l *leader) retryHeld() {
+	waiting := l.held.offers
+	l.held = heldOffers{}
+	for _, h := range waiting {
+		l.admitOrHold(h)
+	}
+}
+
+func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
+	active := false
+	for in, packed := range model.Inputs(offer.Inputs) {
+		switch l.streams.Judge(in) {
+		case ledger.Duplicate:
+			continue
+		case ledger.Gap:
+			l.env.Send(from, &meshpb.OfferReply{
+				Id: offer.Id, Status: meshpb.OfferReply_STATUS_GAP,
+				Detail: fmt.Sprintf("input %d for %s came before the one that it follows", in.Seq, in.Cell),
+			})
+			return
+		case ledger.Next:
+		}
+		l.streams.Note(in)
+		active = active || in.Kind.ForMachines()
+		if in.Kind == model.KindControl && from.Node.Role() == model.Journal {
+			l.held.requests++
+		}
+		if l.entry = append(l.entry, packed...); len(l.entry) >= entryBytes {
+			l.propose()
+		}
+	}
+	if active {
+		l.busyUntil = l.env.Uptime() + busyFor
+	}
+	epoch := l.epoch
+	if l.ID == model.ControlLane {
+		epoch++
+	}
+	l.answerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch)})
+}
+
+// inspect checks that a node may offer these inputs, and returns the epoch that they must wait for.
+func (l *leader) inspect(node model.NodeID, inputs []byte) (model.Epoch, error) {
+	epoch := l.afterEpoch() + 1
+	var in model.Input
+	for len(inputs) > 0 {
+		n, err := in.Read(inputs)
+		if err == nil {
+			err = l.permitted(node, &in)
+		}
+		if err != nil {
+			return 0, err
+		}
+		epoch, inputs = max(epoch, in.Epoch), inputs[n:]
+	}
+	return epoch, nil
+}
+
+func (l *leader) permitted(node model.NodeID, in *model.Input) error {
+	control, role := l.ID == model.ControlLane, node.Role()
+	own := model.SourceNode(in.Source) == node
+	allowed := false
+	switch in.Kind {
+	case model.KindResults:
+		allowed = !control && role == model.Agent && own
+	case model.KindClient:
+		allowed = !control && role == model.Journal
+	case model.KindControl:
+		allowed = control && own
+	case model.KindCrossing:
+		allowed = role == model.Worker
+	case model.KindChunk:
+		allowed = role == l.copyRole() && own
+	default:
+	}
+	switch {
+	case !allowed:
+		return fmt.Errorf("%s may not offer lane %d an input of kind %d from source %x", node, l.ID, in.Kind, in.Source)
+	case in.Cell.Lane() != l.ID || control && in.Cell != model.Grid:
+		return fmt.Errorf("%s is not in lane %d", in.Cell, l.ID)
+	case len(in.Body) > model.MaxBody:
+		return fmt.Errorf("an input of %d bytes is past the limit of %d", len(in.Body), model.MaxBody)
+	case in.Seq == 0 && in.Kind != model.KindControl:
+		return errors.New("inputs are numbered from 1")
+	case in.Kind == model.KindCrossing && (len(in.Body) == 0 || in.Check != model.Checksum(in.Body)):
+		return errors.New("a crossing does not match its hash")
+	case in.Kind == model.KindChunk:
+		if chunk, err := ledger.ReadChunk(in.Body); err != nil || int(chunk.Shard) >= l.ID.Shards() {
+			return errors.New("a checkpoint's chunk is malformed")
+		}
+	}
+	return nil
+}

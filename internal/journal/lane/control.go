@@ -1,0 +1,164 @@
+package lane
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// idleCheckpoints is how many periods pass between checkpoints while nothing happens.
+	idleCheckpoints = 120
+	// maxUnsealed entries may be uncommitted before seals pause.
+	maxUnsealed = 64
+	// Past maxUnchained epochs without a hash, about three hours, epochs are as long as idle ones: every replica keeps something of each.
+	maxUnchained = 1 << 20
+	// A new leader waits rosterTicks to hear from every worker before it moves any.
+	rosterTicks = int(2500 * time.Millisecond / leaderTickEvery)
+	// goneTicks without word, a worker leaves the roster.
+	goneTicks = int(6 * time.Second / leaderTickEvery)
+)
+
+// controlDuties are those of the control lane's leader. Its fields include
+// what is proposed and not yet committed.
+type controlDuties struct {
+	*leader
+	topology *journalpb.Topology
+	seal     model.Seal
+	// sealedAt is when the latest seal was due, and timerAt when the timer will next fire.
+	sealedAt, timerAt time.Duration
+
+	checkpointTime  model.Time
+	checkpointEpoch model.Epoch
+	// changed says that the cluster has been busy since the last checkpoint.
+	changed        bool
+	wantCheckpoint []actor.Addr
+
+	chain chain
+
+	roster     placement.Roster
+	rosterWait int
+	unbalanced bool
+}
+
+func newControlDuties(l *leader) *controlDuties {
+	c := &controlDuties{
+		leader: l, topology: l.ledger.Topology, seal: l.ledger.Seal, checkpointTime: l.ledger.CheckpointTime,
+		chain: chain{epoch: l.ledger.Chained, hash: l.ledger.Hash, divergences: l.ledger.Divergences},
+	}
+	if c.topology == nil {
+		c.topology = l.Topology
+		l.record(model.KindTopology, c.topology)
+	}
+	return c
+}
+
+func (c *controlDuties) receive(from actor.Addr, msg any) {
+	if m, ok := msg.(*meshpb.Enlist); ok && from.Node.Role() == model.Worker {
+		c.enlist(from.Node, m)
+	}
+	if from.Node.Role() != model.Journal {
+		return
+	}
+	switch m := msg.(type) {
+	case *meshpb.TakeCheckpoint:
+		c.wantCheckpoint, c.busyUntil = append(c.wantCheckpoint, from), c.env.Uptime()+busyFor
+	case *meshpb.GetSealed:
+		c.env.Send(from, &meshpb.Sealed{
+			Epoch: uint64(c.ledger.Seal.Epoch), ChainedEpoch: uint64(c.ledger.Chained), Problems: c.problems(), Topology: c.ledger.Topology,
+		})
+	case *meshpb.SetTopology:
+		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil {
+			c.topology, c.unbalanced = next, true
+			c.record(model.KindTopology, next)
+		}
+		c.answerOnCommit(from, c.topology)
+	}
+}
+
+func (c *controlDuties) flush() {
+	c.extendChain()
+	now, period := c.env.Uptime(), idleEpoch
+	if c.busy(now) && c.raft.Writable() && c.epoch-c.chain.epoch < maxUnchained {
+		period, c.changed = cmp.Or(c.Epoch, DefaultEpoch), true
+	}
+	if due := c.sealedAt + period; now >= due && c.raft.Pending() < maxUnsealed && c.trySeal() {
+		// Keeping to the beat stops the timer's lateness from stretching epochs.
+		if c.sealedAt = now; now-due < period/2 {
+			c.sealedAt = due
+		}
+	}
+	if due := c.sealedAt + period; due > now && (c.timerAt <= now || due < c.timerAt) {
+		c.timerAt = due
+		c.env.After(due-now, wakeUp{})
+	}
+}
+
+func (c *controlDuties) busy(now time.Duration) bool {
+	for _, r := range c.reports {
+		if r != nil && r.Busy && now < r.at+2*busyFor {
+			return true
+		}
+	}
+	return now < c.busyUntil
+}
+
+func (c *controlDuties) trySeal() bool {
+	now, known := c.clocks.now(c.env.Self().Node, c.env.Now(), c.env.Uptime(), len(c.topology.Lanes[0].Replicas))
+	if !known {
+		return false
+	}
+	next := model.Seal{
+		Epoch: c.epoch + 1, Time: max(now, c.seal.Time+1), Lanes: len(c.topology.Lanes) - 1,
+		Semantics: cmp.Or(c.topology.Semantics, 1), Settled: max(c.seal.Settled, c.settled()), Chained: c.chain.epoch,
+	}
+	if c.checkpointTime == 0 {
+		c.checkpointTime = next.Time
+	}
+	period := model.Time(cmp.Or(c.CheckpointEvery, DefaultCheckpointEvery))
+	if !c.changed {
+		period *= idleCheckpoints
+	}
+	// Checkpoints are not piled on a cluster that has yet to verify the last one.
+	if len(c.wantCheckpoint) > 0 || next.Time >= c.checkpointTime+period && c.chain.epoch >= c.checkpointEpoch {
+		next.Checkpoint, c.checkpointTime, c.checkpointEpoch, c.changed = true, next.Time, next.Epoch, false
+	}
+	c.seal = next
+	in := next.Input(model.KindSeal)
+	c.beginEpoch(next, in.Append(nil))
+	for _, to := range c.wantCheckpoint {
+		c.answerOnCommit(to, &meshpb.Sealed{Epoch: uint64(next.Epoch), ChainedEpoch: uint64(c.ledger.Chained)})
+	}
+	c.wantCheckpoint = nil
+	return true
+}
+
+func (c *controlDuties) enlist(node model.NodeID, m *meshpb.Enlist) {
+	if c.roster.Len() == 0 && len(m.Lanes) > 0 {
+		c.rosterWait = rosterTicks
+	}
+	w, isNew := c.roster.Enlist(node, m.Lanes)
+	c.unbalanced = c.unbalanced || isNew
+	c.sendRoster(w)
+}
+
+func (c *controlDuties) sendRoster(w *placement.Enlisted) {
+	c.env.Send(actor.Addr{Node: w.Node, Port: actor.PortMain}, &meshpb.Roster{Lanes: w.Lanes, TopologyVersion: c.topology.Version})
+}
+
+func (c *controlDuties) tick() {
+	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
+	if c.rosterWait > 0 {
+		c.rosterWait--
+	} else if c.unbalanced {
+		c.unbalanced = false
+		for _, w := range c.roster.Balance(len(c.topology.Lanes)-1, c.topology.Drained) {
+			c.sendRoster(w)
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package lane
+
+import (
+	"net"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// A new leader waits adoptTicks to hear what the workers already run.
+	adoptTicks = 5
+	// deadTicks without a hello, a worker's shards go elsewhere.
+	// Its twins carry on meanwhile, so only verification waits.
+	deadTicks = 20
+	// A copy within caughtUpEpochs of the lane can take over from another.
+	caughtUpEpochs = 30
+	// A first copy that reports trailingEpochs behind another no longer lets that one stand by.
+	trailingEpochs = 8
+	// Reports to the control lane are between reportGap and reportTicks apart.
+	reportGap   = 20 * time.Millisecond
+	reportTicks = 5
+	// maxReportDigests bounds one.
+	maxReportDigests = 1024
+)
+
+// dataDuties are those of a data lane's leader.
+type dataDuties struct {
+	*leader
+	markers   markerSources
+	placement placement.Lane
+	// settled is the epoch through which some copy of each shard has had every crossing stamped.
+	settled [model.ShardsPerLane]model.Epoch
+	ticks   int
+
+	wakeSoon bool
+	reported progress
+	reportAt time.Duration
+}
+
+// progress is what the control lane waits to hear about.
+type progress struct {
+	busy bool
+	// settled is the lane's own, and final is the epoch through which its digests and balances are.
+	settled, final model.Epoch
+}
+
+func newDataDuties(l *leader) *dataDuties {
+	d := &dataDuties{leader: l}
+	d.markers.taken = max(l.epoch, l.afterEpoch())
+	return d
+}
+
+func (d *dataDuties) receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.Markers:
+		d.gotMarkers(from, m)
+	case *meshpb.Hello:
+		if from.Node.Role() == model.Worker {
+			d.hello(from, m)
+		}
+	}
+}
+
+func (d *dataDuties) tick() {
+	d.watchMarkers()
+	d.wakeSoon = false
+	var shards [model.ShardsPerLane]placement.Shard
+	for i := range shards {
+		shards[i] = d.describe(i)
+	}
+	if d.ticks++; d.ticks > adoptTicks {
+		d.placement.Tick(deadTicks, &shards)
+	}
+	for shard, workers := range d.placement.Workers {
+		d.View.setWorkers(shard, workers)
+	}
+	if d.ticks%reportTicks == 0 {
+		d.report()
+	}
+}
+
+func (d *dataDuties) describe(shard int) placement.Shard {
+	agreed := d.verifier.shards[shard]
+	s := placement.Shard{Copies: 2, Uploading: len(d.ledger.States[shard]) > 0, CaughtUp: func(node model.NodeID) bool {
+		run := agreed.Find(node)
+		return run != nil && run.Reported && run.Have+caughtUpEpochs >= d.epoch
+	}}
+	if agreed.Disputed != nil {
+		s.Copies = 3
+	}
+	measured := false
+	for _, node := range d.placement.Workers[shard] {
+		run := agreed.Find(node)
+		if run == nil {
+			continue
+		}
+		// A copy that is catching up looks heavier than the shard is.
+		if run.Millicores > 0 && (!measured || run.Millicores < s.Millicores) {
+			s.Millicores, measured = run.Millicores, true
+		}
+		d.wakeSoon = d.wakeSoon || run.Wake != 0 && run.Wake < d.ledger.Seal.Time+model.Time(busyFor+idleEpoch)
+	}
+	return s
+}
+
+func (d *dataDuties) busy() bool { return d.wakeSoon || d.env.Uptime() < d.busyUntil }
+
+func (d *dataDuties) flush() {
+	if now := d.progress(); now.busy != d.reported.busy || now != d.reported && d.env.Uptime() >= d.reportAt {
+		d.report()
+	}
+}
+
+func (d *dataDuties) progress() progress {
+	return progress{d.busy(), min(d.ledger.Verified, slices.Min(d.settled[:])), min(d.ledger.Verified, d.ledger.Seal.Settled)}
+}
+
+func (d *dataDuties) report() {
+	d.reported, d.reportAt = d.progress(), d.env.Uptime()+reportGap
+	first := d.ledger.FirstUnchained()
+	report := &meshpb.LaneReport{
+		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
+	}
+	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
+		report.Balances = append(report.Balances, d.ledger.Balance(epoch))
+	}
+	report.Digests = model.JoinHashes(d.ledger.Unchained[:len(report.Balances)])
+	d.toControlReplicas(actor.LanePort(model.ControlLane), report)
+}
+
+func (d *dataDuties) outvoted(divergence *journalpb.Divergence) {
+	d.placement.Outvote(int(divergence.Shard), model.NodeID(divergence.Worker))
+	d.settled[divergence.Shard] = 0
+}
+
+func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
+	var running []int
+	var sizes [model.ShardsPerLane]int64
+	for _, r := range m.Running {
+		shard := int(r.Shard % model.ShardsPerLane)
+		running, sizes[shard] = append(running, shard), int64(r.Bytes)
+		if slices.Contains(d.placement.Workers[shard], from.Node) {
+			d.settled[shard] = max(d.settled[shard], model.Epoch(r.Settled))
+		}
+	}
+	d.placement.Hello(from.Node, m.Leaving, running)
+	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
+
+	followers, frugal := d.healthyFollowers(), onOneHost(d.Topology)
+	reply := &meshpb.Assignments{Term: d.term}
+	for shard, workers := range d.placement.Workers {
+		at := slices.Index(workers, from.Node)
+		if at < 0 {
+			continue
+		}
+		// The copies are fed by different replicas, so that one slow or dead node delays only one.
+		// The first has the replica that learns of commits soonest.
+		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
+		a.Standby = at > 0 && frugal && d.keepsUp(shard, workers[0], from.Node)
+		switch {
+		case d.raft.CommitsEarly():
+			if at < len(followers) {
+				a.Replica = uint32(followers[at])
+			}
+		case at > 0 && len(followers) > 0:
+			a.Replica = uint32(followers[(from.Node.Number()+at)%len(followers)])
+		}
+		if disputed := d.verifier.shards[shard].Disputed; disputed != nil && copies.IsCell(disputed.Cell) {
+			a.Quarantined = uint64(disputed.Cell)
+		}
+		reply.Shards = append(reply.Shards, a)
+	}
+	d.env.Send(from, reply)
+}
+
+// onOneHost reports whether all journal nodes share a machine. A delay there tends to hit both copies,
+// and they compete for its cores, so racing them costs more than it gains.
+func onOneHost(topology *journalpb.Topology) bool {
+	host := func(node *journalpb.JournalNode) string {
+		host, _, _ := net.SplitHostPort(node.MeshAddress)
+		return host
+	}
+	return !slices.ContainsFunc(topology.Nodes, func(node *journalpb.JournalNode) bool { return host(node) != host(topology.Nodes[0]) })
+}
+
+// keepsUp reports whether one worker's copy of a shard is about as far as another's.
+func (d *dataDuties) keepsUp(shard int, node, other model.NodeID) bool {
+	agreed := d.verifier.shards[shard]
+	run, rival := agreed.Find(node), agreed.Find(other)
+	return run != nil && rival != nil && run.Reported && run.Have+trailingEpochs >= rival.Have
+}
+
+func (l *leader) healthyFollowers() (nodes []model.NodeID) {
+	for _, peer := range l.raft.Peers() {
+		if peer.Healthy && peer.Voter && peer.Node != l.env.Self().Node {
+			nodes = append(nodes, peer.Node)
+		}
+	}
+	return nodes
+}
+
+// idleEpoch is the time between seals while nothing happens.
+const idleEpoch = 500 * time.Millisecond

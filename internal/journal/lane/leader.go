@@ -1,0 +1,224 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// Entries are at least a gap apart, so that inputs share them. A control input does nothing
+	// before its seal, so it waits longer.
+	entryGap   = time.Millisecond
+	controlGap = DefaultEpoch
+	// With pacedEntries uncommitted, inputs wait until one commits or they fill an entry.
+	pacedEntries = 16
+	// entryBytes closes an entry.
+	entryBytes = 1 << 20
+
+	// answerWithin lets the answers to agents and workers share packets. They only free buffers.
+	answerWithin = 5 * time.Millisecond
+
+	leaderTickEvery = 100 * time.Millisecond
+	// busyFor after an input, or before a timer, a lane wants seals at the full rate.
+	busyFor = time.Second
+)
+
+// leader is what a replica keeps for the one term in which it leads.
+type leader struct {
+	*Lane
+	term uint64
+	// epoch and streams include what is proposed and not yet committed.
+	epoch   model.Epoch
+	streams ledger.Streams
+
+	entry      []byte
+	proposed   uint64
+	proposedAt time.Duration
+	// answers wait for their entries to commit, in order; the last unproposed wait for entry.
+	answers    []answer
+	unproposed int
+
+	held      heldOffers
+	busyUntil time.Duration
+	verifier  verifier
+	duties    duties
+}
+
+// duties are what differs between leading the control lane and a data lane.
+type duties interface {
+	receive(from actor.Addr, msg any)
+	tick()
+	flush()
+	// outvoted is told of a copy that two others disagree with.
+	outvoted(*journalpb.Divergence)
+}
+
+type answer struct {
+	to    actor.Addr
+	msg   proto.Message
+	index uint64
+}
+
+type leaderTick struct{ term uint64 }
+
+func newLeader(lane *Lane) *leader {
+	l := &leader{
+		Lane: lane, term: lane.raft.Term(), proposed: lane.ledger.Index,
+		epoch: lane.ledger.Seal.Epoch, streams: lane.ledger.Streams.Clone(),
+		busyUntil: lane.env.Uptime() + busyFor,
+	}
+	l.verifier = newVerifier(lane.ID, max(lane.ledger.Verified, l.afterEpoch()))
+	if lane.ID == model.ControlLane {
+		l.duties = newControlDuties(l)
+	} else {
+		l.duties = newDataDuties(l)
+	}
+	lane.env.Send(lane.env.Self(), leaderTick{l.term})
+	return l
+}
+
+// afterEpoch is the epoch before the lane's first.
+func (l *leader) afterEpoch() model.Epoch { return model.Epoch(l.Topology.Lanes[l.ID].AfterEpoch) }
+
+func (l *leader) receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.Offer:
+		l.offered(from, m)
+	case leaderTick:
+		if m.term == l.term {
+			l.held.expire(l.env.Uptime())
+			l.verifier.expire()
+			l.duties.tick()
+			actor.OnBeat(l.env, leaderTickEvery, m)
+		}
+	case *meshpb.Report:
+		if l.mayRunCopies(from.Node) {
+			l.reported(from, m)
+		}
+	case *meshpb.GetLaneStatus:
+		if from.Node.Role() == model.Journal {
+			l.env.Send(from, l.status())
+		}
+	default:
+		l.duties.receive(from, msg)
+	}
+}
+
+// mayRunCopies reports whether a node's digests count. A node that has left the control lane may not know it yet.
+func (l *leader) mayRunCopies(node model.NodeID) bool {
+	return node.Role() == l.copyRole() && (l.ID != model.ControlLane || slices.Contains(l.Topology.Lanes[l.ID].Replicas, uint32(node)))
+}
+
+// copyRole is the role of the nodes that run the lane's shards.
+func (l *leader) copyRole() model.Role {
+	if l.ID == model.ControlLane {
+		return model.Journal
+	}
+	return model.Worker
+}
+
+func (l *leader) flush() {
+	l.journalDigests()
+	l.duties.flush()
+	gap := entryGap
+	if l.ID == model.ControlLane {
+		gap = controlGap
+	}
+	switch due := l.proposedAt + gap; {
+	case len(l.entry) == 0 || l.raft.Pending() >= pacedEntries:
+	case l.env.Uptime() >= due:
+		l.propose()
+	default:
+		l.wakeBy(due)
+	}
+}
+
+// record adds some of the journal's own bookkeeping to the lane.
+func (l *leader) record(kind model.Kind, body proto.Message) {
+	l.add(&model.Input{Kind: kind, Body: model.Marshal(body)})
+}
+
+func (l *leader) add(in *model.Input) {
+	if l.entry = in.Append(l.entry); len(l.entry) >= entryBytes {
+		l.propose()
+	}
+}
+
+// beginEpoch starts an entry with a seal, or with a marker and its decisions.
+func (l *leader) beginEpoch(seal model.Seal, packed []byte) {
+	l.propose()
+	l.entry = append(l.entry, packed...)
+	l.epoch = seal.Epoch
+	l.streams.Advance(seal)
+	// The most decisions and the largest input together would pass the log's limit on an entry.
+	if len(l.entry) >= entryBytes {
+		l.propose()
+	}
+	l.retryHeld()
+	l.propose()
+}
+
+func (l *leader) propose() {
+	if len(l.entry) == 0 {
+		return
+	}
+	index, err := l.raft.Propose(l.entry)
+	if err != nil {
+		// The streams already count these inputs, so this term cannot go on without them.
+		l.env.Fail(err)
+		return
+	}
+	l.proposed, l.proposedAt, l.entry = index, l.env.Uptime(), l.entry[:0]
+	for ; l.unproposed > 0; l.unproposed-- {
+		l.answers[len(l.answers)-l.unproposed].index = index
+	}
+}
+
+// answerOnCommit sends msg once everything admitted so far is committed.
+func (l *leader) answerOnCommit(to actor.Addr, msg proto.Message) {
+	switch {
+	case len(l.entry) > 0:
+		l.answers = append(l.answers, answer{to: to, msg: msg})
+		l.unproposed++
+	case l.proposed > l.ledger.Index:
+		l.answers = append(l.answers, answer{to, msg, l.proposed})
+	default:
+		l.env.Send(to, msg)
+	}
+}
+
+func (l *leader) committed(index uint64) {
+	n := 0
+	for ; n < len(l.answers)-l.unproposed && l.answers[n].index <= index; n++ {
+		if a := l.answers[n]; a.to.Node.Role() == model.Journal {
+			l.env.Send(a.to, a.msg) // a client is waiting
+		} else {
+			l.env.SendWithin(answerWithin, a.to, a.msg)
+		}
+	}
+	if n > 0 {
+		rest := copy(l.answers, l.answers[n:])
+		clear(l.answers[rest:])
+		l.answers = l.answers[:rest]
+	}
+}
+
+// resign sends producers on at once. Whatever of theirs does commit, the next leader will see as a duplicate.
+func (l *leader) resign() {
+	for _, a := range l.answers {
+		if reply, ok := a.msg.(*meshpb.OfferReply); ok {
+			l.env.Send(a.to, l.notLeader(reply.Id))
+		}
+	}
+	for _, h := range l.held.offers {
+		l.env.Send(h.from, l.notLeader(h.offer.Id))
+	}
+}

@@ -1,0 +1,33 @@
+package lane
+
+import (
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// These messages pass between a lane and other actors of its own node.
+
+// ReadBarrier asks the control lane for an index that covers every entry
+// committed before now. Without a majority, it is never answered.
+type ReadBarrier struct{ Token uint64 }
+
+// BarrierPassed answers a ReadBarrier.
+type BarrierPassed struct{ Token, Index uint64 }
+
+// Congested tells the control lane whether its node's grid host holds so many decisions for
+// unsettled epochs that no more jobs should start. It comes several times a second.
+type Congested bool
+
+// Leadership tells the grid host who leads the control lane; 0 if nobody does.
+type Leadership struct{ Leader model.NodeID }
+
+// TellLeadership asks the control lane for a Leadership, for a grid host that starts after it.
+type TellLeadership struct{}
+
+// Describe asks a replica for a reprisev1.LocalReplica.
+type Describe struct{}
+
+// Compact lets a lane drop its entries through Index. State is the saved ledger at that index.
+type Compact struct {
+	Index uint64
+	State []byte
+}

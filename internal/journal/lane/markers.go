@@ -1,0 +1,162 @@
+package lane
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// watchTicks is the gap between renewals of the watch on each grid host.
+	watchTicks = 2
+	// silentWatches of them are more than pass between two seals of an idle cluster.
+	silentWatches = 4
+)
+
+// markerSources holds what each grid host has sent beyond the lane's latest
+// marker. A marker is appended once two hosts agree on it, so one slow host
+// delays nothing and one with bad memory misleads nobody.
+type markerSources struct {
+	taken model.Epoch
+	hosts []*markerSource
+	// awaited is the epoch that had no second host at the last renewal, if one had none.
+	awaited model.Epoch
+}
+
+type markerSource struct {
+	node model.NodeID
+	// entries are for the epochs from taken+1.
+	entries [][]byte
+	// silent counts the renewals since it last sent any.
+	silent int
+}
+
+func (d *dataDuties) watchMarkers() {
+	if d.ticks%watchTicks != 0 {
+		return
+	}
+	replicas := nodeIDs(d.Topology.Lanes[model.ControlLane].Replicas)
+	s := &d.markers
+	s.hosts = slices.DeleteFunc(s.hosts, func(h *markerSource) bool { return !slices.Contains(replicas, h.node) })
+	for _, node := range replicas {
+		if s.host(node) == nil {
+			s.hosts = append(s.hosts, &markerSource{node: node, silent: 1})
+		}
+	}
+	for _, h := range s.hosts {
+		d.watch(h, h.silent > 0)
+		h.silent++
+	}
+	d.raft.Advise(s.betterPlaced(d.env.Self().Node), s.cutOff(model.NodeID(d.Topology.Lanes[d.ID].Replicas[0])))
+}
+
+// betterPlaced returns the only node that still gets seals through to this one, if that has lasted.
+// A broken link to the control lane's leader does that: it silences both ends' hosts here.
+func (s *markerSources) betterPlaced(self model.NodeID) model.NodeID {
+	lasted := s.awaited == s.taken+1
+	ahead := slices.IndexFunc(s.hosts, func(h *markerSource) bool { return len(h.entries) > 0 })
+	if s.awaited = 0; ahead >= 0 {
+		s.awaited = s.taken + 1
+	}
+	if own := s.host(self); lasted && ahead >= 0 && own != nil && len(own.entries) == 0 {
+		return s.hosts[ahead].node
+	}
+	return 0
+}
+
+// cutOff returns the node if its host has fallen silent, so that the lead is not handed back to it.
+func (s *markerSources) cutOff(node model.NodeID) model.NodeID {
+	if h := s.host(node); h != nil && h.silent > silentWatches {
+		return node
+	}
+	return 0
+}
+
+func (s *markerSources) host(node model.NodeID) *markerSource {
+	for _, h := range s.hosts {
+		if h.node == node {
+			return h
+		}
+	}
+	return nil
+}
+
+func (d *dataDuties) watch(h *markerSource, rewind bool) {
+	d.env.Send(actor.Addr{Node: h.node, Port: actor.PortGrid},
+		&meshpb.WatchMarkers{Lane: uint32(d.ID), After: uint64(d.markers.taken), Rewind: rewind})
+}
+
+func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
+	s := &d.markers
+	h := s.host(from.Node)
+	if h == nil {
+		return
+	}
+	first := model.Epoch(m.First)
+	if first > s.taken+model.Epoch(len(h.entries))+1 {
+		d.watch(h, true)
+		return
+	}
+	h.silent = 0
+	for i, compressed := range m.Entries {
+		entry, err := s2.Decode(nil, compressed)
+		if err != nil {
+			break // the gap makes the host send it again
+		}
+		// A host that has started again replaces what it said before.
+		switch at := int(first) + i - int(s.taken) - 1; {
+		case at >= len(h.entries):
+			h.entries = append(h.entries, entry)
+		case at >= 0:
+			h.entries[at] = entry
+		}
+	}
+	for d.takeMarker() {
+	}
+}
+
+func (d *dataDuties) takeMarker() bool {
+	s := &d.markers
+	entry := s.agreed(d.quorum(model.ControlLane))
+	if entry == nil {
+		return false
+	}
+	var in model.Input
+	markerBytes, err := in.Read(entry)
+	var marker model.Seal
+	if err == nil {
+		marker, err = in.Seal()
+	}
+	if err != nil {
+		d.env.Fail(err)
+		return false
+	}
+	s.taken++
+	for _, h := range s.hosts {
+		if len(h.entries) > 0 {
+			h.entries[0] = nil
+			h.entries = h.entries[1:]
+		}
+	}
+	if decisions := len(entry) > markerBytes; decisions {
+		d.busyUntil = d.env.Uptime() + busyFor
+	}
+	d.beginEpoch(marker, entry)
+	return true
+}
+
+func (s *markerSources) agreed(quorum int) []byte {
+	for i, a := range s.hosts {
+		for _, b := range s.hosts[i+quorum-1:] {
+			if len(a.entries) > 0 && len(b.entries) > 0 && bytes.Equal(a.entries[0], b.entries[0]) {
+				return a.entries[0]
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,242 @@
+// Package placement decides where copies run: which lanes each worker serves,
+// and within a lane, which shards. It affects no result, so a new leader simply
+// adopts what it finds, and a duplicate copy does no harm.
+package placement
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	// baseMillicores is what an idle shard counts as, so that idle ones spread out too.
+	baseMillicores = 20
+	// A move must narrow the gap between two workers by a share of the heavier's load.
+	worthwhileShare = 5
+	// A shard that is not idle moves only after the gap has lasted patience ticks, and
+	// one at a time: a move replays part of the lane, which an overloaded cluster can ill afford.
+	patience = 50
+	// Only the keeper may hold the checkpoint that it is uploading, so a move waits this many ticks for that.
+	uploadPatience = 200
+)
+
+// Shard is what placement needs to know of one shard.
+type Shard struct {
+	// Copies is how many should run: two, or three while they disagree.
+	Copies int
+	// Millicores is what one copy uses.
+	Millicores int
+	// Uploading says that its latest checkpoint is not yet in the lane.
+	Uploading bool
+	// CaughtUp reports whether a worker's copy has reached the present.
+	CaughtUp func(model.NodeID) bool
+}
+
+// Lane places the shards of one lane.
+type Lane struct {
+	// Workers holds each shard's workers, oldest first.
+	Workers [model.ShardsPerLane][]model.NodeID
+	// retiring is the worker that a shard is moving away from, or 0.
+	retiring [model.ShardsPerLane]model.NodeID
+	// outvoted is the worker whose copy of a shard last diverged, or 0.
+	outvoted [model.ShardsPerLane]model.NodeID
+	// waited counts the ticks for which a finished move has waited for an upload.
+	waited [model.ShardsPerLane]int
+	// bytes is the memory that one copy of a shard takes.
+	bytes   [model.ShardsPerLane]int64
+	members []*member
+	// uneven counts the ticks for which some busy shard has been worth moving.
+	uneven int
+}
+
+type member struct {
+	node    model.NodeID
+	leaving bool
+	silent  int
+	load    int
+	memory
+}
+
+// Hello notes that a worker is alive. A new one keeps what it already runs. If that makes three
+// copies, the latest to start goes once the other two have caught up.
+func (l *Lane) Hello(node model.NodeID, leaving bool, running []int) {
+	m := l.member(node)
+	if m == nil {
+		m = &member{node: node}
+		l.members = append(l.members, m)
+		for _, shard := range running {
+			if workers := l.Workers[shard]; len(workers) < 3 && !slices.Contains(workers, node) && node != l.outvoted[shard] {
+				l.Workers[shard] = slices.Insert(slices.Clone(workers), min(1, len(workers)), node)
+			}
+		}
+	}
+	m.leaving, m.silent = leaving, 0
+}
+
+func (l *Lane) member(node model.NodeID) *member {
+	for _, m := range l.members {
+		if m.node == node {
+			return m
+		}
+	}
+	return nil
+}
+
+// Outvote takes a shard away from a worker, which gets it back only if nobody else can run it.
+func (l *Lane) Outvote(shard int, node model.NodeID) {
+	l.outvoted[shard] = node
+	l.remove(shard, node)
+}
+
+func (l *Lane) remove(shard int, node model.NodeID) {
+	if !slices.Contains(l.Workers[shard], node) {
+		return
+	}
+	// Lists are never changed in place, since readers may hold them.
+	l.Workers[shard] = slices.DeleteFunc(slices.Clone(l.Workers[shard]), func(n model.NodeID) bool { return n == node })
+	l.retiring[shard], l.waited[shard] = 0, 0
+}
+
+func (l *Lane) add(shard int, to *member, weight int) {
+	l.Workers[shard] = append(slices.Clip(l.Workers[shard]), to.node)
+	to.load += weight
+	to.used += l.bytes[shard]
+}
+
+// Tick drops workers that have been silent for limit ticks, fills gaps, and moves load.
+func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
+	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
+		m.silent++
+		m.load, m.used = 0, 0
+		if m.silent <= limit {
+			return false
+		}
+		for shard := range l.Workers {
+			l.remove(shard, m.node)
+		}
+		return true
+	})
+	for shard := range shards {
+		l.finishMove(shard, &shards[shard])
+		for _, node := range l.Workers[shard] {
+			if node != l.retiring[shard] {
+				m := l.member(node)
+				m.load, m.used = m.load+shards[shard].weight(), m.used+l.bytes[shard]
+			}
+		}
+	}
+	for shard := range shards {
+		for len(l.Workers[shard]) < shards[shard].Copies {
+			to := l.lightest(shard)
+			if to == nil {
+				break
+			}
+			l.add(shard, to, shards[shard].weight())
+		}
+	}
+	l.startMoves(shards)
+}
+
+func (s *Shard) weight() int { return baseMillicores + s.Millicores }
+
+func (s *Shard) idle() bool { return s.Millicores < baseMillicores/2 }
+
+// cheap reports whether a shard can be moved at any time, and along with others.
+func (l *Lane) cheap(shard int, s *Shard) bool { return s.idle() && l.bytes[shard] < bulkyBytes }
+
+func (l *Lane) finishMove(shard int, s *Shard) {
+	workers := l.Workers[shard]
+	if len(workers) <= s.Copies {
+		return
+	}
+	if l.retiring[shard] == 0 {
+		l.retiring[shard] = workers[len(workers)-1]
+	}
+	if slices.ContainsFunc(workers, func(n model.NodeID) bool { return n != l.retiring[shard] && !s.CaughtUp(n) }) {
+		return
+	}
+	if l.retiring[shard] == workers[0] && s.Uploading && l.bytes[shard] > smallBytes && l.waited[shard] < uploadPatience {
+		l.waited[shard]++
+		return
+	}
+	l.remove(shard, l.retiring[shard])
+}
+
+// lightest returns the best worker for another copy of a shard, or nil.
+func (l *Lane) lightest(shard int) *member {
+	const lastResort = 1 << 30
+	var best *member
+	bestCost := 0
+	for _, m := range l.members {
+		cost := m.load + m.crowdingCost(l.bytes[shard])
+		if m.leaving || m.node == l.outvoted[shard] {
+			cost += lastResort
+		}
+		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost) {
+			best, bestCost = m, cost
+		}
+	}
+	return best
+}
+
+func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
+	moving, wanted := false, false
+	for shard := range shards {
+		moving = moving || len(l.Workers[shard]) > 2 && !l.cheap(shard, &shards[shard])
+	}
+	for shard := range shards {
+		s := &shards[shard]
+		from, to := l.bestMove(shard, s)
+		if from == nil {
+			continue
+		}
+		cheap := l.cheap(shard, s)
+		wanted = wanted || !cheap
+		if cheap || !moving && (from.leaving || l.uneven >= patience) {
+			l.add(shard, to, s.weight())
+			l.retiring[shard], from.load = from.node, from.load-s.weight()
+			from.used -= l.bytes[shard]
+			moving = moving || !cheap
+		}
+	}
+	if l.uneven++; !wanted {
+		l.uneven = 0
+	}
+}
+
+// bestMove returns the workers between which one copy of a shard is worth moving, or nil.
+func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
+	to = l.lightest(shard)
+	if to == nil || to.leaving || to.node == l.outvoted[shard] || len(l.Workers[shard]) != 2 {
+		return nil, nil
+	}
+	for _, node := range l.Workers[shard] {
+		from = l.member(node)
+		if !from.leaving && to.crowdingCost(l.bytes[shard]) > 0 {
+			continue
+		}
+		if from.relievedOf(l.bytes[shard]) {
+			return from, to
+		}
+		// An idle shard moves only to even out the counts. If its state is large, the move itself is load
+		// that would set off the next, and a copy that never stays never finishes uploading a checkpoint.
+		if s.idle() && !from.leaving && l.count(node) <= l.count(to.node)+1 {
+			continue
+		}
+		if from.leaving || from.load-(to.load+s.weight()) > max(from.load/worthwhileShare, baseMillicores/2) {
+			return from, to
+		}
+	}
+	return nil, nil
+}
+
+// count returns how many copies a worker runs, apart from those that are moving away.
+func (l *Lane) count(node model.NodeID) (copies int) {
+	for shard, workers := range l.Workers {
+		if l.retiring[shard] != node && slices.Contains(workers, node) {
+			copies++
+		}
+	}
+	return copies
+}

@@ -1,0 +1,112 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"path"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// readBytes of a lane are searched for one feed message.
+const readBytes = 4 << 20
+
+// reader is the actor at a ReaderPort. It does the lane's waiting on the disk.
+type reader struct {
+	env  actor.Env
+	lane model.LaneID
+	log  *wal.Log
+	disk disk.FS
+}
+
+// feedRead asks for a shard's inputs in committed entries, and comes back with
+// the feed, or with none if they cannot be read now.
+type feedRead struct {
+	of        *subscriber // only a name for the lane; never read by the reader
+	shard     int
+	from, end uint64
+	feed      *meshpb.Feed
+}
+
+// saveLedger keeps a ledger on disk, which spares a restart the entries before it.
+type saveLedger []byte
+
+func (r *reader) Receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *feedRead:
+		done := *m
+		done.feed = r.readFeed(m)
+		r.env.Send(from, &done)
+	case *meshpb.GetChunk:
+		if from.Node.Role() != model.Agent {
+			r.sendChunk(from, m)
+		}
+	case saveLedger:
+		if err := disk.WriteChecked(r.disk, ledgerFile(r.lane), m); err != nil {
+			r.env.Log().Warn("cannot save a lane's ledger; a restart will take longer", "lane", r.lane, "error", err)
+		}
+	}
+}
+
+func (*reader) Flush() {}
+
+func (r *reader) readFeed(m *feedRead) *meshpb.Feed {
+	s := subscriber{shard: m.shard, out: &meshpb.Feed{Next: m.from}}
+	entries, err := r.log.Entries(r.lane, m.from, m.end, readBytes)
+	if s.out.Gone = errors.Is(err, wal.ErrCompacted); err != nil && !s.out.Gone {
+		return nil
+	}
+	s.fill(r.lane, entries)
+	return s.out
+}
+
+// sendChunk needs no proof that the entry is committed: a source and seq name one chunk for ever.
+func (r *reader) sendChunk(to actor.Addr, m *meshpb.GetChunk) {
+	entries, err := r.log.Entries(r.lane, m.Index, m.Index+1, 1)
+	if err != nil || len(entries) == 0 {
+		return
+	}
+	for in := range model.Inputs(entries[0].Data) {
+		var chunk journalpb.Chunk
+		if in.Kind == model.KindChunk && in.Source == m.Source && in.Seq == m.Seq && proto.Unmarshal(in.Body, &chunk) == nil {
+			r.env.Send(to, &meshpb.GotChunk{Source: m.Source, Seq: m.Seq, Data: chunk.Data})
+		}
+	}
+}
+
+// ForgetLedger deletes a lane's saved ledger, if it has one.
+func ForgetLedger(fs disk.FS, lane model.LaneID) {
+	if name := ledgerFile(lane); fs.Remove(name) == nil {
+		_ = fs.SyncDir(path.Dir(name)) // A disk that fails here takes no new entries either.
+	}
+}
+
+func ledgerFile(lane model.LaneID) string { return fmt.Sprintf("ledgers/lane-%d", lane) }
+
+// loadLedger returns the newest ledger that the log can carry on from. The
+// saved file is only a shortcut, so one that is damaged is passed over, and one that does not fit is deleted.
+func (l *Lane) loadLedger() *ledger.Ledger {
+	snapshot := l.Log.Snapshot(l.ID)
+	if file, err := disk.ReadChecked(l.Disk, ledgerFile(l.ID)); err == nil {
+		saved, err := ledger.Load(l.ID, file)
+		if err == nil && saved.Index >= snapshot.Index && saved.Index <= min(l.Log.State(l.ID).Commit, l.Log.Last(l.ID)) {
+			return saved
+		}
+		// After the override the log may reach that index again, with other entries.
+		ForgetLedger(l.Disk, l.ID)
+	}
+	restored, err := ledger.Load(l.ID, snapshot.Data)
+	if err != nil {
+		l.env.Fail(err)
+		return ledger.New(l.ID)
+	}
+	return restored
+}

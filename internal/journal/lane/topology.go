@@ -1,0 +1,72 @@
+package lane
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// FirstTopology spreads the control lane and that many data lanes over the
+// nodes, so that each node leads and follows an even share.
+func FirstTopology(nodes []*journalpb.JournalNode, lanes, replicas int) *journalpb.Topology {
+	t := &journalpb.Topology{Version: 1, Nodes: nodes, Semantics: model.Semantics}
+	// With nodes to spare, lanes overlap less, until each replica has a node to itself.
+	stride := min(max(1, len(nodes)/(lanes+1)), replicas)
+	for lane := range lanes + 1 {
+		config := &journalpb.LaneConfig{}
+		for i := range min(replicas, len(nodes)) {
+			config.Replicas = append(config.Replicas, nodes[(lane*stride+i)%len(nodes)].Id)
+		}
+		config.Founders = config.Replicas
+		t.Lanes = append(t.Lanes, config)
+	}
+	return t
+}
+
+// NextTopology checks that wanted can follow current, and fills in what a
+// change cannot choose. A new lane begins after that epoch.
+func NextTopology(current, wanted *journalpb.Topology, epoch model.Epoch) (*journalpb.Topology, error) {
+	switch {
+	case wanted.GetVersion() != current.Version+1:
+		return nil, errors.New("the topology has changed meanwhile; try again")
+	case len(wanted.Lanes) < len(current.Lanes):
+		return nil, errors.New("lanes cannot be removed, since their cells stay with them")
+	case len(wanted.Lanes) > model.MaxLanes+1:
+		return nil, fmt.Errorf("a cluster has at most %d data lanes", model.MaxLanes)
+	case cmp.Or(wanted.Semantics, 1) < current.Semantics || wanted.Semantics > model.Semantics:
+		return nil, fmt.Errorf("the semantics version must be from %d to %d", current.Semantics, model.Semantics)
+	}
+	next := proto.CloneOf(wanted)
+	for i, lane := range next.Lanes {
+		if len(lane.Replicas) == 0 || len(slices.Compact(slices.Sorted(slices.Values(lane.Replicas)))) != len(lane.Replicas) {
+			return nil, fmt.Errorf("lane %d needs one or more replicas, all different", i)
+		}
+		for _, id := range lane.Replicas {
+			if !slices.ContainsFunc(next.Nodes, func(n *journalpb.JournalNode) bool { return n.Id == id }) {
+				return nil, fmt.Errorf("lane %d names %s, which is not a journal node of the cluster", i, model.NodeID(id))
+			}
+		}
+		next.Lanes[i] = &journalpb.LaneConfig{Replicas: lane.Replicas, Founders: lane.Replicas, AfterEpoch: uint64(epoch)}
+		if i < len(current.Lanes) {
+			next.Lanes[i] = withReplicas(current.Lanes[i], lane.Replicas)
+		}
+	}
+	return next, nil
+}
+
+func withReplicas(current *journalpb.LaneConfig, replicas []uint32) *journalpb.LaneConfig {
+	next := proto.CloneOf(current)
+	next.Replicas, next.Moved = replicas, current.Moved || len(replicas) != len(current.Replicas)
+	for _, id := range current.Replicas {
+		if !slices.Contains(replicas, id) {
+			next.Leaving, next.Moved = id, true
+		}
+	}
+	return next
+}

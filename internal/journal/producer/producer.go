@@ -1,0 +1,259 @@
+// Package producer gets inputs saved in their lanes, in order, through any
+// failover. It resends until a leader confirms; the leader drops duplicates.
+package producer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// offerBytes closes an offer. One input may take it past this.
+	offerBytes = 256 << 10
+	// maxOffers may be in flight before even full offers wait.
+	maxOffers = 64
+	// Offers to one lane are a gap apart, so that inputs share packets. A cluster with more lanes has
+	// more producers, and each leader hears from them all, so the gap grows with the lanes.
+	offerGapPerLane = 250 * time.Microsecond
+	// agentGap is the least for an agent, whose results come at any time. A worker's come in the batches of its feed.
+	agentGap = 1900 * time.Microsecond
+	// unhurriedGap is for inputs that no route waits for, which include all that wait for a seal anyway.
+	unhurriedGap = 5 * time.Millisecond
+
+	tickEvery = 25 * time.Millisecond
+	// After suspectAfter without an answer, the replicas are asked who leads.
+	suspectAfter = 50 * time.Millisecond
+	// Offers are sent again to the same leader after a wait that doubles between these.
+	minResend = 150 * time.Millisecond
+	maxResend = 600 * time.Millisecond
+	// refreshAfter without an answer, the lane may have moved to other nodes.
+	refreshAfter = time.Second
+)
+
+// Producer is embedded in an actor, which calls Receive and Flush from its own.
+type Producer struct {
+	*Router
+	streams  []*stream // by lane
+	buffered int
+	lastID   uint64
+	ticking  bool
+	// gapEndsAt is the earliest gapEnded that is set, or 0.
+	gapEndsAt time.Duration
+}
+
+type (
+	tick     struct{ owner *Producer }
+	gapEnded struct{ owner *Producer }
+)
+
+// stream holds what is not yet saved in one lane.
+type stream struct {
+	offers   []offer
+	inFlight int // offers[:inFlight] have been sent to target
+	open     []byte
+	hurried  bool // some input in open is
+	target   model.NodeID
+
+	added, saved uint64
+	epoch        model.Epoch
+
+	closedAt, progressAt, resendAt, backoff time.Duration
+}
+
+type offer struct {
+	msg    *meshpb.Offer
+	ticket uint64 // of its last input
+	saved  bool
+}
+
+// New returns a producer that starts from a topology that may be out of date.
+func New(env actor.Env, topology *journalpb.Topology) *Producer {
+	// Ids start at random, so that a reply to an earlier run of this actor matches nothing.
+	return &Producer{Router: NewRouter(env, topology), lastID: env.Rand().Uint64() >> 1}
+}
+
+// Add queues an input for the lane of its cell. Tickets count from 1 in each lane.
+func (p *Producer) Add(in *model.Input) (ticket uint64) {
+	p.stream(in.Cell.Lane()).hurried = true
+	return p.AddUnhurried(in)
+}
+
+// AddUnhurried is Add for an input that may wait a few milliseconds for company.
+func (p *Producer) AddUnhurried(in *model.Input) (ticket uint64) {
+	s := p.stream(in.Cell.Lane())
+	before := len(s.open)
+	s.open = in.Append(s.open)
+	p.buffered += len(s.open) - before
+	s.added++
+	if len(s.open) >= offerBytes {
+		p.close(s)
+	}
+	return s.added
+}
+
+// Saved returns the ticket through which a lane's inputs are on a majority,
+// and an epoch that none of them lies after.
+func (p *Producer) Saved(lane model.LaneID) (ticket uint64, epoch model.Epoch) {
+	s := p.stream(lane)
+	return s.saved, s.epoch
+}
+
+// Buffered returns the bytes that are not yet saved.
+func (p *Producer) Buffered() int { return p.buffered }
+
+// Receive handles msg and returns true if it is the producer's.
+func (p *Producer) Receive(from actor.Addr, msg any) bool {
+	if p.Router.Receive(from, msg) {
+		return true
+	}
+	switch m := msg.(type) {
+	case *meshpb.OfferReply:
+		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
+			p.answered(p.stream(lane), m)
+		}
+		return true
+	case gapEnded:
+		if m.owner == p {
+			p.gapEndsAt = 0
+		}
+		return m.owner == p
+	case tick:
+		if m.owner == p {
+			p.ticking = false
+			p.checkStalls()
+		}
+		return m.owner == p
+	}
+	return false
+}
+
+// Flush sends what it can.
+func (p *Producer) Flush() {
+	if p.buffered == 0 {
+		return
+	}
+	for lane, s := range p.streams {
+		if s != nil {
+			p.send(model.LaneID(lane), s)
+		}
+	}
+	if !p.ticking {
+		p.ticking = true
+		p.env.After(tickEvery, tick{p})
+	}
+}
+
+func (p *Producer) stream(lane model.LaneID) *stream {
+	for int(lane) >= len(p.streams) {
+		p.streams = append(p.streams, nil)
+	}
+	if p.streams[lane] == nil {
+		p.streams[lane] = &stream{backoff: minResend, closedAt: -time.Hour}
+	}
+	return p.streams[lane]
+}
+
+func (p *Producer) close(s *stream) {
+	if len(s.offers) == 0 {
+		s.progressAt = p.env.Uptime()
+	}
+	p.lastID++
+	s.hurried = false
+	s.offers = append(s.offers, offer{msg: &meshpb.Offer{Id: p.lastID, Inputs: s.open}, ticket: s.added})
+	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
+}
+
+// due reports whether the open offer has waited long enough for company.
+func (p *Producer) due(lane model.LaneID, s *stream) bool {
+	if len(s.offers) >= maxOffers/2 {
+		return false
+	}
+	gap := time.Duration(len(p.routes)-1) * offerGapPerLane
+	if p.env.Self().Node.Role() == model.Agent {
+		gap = max(gap, agentGap)
+	}
+	if lane == model.ControlLane || !s.hurried {
+		gap = max(gap, unhurriedGap)
+	}
+	at, now := s.closedAt+gap, p.env.Uptime()
+	if at > now && (p.gapEndsAt == 0 || at < p.gapEndsAt) {
+		p.gapEndsAt = at
+		p.env.After(at-now, gapEnded{p})
+	}
+	return at <= now
+}
+
+func (p *Producer) send(lane model.LaneID, s *stream) {
+	if len(s.open) > 0 && p.due(lane, s) {
+		s.closedAt = p.env.Uptime()
+		p.close(s)
+	}
+	if len(s.offers) == 0 {
+		return
+	}
+	if leader := p.Leader(lane); leader != s.target {
+		s.target, s.inFlight, s.backoff = leader, 0, minResend
+	}
+	if s.inFlight == 0 {
+		s.resendAt = p.env.Uptime() + s.backoff
+	}
+	for ; s.inFlight < min(len(s.offers), maxOffers); s.inFlight++ {
+		p.Send(lane, s.offers[s.inFlight].msg)
+	}
+}
+
+func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
+	at := 0
+	for at < min(len(s.offers), maxOffers) && s.offers[at].msg.Id != reply.Id {
+		at++
+	}
+	if at == min(len(s.offers), maxOffers) {
+		return
+	}
+	switch reply.Status {
+	case meshpb.OfferReply_STATUS_SAVED:
+		s.offers[at].saved = true
+		s.epoch = max(s.epoch, model.Epoch(reply.Epoch))
+		p.retire(s)
+	case meshpb.OfferReply_STATUS_INVALID:
+		p.env.Fail(fmt.Errorf("the journal refused this node's inputs: %s", reply.Detail))
+	case meshpb.OfferReply_STATUS_NOT_LEADER, meshpb.OfferReply_STATUS_GAP:
+		// The next tick is soon enough, and keeps two confused nodes from spinning.
+		s.resendAt = 0
+	case meshpb.OfferReply_STATUS_BUSY:
+	}
+}
+
+func (p *Producer) retire(s *stream) {
+	for len(s.offers) > 0 && s.offers[0].saved {
+		s.saved = s.offers[0].ticket
+		p.buffered -= len(s.offers[0].msg.Inputs)
+		s.offers[0] = offer{}
+		s.offers, s.inFlight = s.offers[1:], max(0, s.inFlight-1)
+		s.progressAt, s.backoff = p.env.Uptime(), minResend
+		s.resendAt = s.progressAt + s.backoff
+	}
+}
+
+func (p *Producer) checkStalls() {
+	now := p.env.Uptime()
+	for lane, s := range p.streams {
+		if s == nil || len(s.offers) == 0 {
+			continue
+		}
+		if now-s.progressAt >= suspectAfter {
+			p.Suspect(model.LaneID(lane))
+		}
+		if now-s.progressAt >= refreshAfter {
+			p.Refresh()
+		}
+		if now >= s.resendAt {
+			s.inFlight, s.backoff = 0, min(2*s.backoff, maxResend)
+		}
+	}
+}

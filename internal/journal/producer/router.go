@@ -1,0 +1,140 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// askGap spaces out questions about one lane's leader.
+	askGap = 20 * time.Millisecond
+	// refreshGap spaces out requests for the topology.
+	refreshGap = 100 * time.Millisecond
+)
+
+// Router tracks the topology and guesses each lane's leader. It is embedded in
+// an actor, and has no timer: its user calls Suspect when answers fail to come.
+type Router struct {
+	env       actor.Env
+	topology  *journalpb.Topology
+	routes    []route
+	nextFetch time.Duration
+}
+
+type route struct {
+	leader  model.NodeID
+	term    uint64
+	nextAsk time.Duration
+}
+
+// NewRouter starts from a topology that may be out of date.
+func NewRouter(env actor.Env, topology *journalpb.Topology) *Router {
+	r := &Router{env: env}
+	r.adopt(topology)
+	return r
+}
+
+// Topology returns the newest topology seen.
+func (r *Router) Topology() *journalpb.Topology { return r.topology }
+
+// Replicas returns the nodes of a lane, or none if the lane is not known yet.
+func (r *Router) Replicas(lane model.LaneID) []uint32 {
+	if int(lane) >= len(r.routes) {
+		r.Refresh()
+		return nil
+	}
+	return r.topology.Lanes[lane].Replicas
+}
+
+// Leader returns the best guess at a lane's leader, or 0 if the lane is not known yet.
+func (r *Router) Leader(lane model.LaneID) model.NodeID {
+	if len(r.Replicas(lane)) == 0 {
+		return 0
+	}
+	return r.routes[lane].leader
+}
+
+// Send sends msg to the best guess at a lane's leader.
+func (r *Router) Send(lane model.LaneID, msg any) {
+	if leader := r.Leader(lane); leader != 0 {
+		r.env.Send(actor.Addr{Node: leader, Port: actor.LanePort(lane)}, msg)
+	}
+}
+
+// Suspect asks every replica of a lane who leads it.
+func (r *Router) Suspect(lane model.LaneID) {
+	replicas := r.Replicas(lane)
+	if len(replicas) == 0 || r.env.Uptime() < r.routes[lane].nextAsk {
+		return
+	}
+	r.routes[lane].nextAsk = r.env.Uptime() + askGap
+	for _, node := range replicas {
+		r.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(lane)}, &meshpb.WhoLeads{})
+	}
+}
+
+// Refresh asks a journal node for the topology.
+func (r *Router) Refresh() {
+	if r.env.Uptime() < r.nextFetch {
+		return
+	}
+	r.nextFetch = r.env.Uptime() + refreshGap
+	node := r.topology.Nodes[r.env.Rand().IntN(len(r.topology.Nodes))]
+	r.env.Send(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, &meshpb.GetTopology{})
+}
+
+// Receive takes Leader and Topology messages, and reports whether msg was one.
+// It also learns from a NOT_LEADER reply, which it leaves to its user.
+func (r *Router) Receive(from actor.Addr, msg any) bool {
+	if from.Node.Role() != model.Journal && from.Node != r.env.Self().Node {
+		return false
+	}
+	switch m := msg.(type) {
+	case *journalpb.Topology:
+		if m.Version > r.topology.Version {
+			r.adopt(m)
+		}
+		return true
+	case *meshpb.Leader:
+		// The guessed leader is believed in any term, so that a wrong term cannot stick.
+		rt := r.routeOf(from)
+		if rt != nil && m.Node != 0 && (m.Term >= rt.term || from.Node == rt.leader) {
+			rt.leader, rt.term = model.NodeID(m.Node), m.Term
+		}
+		return true
+	case *meshpb.OfferReply:
+		rt := r.routeOf(from)
+		if rt == nil || m.Status != meshpb.OfferReply_STATUS_NOT_LEADER || from.Node != rt.leader {
+			break
+		}
+		if m.Leader != 0 {
+			rt.leader = model.NodeID(m.Leader)
+		} else {
+			lane, _ := from.Port.Lane()
+			r.Suspect(lane)
+		}
+	}
+	return false
+}
+
+func (r *Router) routeOf(from actor.Addr) *route {
+	lane, ok := from.Port.Lane()
+	if !ok || int(lane) >= len(r.routes) {
+		return nil
+	}
+	return &r.routes[lane]
+}
+
+func (r *Router) adopt(topology *journalpb.Topology) {
+	r.topology = topology
+	for _, node := range topology.Nodes {
+		r.env.Learn(model.NodeID(node.Id), node.MeshAddress)
+	}
+	for _, lane := range topology.Lanes[min(len(r.routes), len(topology.Lanes)):] {
+		r.routes = append(r.routes, route{leader: model.NodeID(lane.Replicas[0])})
+	}
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	// baseGrace is how late a leader's heartbeat may be. It doubles while elections are frequent.
+	baseGrace = 150 * time.Millisecond
+	// shortGrace takes its place on machines that have been punctual for latenessMemory.
+	shortGrace     = 60 * time.Millisecond
+	latenessMemory = 30 * time.Second
+	// staggerStep separates the followers' campaigns, so that they rarely split a vote.
+	staggerStep = 25 * time.Millisecond
+	// voteLifetime is how long a candidate counts votes. The guard's safety rests on it.
+	voteLifetime = 2500 * time.Millisecond
+	// stallThreshold is how late a timer must be to show that this process was not running.
+	stallThreshold = 50 * time.Millisecond
+
+	// shunFor is how long a lane goes without a leader before a slow candidate will do.
+	shunFor = time.Second
+
+	electionMemory = 5 * time.Second
+)
+
+// backoff doubles a wait while events keep coming, and forgets one of them at a time.
+type backoff struct{ clearAt time.Duration }
+
+const (
+	freeEvents   = 2
+	maxDoublings = 4
+)
+
+func (b *backoff) note(now, memory time.Duration) {
+	b.clearAt = min(max(b.clearAt, now)+memory, now+(freeEvents+maxDoublings+1)*memory)
+}
+
+func (b *backoff) stretch(wait, now, memory time.Duration) time.Duration {
+	return wait << min(max((b.clearAt-now)/memory+1-freeEvents, 0), maxDoublings)
+}
+
+// election is when and why a replica that does not lead will campaign.
+type election struct {
+	at            time.Duration
+	stagger       time.Duration
+	leaderDue     time.Duration // its next heartbeat; 0 until this term's first
+	leaderOverdue time.Duration // from when it will vote for another
+	invitedUntil  time.Duration // the leader has asked it to take over
+	standingSince time.Duration
+	askedAt       time.Duration // when it last asked for pre-votes
+	stalledUntil  time.Duration // silence proves nothing until then
+	deliberate    uint64        // the latest term that began by a handover or takeover
+	deposer       *position     // the log of a candidate that has just ended the term
+	nearMissAt    time.Duration
+	recent        backoff
+	lateness      peak // of its own timers and its leaders' heartbeats
+}
+
+func (g *Group) grace() time.Duration { return g.vote.recent.stretch(baseGrace, g.now, electionMemory) }
+
+// leaderGrace is how late the present leader's next heartbeat may be.
+func (g *Group) leaderGrace() time.Duration {
+	if g.now < g.vote.recent.clearAt {
+		return g.grace()
+	}
+	worst := max(g.vote.lateness.value(g.now, latenessMemory), g.peer(g.leader).lateness)
+	return max(shortGrace, 3*min(worst, baseGrace/3))
+}
+
+func (g *Group) noteElection(term uint64) {
+	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince = 0, 0, g.now
+	if term != g.vote.deliberate {
+		g.vote.recent.note(g.now, electionMemory)
+	}
+}
+
+// noteLateness gives peers time to be heard after this process was paused or starved.
+func (g *Group) noteLateness(late time.Duration) {
+	if late > stallThreshold {
+		g.vote.stalledUntil = g.now + stallThreshold
+	}
+	g.noteNearMiss(late)
+}
+
+// noteNearMiss counts a delay that used up most of the grace as an election. Otherwise
+// the grace of a starved machine would shrink back until elections began again.
+func (g *Group) noteNearMiss(late time.Duration) {
+	g.vote.lateness.note(g.now, latenessMemory, late)
+	// One stall makes both a timer and a heartbeat late, and counts once.
+	if late > max(g.grace()/3, baseGrace*2/3) && g.now-late >= g.vote.nearMissAt {
+		g.vote.nearMissAt = g.now
+		g.vote.recent.note(g.now, electionMemory)
+	}
+}
+
+// stagger is how long this replica leaves to better candidates: first the preferred
+// leader, then the others in an order that differs by lane, and last those with poor disks.
+func (g *Group) stagger() time.Duration {
+	voters := slices.Clone(g.members.GetVoters())
+	if len(voters) > 0 {
+		turn := int(g.config.Lane) % len(voters)
+		voters = slices.Concat([]uint32{uint32(g.config.Preferred)}, voters[turn:], voters[:turn])
+	}
+	rank := 0
+	for i, voter := range voters {
+		if voter == uint32(g.self) {
+			break
+		}
+		if voter != 0 && voter != uint32(g.leader) && !slices.Contains(voters[:i], voter) {
+			rank++
+		}
+	}
+	wait := time.Duration(rank)*staggerStep + time.Duration(g.env.Rand().Int64N(int64(staggerStep/3)))
+	if g.writeCost() > slowLeader {
+		wait += 4 * staggerStep
+	}
+	return wait
+}
+
+func (g *Group) heardLeader(beat time.Duration) {
+	if g.vote.leaderDue != 0 {
+		g.noteNearMiss(g.now - g.vote.leaderDue)
+	}
+	g.vote.leaderDue = g.now + min(beat, quietBeat)
+	g.vote.leaderOverdue = g.vote.leaderDue + g.leaderGrace()
+	g.vote.at = g.vote.leaderOverdue + g.vote.stagger
+}
+
+// restartElectionTimer leaves time for the election or the leader that has just shown itself.
+func (g *Group) restartElectionTimer() {
+	g.vote.stagger = g.stagger()
+	wait := g.grace()
+	if g.role == raft.StatePreCandidate {
+		wait /= 3 // asking again costs nothing, and no disk is involved
+	} else {
+		wait += 2 * min(g.diskDelay(), voteLifetime/4)
+	}
+	g.vote.at = g.now + wait + g.vote.stagger
+}
+
+func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
+	if m.GetType() == raftpb.MsgPreVote && (g.outranks(m) || g.shuns(g.peer(model.NodeID(m.GetFrom())))) {
+		return
+	}
+	deliberate := len(m.GetContext()) > 0 && m.GetTerm() > g.term
+	if deliberate {
+		g.vote.deliberate = m.GetTerm()
+		if takeover {
+			g.noteTakeover()
+		}
+	}
+	// A late message of the leader must not undo a pre-vote: the candidate has left the term, and can no longer follow.
+	backed := m.GetType() == raftpb.MsgVote && g.now < g.peer(model.NodeID(m.GetFrom())).backedUntil
+	if g.role == raft.StateFollower && ((backed || m.GetFrom() == uint64(g.leader)) && m.GetTerm() > g.term || g.now >= g.vote.leaderOverdue) {
+		g.forgetLeader()
+	}
+	deposed := m.GetType() == raftpb.MsgVote && m.GetTerm() > g.term && g.role != raft.StateLeader
+	g.step(m)
+	if deposed {
+		g.vote.deposer = &position{m.GetLogTerm(), m.GetIndex()}
+	}
+}
+
+// outranks settles which of two replicas goes on when their requests for pre-votes cross. If
+// each backed the other they would split the vote. Raft settles it unless their logs are equal.
+func (g *Group) outranks(rival *raftpb.Message) bool {
+	return g.role == raft.StatePreCandidate && g.now < g.vote.askedAt+staggerStep &&
+		g.last == position{rival.GetLogTerm(), rival.GetIndex()} && uint64(g.self) < rival.GetFrom()
+}
+
+// shuns reports whether a candidate is so slow that it would be replaced at once.
+// A leader that was deposed for being slow has the best log, and would otherwise often win.
+func (g *Group) shuns(candidate *peer) bool {
+	cost := candidate.ackCost()
+	if cost <= slowLeader || !g.guard.proven || g.now > g.vote.leaderOverdue+shunFor {
+		return false
+	}
+	return g.commitCost(func(p *peer) bool { return p != candidate && p.proven && g.now-p.heardAt < shunFor }) < cost/speedup
+}
+
+// forgetLeader ends the lease during which Raft ignores candidates, without putting off a campaign.
+func (g *Group) forgetLeader() {
+	if at := g.vote.at; g.leader != 0 {
+		g.command(raftpb.MsgForgetLeader)
+		g.vote.at = at
+	}
+}
+
+// canCampaign also requires all committed entries to be applied, or Raft would read them back to look for changes of members.
+func (g *Group) canCampaign() bool {
+	return g.guard.proven && g.applied == g.commit && isVoter(g.members, g.self) && !g.lostSuffix()
+}
+
+func (g *Group) checkElection() {
+	// The old leader is gone, and the candidate is behind: waiting for it to fail would only waste time.
+	// Only now does last include the entries that came along with its request.
+	if rival := g.vote.deposer; rival != nil && g.leader == 0 && rival.before(g.last) {
+		g.vote.at = g.now + g.vote.stagger/4
+	}
+	g.vote.deposer = nil
+	if g.now < g.vote.invitedUntil && g.canCampaign() {
+		g.campaignAtOnce()
+	}
+	if !g.reached(max(g.vote.at, g.vote.stalledUntil+g.vote.stagger)) {
+		return
+	}
+	g.forgetLeader()
+	if g.canCampaign() {
+		g.vote.askedAt = g.now
+		g.command(raftpb.MsgHup)
+		g.restartElectionTimer()
+		g.wakeBy(g.vote.at)
+	} else {
+		g.wakeBy(g.now + slowProbeInterval) // what it lacks arrives as a message
+	}
+}
+
+// campaignAtOnce skips the pre-vote and overrides the voters' leases.
+func (g *Group) campaignAtOnce() {
+	g.vote.invitedUntil, g.vote.deliberate = 0, g.term+1
+	g.command(raftpb.MsgTimeoutNow)
+	g.wakeBy(g.vote.at)
+}

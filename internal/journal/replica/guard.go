@@ -1,0 +1,280 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+)
+
+// Raft is safe only if a replica remembers its votes and the entries that it acknowledged. A replica
+// cannot tell that its disk has been rolled back, so at every start it assumes that it has forgotten
+// some, and goes through three stages:
+//
+//  1. It ignores Raft, and probes its peers. Every majority that it was part of has another member
+//     who remembers, as long as only a minority of disks are stale. Once the reports must include
+//     one from each majority, their highest term and best log are a floor for all that it promised.
+//  2. Fenced: it follows leaders from that term on. It votes only in later terms, and only for
+//     a log at the floor or above, just as it would if its own log were there.
+//  3. Proven: its own disk has reached the floor. It may campaign.
+//
+// That is safe while only a minority of disks are stale. Beyond that, a lane at least refuses to go on when it
+// can see that a majority are: they are damaged or wiped. To tell a wiped disk from one that is merely behind by
+// every entry, a lane begins only once each voter has marked its disk, which it does only while there is no entry.
+
+const (
+	probeInterval = 100 * time.Millisecond
+	// slowProbeInterval takes over when recovery has dragged on for patientAfter.
+	slowProbeInterval = 500 * time.Millisecond
+	patientAfter      = 2 * voteLifetime
+
+	// eraTerms is how far the override moves the term, clear of any that an absent replica has used.
+	eraTerms = 1 << 32
+)
+
+type guard struct {
+	started, probeAt time.Duration
+	fenced, proven   bool
+	floor            floor
+	overridden       bool
+	warned           bool
+	founded          bool // the mark is durable
+}
+
+// floor bounds what a replica can have promised before it started.
+type floor struct {
+	term   uint64
+	log    position
+	commit uint64
+}
+
+func (gd *guard) admits(m *meshpb.RaftMessage) bool {
+	kind := raftpb.MessageType(m.GetType())
+	if kind != raftpb.MsgVote && kind != raftpb.MsgPreVote || !gd.fenced {
+		return gd.fenced
+	}
+	if kind == raftpb.MsgVote && m.GetTerm() <= gd.floor.term {
+		return false
+	}
+	return gd.proven || !(position{m.GetLogTerm(), m.GetIndex()}).before(gd.floor.log)
+}
+
+// census sums up the voters' reports, this replica's own among them.
+type census struct {
+	members  *journalpb.Members
+	floor    floor
+	unheard  []model.NodeID
+	unproven int  // heard, and possibly stale
+	lost     int  // heard, and known to be stale
+	led      bool // the leader of the highest term was heard
+}
+
+// newestMembers returns the latest membership that any replica has reported, as this one's own may be stale.
+func (g *Group) newestMembers() *journalpb.Members {
+	members, index := g.membersAt(g.committed.index), g.committed.index
+	for _, p := range g.peers {
+		if p.report.GetCommittedIndex() > index {
+			members, index = p.report.GetReport().GetMembers(), p.report.GetCommittedIndex()
+		}
+	}
+	return members
+}
+
+func (g *Group) takeCensus(since time.Duration) census {
+	c := census{members: g.newestMembers()}
+	var reports []*meshpb.ReplicaMessage
+	for _, voter := range c.members.GetVoters() {
+		if node := model.NodeID(voter); node == g.self {
+			reports = append(reports, g.report(0))
+		} else if m := g.peer(node).reportedSince(since); m != nil {
+			reports = append(reports, m)
+		} else {
+			c.unheard = append(c.unheard, node)
+		}
+	}
+	for _, m := range reports {
+		c.floor.term, c.floor.commit = max(c.floor.term, m.GetTerm()), max(c.floor.commit, m.GetCommittedIndex())
+		if last := (position{m.GetReport().GetLastTerm(), m.GetReport().GetLastIndex()}); c.floor.log.before(last) {
+			c.floor.log = last
+		}
+	}
+	for _, m := range reports {
+		c.led = c.led || m.GetReport().GetLeader() && m.GetTerm() == c.floor.term
+		if !m.GetProven() {
+			c.unproven++
+			if m.GetReport().GetDamaged() || m.GetReport().GetLastIndex() == 0 && !m.GetFounded() && c.floor.commit > 0 {
+				c.lost++
+			}
+		}
+	}
+	return c
+}
+
+// coversEveryMajority reports whether no majority can consist only of unheard and stale voters.
+func (c census) coversEveryMajority() bool {
+	quorum := majority(c.members)
+	stale := max(c.lost, min(c.unproven, quorum-1))
+	return len(c.unheard)+stale < quorum
+}
+
+func (g *Group) checkGuard() {
+	gd := &g.guard
+	if gd.proven {
+		return
+	}
+	if g.now >= gd.probeAt {
+		g.probeForFloor()
+	}
+	g.wakeBy(gd.probeAt)
+
+	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.mayHaveGrown(c) && !g.sawOnlyLeavers(c) {
+		if c.floor.log.index > 0 || g.found(c) {
+			g.fence(c.floor)
+		}
+	}
+	// An unheard voter may still be collecting a majority that counts a promise of the previous run. A vote
+	// expires, so reports made after that tell of any election it won. An acknowledgement does not,
+	// so the newest leader must itself report how far its log goes.
+	if settled := gd.started + voteLifetime; g.now >= settled {
+		if c := g.takeCensus(settled); c.led && c.coversEveryMajority() {
+			g.fence(c.floor)
+		} else if g.config.AcceptLoss && g.leader == 0 && g.now >= settled+slowProbeInterval {
+			g.override()
+		}
+	}
+	durable := g.durable(g.config.Log.Last(g.config.Lane))
+	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term {
+		g.prove()
+	}
+}
+
+// found marks this disk, after a census that showed no entry anywhere. It reports whether every voter's mark is durable.
+func (g *Group) found(c census) bool {
+	if !g.writes.state.Founded {
+		g.writes.state.Founded = true
+		g.write(new(wal.Write), nil)
+	}
+	if !g.guard.founded && len(g.writes.queue) == 0 {
+		g.guard.founded = true
+		g.probeForFloor() // which also tells the peers
+	}
+	return g.guard.founded && len(g.unmarked(c)) == 0
+}
+
+// unmarked returns the voters that have yet to mark their disks.
+func (g *Group) unmarked(c census) []model.NodeID {
+	return slices.DeleteFunc(convert(c.members.GetVoters(), nodeID), func(node model.NodeID) bool {
+		if node == g.self {
+			return g.guard.founded
+		}
+		return g.peer(node).founded
+	})
+}
+
+// mayHaveGrown reports whether this replica takes itself for the sole voter, while other wanted ones have
+// yet to say if the lane has grown since this disk's time. They may never have started, so it waits only so long.
+func (g *Group) mayHaveGrown(c census) bool {
+	return len(c.members.GetVoters()) == 1 && isVoter(c.members, g.self) && g.now < g.guard.started+voteLifetime &&
+		slices.ContainsFunc(g.wanted, func(node model.NodeID) bool { return node != g.self && g.peer(node).report == nil })
+}
+
+// sawOnlyLeavers reports whether a census found no entry of a lane that is known to have some.
+func (g *Group) sawOnlyLeavers(c census) bool { return g.config.Begun && c.floor.log.index == 0 }
+
+func (g *Group) probeForFloor() {
+	gd := &g.guard
+	// Whoever has been in touch may know of newer members than this disk does.
+	for _, node := range slices.Concat(convert(g.newestMembers().GetVoters(), nodeID), g.wanted) {
+		if node != g.self {
+			g.peer(node)
+		}
+	}
+	for _, p := range g.peers {
+		g.probe(p)
+	}
+	gd.probeAt = g.now + probeInterval
+	if g.now-gd.started > patientAfter {
+		gd.probeAt = g.now + slowProbeInterval
+		if !gd.warned {
+			gd.warned = true
+			g.logger.Warn("this replica is not yet current", "reason", g.Waiting())
+		}
+	}
+}
+
+// fence adopts a floor. Each is sound by itself, so a lower one replaces a higher: the best
+// log of an earlier census may have ended in entries that nobody has any more.
+func (g *Group) fence(f floor) {
+	gd := &g.guard
+	if !gd.fenced {
+		g.raiseTerm(f.term)
+		gd.floor, gd.fenced = f, true
+	} else if f.log.before(gd.floor.log) {
+		gd.floor.log, gd.floor.commit = f.log, min(gd.floor.commit, f.commit)
+	}
+}
+
+func (g *Group) raiseTerm(term uint64) {
+	if term > g.term {
+		g.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
+		g.wakeBy(g.now)
+	}
+}
+
+func (g *Group) override() {
+	gd := &g.guard
+	c := g.takeCensus(g.now - 2*slowProbeInterval)
+	if len(c.members.GetVoters())-len(c.unheard) < majority(c.members) {
+		return
+	}
+	if !gd.overridden {
+		gd.overridden, gd.fenced = true, false
+		c.floor.term = (c.floor.term/eraTerms + 1) * eraTerms
+		g.logger.Warn("going on by the operator's override; committed entries may be lost", "unheard", c.unheard, "last_index", c.floor.log.index)
+	}
+	g.fence(c.floor)
+}
+
+func (g *Group) prove() {
+	g.guard.proven = true
+	if g.writes.state.Damaged {
+		g.writes.state.Damaged = false
+		g.write(new(wal.Write), nil)
+	}
+	if g.leader == 0 {
+		g.vote.at = g.now + 2*g.stagger()
+	}
+}
+
+// Waiting says why the replica is not Current, and what would help. It is empty if it is.
+func (g *Group) Waiting() string {
+	if g.Current() {
+		return ""
+	}
+	if g.guard.fenced {
+		return fmt.Sprintf("catching up with its peers: at entry %d of %d", g.applied, g.guard.floor.log.index)
+	}
+	const override = "or accept that saved inputs may be lost, and restart the remaining replicas with the override, --accept-loss"
+	c := g.takeCensus(0)
+	if c.lost >= majority(c.members) || len(c.unheard) == 0 && (!c.coversEveryMajority() || g.sawOnlyLeavers(c)) {
+		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), override)
+	}
+	if len(c.unheard) > 0 {
+		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; start what is down, %s", names(c.unheard), override)
+	}
+	if unmarked := g.unmarked(c); c.floor.log.index == 0 && len(unmarked) > 0 {
+		return fmt.Sprintf("the lane begins once every replica has written to its disk; check that %s can", names(unmarked))
+	}
+	return "starting"
+}
+
+func names(nodes []model.NodeID) string {
+	return strings.Join(convert(nodes, model.NodeID.String), ", ")
+}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	busyBeat  = 40 * time.Millisecond
+	quietBeat = 200 * time.Millisecond
+	// busyProposals within busyFor make a lane busy for that long. The seals of an idle cluster stay below it.
+	busyProposals = 10
+	busyFor       = time.Second
+
+	handoverTimeout = 200 * time.Millisecond
+	snapshotTimeout = 2 * time.Second
+)
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	since       time.Duration
+	established bool // an entry of this term is applied
+
+	pending      []proposal
+	pendingBytes int
+
+	beatAt, busyUntil time.Duration
+	countedFrom       time.Duration
+	proposals         int    // since countedFrom
+	beatCommit        uint64 // the commit index at the last heartbeat
+	changeIndex       uint64 // of its latest change of members
+	toldHeld          uint64 // the last entry that followers may commit by themselves
+
+	// leavers are removed, but still needed after a power cut.
+	leavers []model.NodeID
+
+	successor  model.NodeID
+	handoverBy time.Duration
+	// better and unfit are the latest advice.
+	better, unfit model.NodeID
+}
+
+type proposal struct {
+	index uint64
+	bytes int
+}
+
+func (l *leadership) propose(index uint64, bytes int) {
+	l.pending = append(l.pending, proposal{index, bytes})
+	l.pendingBytes += bytes
+	l.proposals++
+}
+
+func (l *leadership) applied(index uint64) {
+	for len(l.pending) > 0 && l.pending[0].index <= index {
+		l.pendingBytes -= l.pending[0].bytes
+		l.pending = l.pending[1:]
+	}
+}
+
+// Peer is a leader's view of one replica.
+type Peer struct {
+	Node  model.NodeID
+	Voter bool
+	// Lag is how many committed entries it has not confirmed.
+	Lag uint64
+	// Healthy means that it answers, is current, has room on its disk and is taking entries.
+	Healthy bool
+}
+
+// Peers returns a view of each of the Members, this one too, in order. It returns none unless this one is the leader.
+func (g *Group) Peers() (peers []Peer) {
+	if g.role != raft.StateLeader {
+		return nil
+	}
+	g.node.WithProgress(func(id uint64, kind raft.ProgressType, pr tracker.Progress) {
+		view := Peer{Node: model.NodeID(id), Voter: kind == raft.ProgressTypePeer, Lag: g.commit - min(pr.Match, g.commit)}
+		if view.Node == g.self {
+			view.Healthy = g.config.Log.Writable()
+		} else {
+			p := g.peer(view.Node)
+			view.Healthy = g.following(p) && p.proven && !p.full && pr.State == tracker.StateReplicate
+		}
+		peers = append(peers, view)
+	})
+	for _, node := range g.lead.leavers {
+		peers = append(peers, Peer{Node: node})
+	}
+	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.Node, b.Node) })
+	return peers
+}
+
+// following reports whether a peer has answered lately. A new leader gives it the benefit of the doubt.
+func (g *Group) following(p *peer) bool {
+	return g.now-max(p.followedAt, g.lead.since) < quietBeat+2*g.grace()
+}
+
+func (g *Group) checkLeadership() {
+	lead := &g.lead
+	if lead.successor != 0 && g.reached(lead.handoverBy) {
+		g.speed.recent.note(g.now, takeoverMemory)
+		g.stepDown("the next leader did not take over")
+		g.vote.at = g.now
+		return
+	}
+	if !g.reached(lead.beatAt) {
+		return
+	}
+	if g.now >= g.vote.stalledUntil && !g.quorum(g.members, g.following) {
+		g.stepDown("a majority is out of reach")
+		return
+	}
+	if lead.proposals >= busyProposals {
+		lead.busyUntil = g.now + busyFor
+	}
+	if lead.proposals >= busyProposals || g.now >= lead.countedFrom+busyFor {
+		lead.proposals, lead.countedFrom = 0, g.now
+	}
+	interval := quietBeat
+	if g.now < lead.busyUntil {
+		interval = busyBeat
+	}
+	// A node's lanes beat at the same moments, and so share their wake-ups and packets.
+	lead.beatAt = g.now.Truncate(interval) + interval
+	g.wakeBy(lead.beatAt)
+	g.command(raftpb.MsgBeat)
+	g.speed.strain.noteCost(g.now, g.ownLeadCost())
+	g.retrySnapshots()
+	g.trimWindows()
+	if g.Leading() {
+		g.steer()
+	}
+	lead.beatCommit = g.commit
+}
+
+func (g *Group) retrySnapshots() {
+	var lost []uint64
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if pr.State == tracker.StateSnapshot && g.now-g.peer(model.NodeID(id)).snapshotAt > snapshotTimeout {
+			lost = append(lost, id)
+		}
+	})
+	for _, id := range lost {
+		g.node.ReportSnapshot(id, raft.SnapshotFailure)
+	}
+}
+
+func (g *Group) stepDown(reason string) {
+	g.logger.Info("stepping down", "reason", reason, "term", g.term)
+	// The first check forgets who was active, so the second finds nobody.
+	g.command(raftpb.MsgCheckQuorum)
+	g.command(raftpb.MsgCheckQuorum)
+}
+
+// handOver ends this leader's proposals for good: if the successor fails, it stands again in a new term.
+func (g *Group) handOver(successor model.NodeID) {
+	g.lead.successor, g.lead.handoverBy = successor, g.now+handoverTimeout
+	g.wakeBy(g.lead.handoverBy)
+	g.node.TransferLeader(uint64(successor))
+}

@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// probation is how long the preferred leader must look fit before it is handed the lead.
+const probation = 2 * time.Second
+
+// SetMembers names the replicas that the lane should have. Call it on every replica: whichever leads
+// adds the missing ones as learners, promotes each once it has caught up, and only then removes others.
+func (g *Group) SetMembers(wanted []model.NodeID) { g.wanted = slices.Sorted(slices.Values(wanted)) }
+
+// SetPreferred changes Config.Preferred.
+func (g *Group) SetPreferred(node model.NodeID) { g.config.Preferred = node }
+
+// Advise tells a leader what Raft cannot see: a replica that could do the lane's work while this
+// one cannot, and one that could not. Either may be 0. It holds until the next call or term.
+func (g *Group) Advise(better, unfit model.NodeID) { g.lead.better, g.lead.unfit = better, unfit }
+
+// Members returns the voters and learners as of the applied index, in order. A leader
+// also lists a replica that it has removed, until the others can restart without that one.
+func (g *Group) Members() []model.NodeID {
+	all := slices.Concat(convert(g.members.GetVoters(), nodeID), convert(g.members.GetLearners(), nodeID), g.lead.leavers)
+	slices.Sort(all)
+	return all
+}
+
+func nodeID(node uint32) model.NodeID { return model.NodeID(node) }
+
+func (g *Group) membersAt(index uint64) *journalpb.Members {
+	// The writer may have just compacted past index, and the founders must not stand in for what it dropped.
+	for {
+		first := g.config.Log.First(g.config.Lane)
+		members := g.config.Log.Members(g.config.Lane, max(index, first-1))
+		if members != nil {
+			return members
+		}
+		if first == g.config.Log.First(g.config.Lane) {
+			founders := convert(g.config.Founders, func(node model.NodeID) uint32 { return uint32(node) })
+			slices.Sort(founders)
+			return &journalpb.Members{Voters: founders}
+		}
+	}
+}
+
+func isVoter(m *journalpb.Members, node model.NodeID) bool {
+	return slices.Contains(m.GetVoters(), uint32(node))
+}
+
+func isMember(m *journalpb.Members, node model.NodeID) bool {
+	return isVoter(m, node) || slices.Contains(m.GetLearners(), uint32(node))
+}
+
+func without(m *journalpb.Members, node model.NodeID) *journalpb.Members {
+	drop := func(nodes []uint32) []uint32 {
+		return slices.DeleteFunc(slices.Clone(nodes), func(n uint32) bool { return n == uint32(node) })
+	}
+	return &journalpb.Members{Voters: drop(m.GetVoters()), Learners: drop(m.GetLearners())}
+}
+
+func withLearner(m *journalpb.Members, node model.NodeID) *journalpb.Members {
+	m = without(m, node)
+	m.Learners = append(m.Learners, uint32(node))
+	slices.Sort(m.Learners)
+	return m
+}
+
+func withVoter(m *journalpb.Members, node model.NodeID) *journalpb.Members {
+	m = without(m, node)
+	m.Voters = append(m.Voters, uint32(node))
+	slices.Sort(m.Voters)
+	return m
+}
+
+func (g *Group) reconfigure(change raftpb.ConfChangeType, id uint64) {
+	g.node.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: new(id)})
+}
+
+// adopt gives Raft new members.
+func (g *Group) adopt(members *journalpb.Members) {
+	for _, voter := range members.GetVoters() {
+		g.reconfigure(raftpb.ConfChangeAddNode, uint64(voter))
+	}
+	for _, learner := range members.GetLearners() {
+		g.reconfigure(raftpb.ConfChangeAddLearnerNode, uint64(learner))
+	}
+	var gone []uint64
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, _ tracker.Progress) {
+		if !isMember(members, model.NodeID(id)) {
+			gone = append(gone, id)
+		}
+	})
+	for _, id := range gone {
+		g.reconfigure(raftpb.ConfChangeRemoveNode, id)
+	}
+	g.members = members
+	if g.observe(); g.role == raft.StateLeader {
+		g.lead.leavers = convert(gone, func(id uint64) model.NodeID { return model.NodeID(id) })
+	}
+}
+
+// forgetProgress makes a leader find out afresh what a restarted peer holds. Raft never lowers its record of that,
+// so the peer is removed and added again, in this leader's memory only. A voter that never answers takes
+// its place meanwhile, so that no step in between lets a smaller majority commit.
+func (g *Group) forgetProgress(node model.NodeID) {
+	if g.role != raft.StateLeader || !isMember(g.members, node) {
+		return
+	}
+	const standIn = 1 << 40
+	add := raftpb.ConfChangeAddLearnerNode
+	if isVoter(g.members, node) {
+		add = raftpb.ConfChangeAddNode
+	}
+	g.reconfigure(raftpb.ConfChangeAddNode, standIn)
+	g.reconfigure(raftpb.ConfChangeRemoveNode, uint64(node))
+	g.reconfigure(add, uint64(node))
+	g.reconfigure(raftpb.ConfChangeRemoveNode, standIn)
+}
+
+// steer takes at most one step towards the wanted members and the preferred leader.
+func (g *Group) steer() {
+	keepingUp := map[model.NodeID]bool{}
+	for _, view := range g.Peers() {
+		keepingUp[view.Node] = view.Healthy && g.commit-view.Lag >= g.lead.beatCommit
+		if view.Node != g.self {
+			if p := g.peer(view.Node); !keepingUp[view.Node] || !g.asFastAsLeader(p) {
+				p.unfitAt = g.now
+			}
+		}
+	}
+	if g.lead.changeIndex > g.applied {
+		return
+	}
+	if next := g.nextMembers(keepingUp); next != nil {
+		if g.node.ProposeConfChange(confChange(next)) == nil {
+			g.last.index++
+			g.lead.changeIndex = g.last.index
+		}
+	} else if successor := g.successor(keepingUp); successor != 0 {
+		g.handOver(successor)
+	}
+}
+
+func (g *Group) isWanted(node model.NodeID) bool {
+	return len(g.wanted) == 0 || slices.Contains(g.wanted, node)
+}
+
+func (g *Group) allWantedVote() bool {
+	return !slices.ContainsFunc(g.wanted, func(node model.NodeID) bool { return !isVoter(g.members, node) })
+}
+
+// nextMembers returns the members after one more change, or nil if none is due or would leave a working majority.
+func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members {
+	// After a power cut, replicas wait for a leaver unless some disk knows that its removal is committed. Any
+	// disk that holds a later change does, so the same members are committed once more before it is let go.
+	if len(g.lead.leavers) > 0 {
+		return g.members
+	}
+	var options []*journalpb.Members
+	for _, node := range g.wanted {
+		if !isMember(g.members, node) {
+			return withLearner(g.members, node)
+		}
+		if !isVoter(g.members, node) && keepingUp[node] {
+			options = append(options, withVoter(g.members, node))
+		}
+	}
+	for _, node := range g.Members() {
+		if !g.isWanted(node) && node != g.self && (g.allWantedVote() || !isVoter(g.members, node)) {
+			options = append(options, without(g.members, node))
+		}
+	}
+	for _, next := range options {
+		if g.quorum(next, func(p *peer) bool { return keepingUp[p.node] }) {
+			return next
+		}
+	}
+	return nil
+}
+
+// successor returns the voter that should lead in this one's place, if any. A leader never removes itself: its successor does.
+func (g *Group) successor(keepingUp map[model.NodeID]bool) model.NodeID {
+	if node := g.lead.better; keepingUp[node] && isVoter(g.members, node) && g.isWanted(node) {
+		return node
+	}
+	if node := g.config.Preferred; node != g.self && node != g.lead.unfit && isVoter(g.members, node) && g.isWanted(node) {
+		fitFor := g.now - max(g.peer(node).unfitAt, g.lead.since)
+		if fitFor >= g.speed.recent.stretch(probation, g.now, takeoverMemory) {
+			return node
+		}
+	}
+	// The rest of the cluster talks only to wanted replicas, so any of them leads better, even before the newcomer votes.
+	if !g.isWanted(g.self) {
+		for _, node := range g.wanted {
+			if keepingUp[node] && isVoter(g.members, node) {
+				return node
+			}
+		}
+	}
+	return 0
+}

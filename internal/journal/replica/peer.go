@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// peer is what a replica knows of another.
+type peer struct {
+	node model.NodeID
+	run  uint64
+	// runSince is when a message last came from another run than the one before it.
+	runSince time.Duration
+	// justRestarted holds until the messages that Raft made for the previous run are out of the way.
+	justRestarted bool
+
+	// From its latest message.
+	heardAt              time.Duration
+	stamp                time.Duration
+	roundTrip, diskDelay time.Duration
+	backlog, lateness    time.Duration
+	full, proven         bool
+	founded              bool
+
+	report *meshpb.ReplicaMessage // its answer to the latest probe that it answered
+
+	backedUntil time.Duration // it was granted a pre-vote, and may ask for the vote
+
+	// Kept by a leader.
+	followedAt time.Duration // when it last sent anything through Raft
+	unfitAt    time.Duration // when it last seemed a poor leader
+	snapshotAt time.Duration
+
+	// Kept by a follower.
+	held    position      // the last entry that this run has said, as leader, to be on its disk
+	probeAt time.Duration // when it may next be asked to show that this run is its latest
+
+	// confirmed is the last index that this replica has confirmed to it.
+	confirmed uint64
+}
+
+func (g *Group) peer(node model.NodeID) *peer {
+	at, found := slices.BinarySearchFunc(g.peers, node, func(p *peer, node model.NodeID) int { return cmp.Compare(p.node, node) })
+	if !found {
+		g.peers = slices.Insert(g.peers, at, &peer{node: node})
+	}
+	return g.peers[at]
+}
+
+// quorum reports whether this replica and the peers that pass a test are a majority of the voters.
+func (g *Group) quorum(members *journalpb.Members, test func(*peer) bool) bool {
+	count := 0
+	for _, voter := range members.GetVoters() {
+		if node := model.NodeID(voter); node == g.self || test(g.peer(node)) {
+			count++
+		}
+	}
+	return count >= majority(members)
+}
+
+func majority(members *journalpb.Members) int { return len(members.GetVoters())/2 + 1 }
+
+// send fills in a message's header and sends it.
+func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) { g.sendWithin(0, p, m) }
+
+func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
+	g.describe(m)
+	m.ToRun = p.run
+	if p.run != 0 {
+		m.Echo = int64(p.stamp + g.now - p.heardAt)
+	}
+	g.env.SendWithin(d, actor.Addr{Node: p.node, Port: actor.LanePort(g.config.Lane)}, m)
+}
+
+func (g *Group) describe(m *meshpb.ReplicaMessage) {
+	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
+	m.Founded = g.guard.founded
+	m.Backlog, m.Lateness = int64(g.work.backlog.value(g.now, backlogMemory)), int64(g.vote.lateness.value(g.now, latenessMemory))
+	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
+	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
+	m.Beat = int64(max(g.lead.beatAt-g.now, 0))
+	m.Takeover = g.role == raft.StateCandidate && g.speed.takeoverTerm == g.term
+}
+
+func (g *Group) sendRaft(m *raftpb.Message) {
+	if answersOwnCommit(m) {
+		return
+	}
+	if m.GetTo() > math.MaxUint32 {
+		return // to forgetProgress's stand-in
+	}
+	p := g.peer(model.NodeID(m.GetTo()))
+	switch m.GetType() {
+	case raftpb.MsgHeartbeat:
+		if p.justRestarted {
+			return // its commit index assumes the log of the previous run
+		}
+	case raftpb.MsgReadIndexResp:
+		if g.role != raft.StateLeader || m.GetTerm() != g.term {
+			return // what this replica let its followers commit is forgotten
+		}
+		m.Index = new(g.readIndex(m.GetIndex()))
+	case raftpb.MsgSnap:
+		p.snapshotAt = g.now
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() {
+			p.backedUntil = g.now + g.grace() + p.diskDelay
+		}
+	case raftpb.MsgVoteResp:
+		if !m.GetReject() {
+			g.restartElectionTimer()
+		}
+	default:
+	}
+	g.sendWithin(g.slack(p, m), p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Raft{Raft: wireMessage(m)}})
+}
+
+func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
+	restarted := p.run != m.GetFromRun()
+	if restarted {
+		if p.run != 0 {
+			p.justRestarted = true
+			g.forgetProgress(p.node)
+		}
+		p.run, p.runSince, p.unfitAt, p.held = m.GetFromRun(), g.now, g.now, position{}
+		g.guard.probeAt = 0
+	}
+	p.heardAt, p.stamp, p.founded = g.now, time.Duration(m.GetStamp()), m.GetFounded()
+	p.backlog, p.lateness = time.Duration(m.GetBacklog()), time.Duration(m.GetLateness())
+	p.diskDelay, p.full, p.proven = time.Duration(m.GetDiskDelay()), m.GetDiskFull(), m.GetProven()
+
+	if g.diverged(m) {
+		g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
+		return
+	}
+	if m.GetToRun() == g.run {
+		p.roundTrip = max(g.now-time.Duration(m.GetEcho()), 0)
+		g.noteHeld(p, m)
+	} else if !suitsAnyRun(m) {
+		if m.GetBody() != nil {
+			g.send(p, new(meshpb.ReplicaMessage))
+		}
+		return
+	}
+	switch body := m.GetBody().(type) {
+	case *meshpb.ReplicaMessage_Raft:
+		g.receiveRaft(p, m)
+	case *meshpb.ReplicaMessage_Probe:
+		g.send(p, g.report(m.GetStamp()))
+	case *meshpb.ReplicaMessage_Report:
+		if body.Report.GetProbeStamp() >= p.report.GetReport().GetProbeStamp() && validMembers(body.Report.GetMembers()) {
+			p.report = m
+		}
+	case *meshpb.ReplicaMessage_RepairRequest:
+		g.serveRepair(p, body.RepairRequest.GetIndex())
+	case *meshpb.ReplicaMessage_Repair:
+		g.receiveRepair(body.Repair)
+	case *meshpb.ReplicaMessage_Diverged:
+		g.env.Fail(fmt.Errorf("lane %d went on without entries that this node holds as committed, up to index %d, after a majority "+
+			"of its disks lost data; keep a copy of this node's data folder, then start the node with an empty one", g.config.Lane, g.committed.index))
+	}
+}
+
+// suitsAnyRun reports whether a message assumes nothing about its receiver.
+func suitsAnyRun(m *meshpb.ReplicaMessage) bool {
+	kind := raftpb.MessageType(m.GetRaft().GetType())
+	return kind == raftpb.MsgPreVote || kind == raftpb.MsgVote || m.GetProbe() != nil || m.GetRepairRequest() != nil
+}
+
+func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
+	wire := envelope.GetRaft()
+	if !wellFormed(wire) || !g.guard.admits(wire) {
+		return
+	}
+	m := receivedMessage(p.node, g.self, wire)
+	p.followedAt = g.now
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > g.last.index {
+			return
+		}
+		g.step(m)
+		if g.leader == p.node && g.term == m.GetTerm() {
+			g.heardLeader(time.Duration(envelope.GetBeat()))
+		}
+	case raftpb.MsgAppResp:
+		if m.GetTerm() != g.term || m.GetIndex() <= g.last.index {
+			g.step(m)
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.receiveCandidacy(m, envelope.GetTakeover())
+	case raftpb.MsgVoteResp:
+		if g.now-g.vote.standingSince < voteLifetime || m.GetReject() {
+			g.step(m)
+		}
+	case raftpb.MsgTimeoutNow:
+		if m.GetTerm() == g.term {
+			g.vote.invitedUntil = g.now + handoverTimeout
+		}
+	case raftpb.MsgReadIndex:
+		// A sole voter would answer from a commit index that it has not yet brought up to date.
+		if g.lead.established {
+			g.step(m)
+		}
+	default:
+		g.step(m)
+	}
+}
+
+// diverged reports whether this is a leader, and a peer has committed an entry that the lane does not
+// hold. Only the loss of a majority can cause that, and Raft would take the peer's log for its own.
+func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
+	if g.role != raft.StateLeader || g.last.term != g.term || m.GetTerm() > g.term {
+		return false
+	}
+	switch index, term := m.GetCommittedIndex(), m.GetCommittedTerm(); {
+	case index >= g.lastTermFrom:
+		return index > g.last.index || term != g.term
+	case index <= g.applied:
+		own := g.durable(index)
+		return own.term != 0 && own.term != term
+	default:
+		return false
+	}
+}
+
+func (g *Group) probe(p *peer) {
+	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Probe{Probe: new(meshpb.ReplicaProbe)}})
+}
+
+func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
+	last := g.last
+	if g.lostSuffix() {
+		last = g.durable(g.repair.index - 1)
+	}
+	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
+		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
+		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.speed.slow,
+	}}}
+	g.describe(m)
+	return m
+}
+
+// reportedSince returns the peer's report if it answers a probe sent at that time or later.
+func (p *peer) reportedSince(since time.Duration) *meshpb.ReplicaMessage {
+	if p.report == nil || time.Duration(p.report.GetReport().GetProbeStamp()) < since {
+		return nil
+	}
+	return p.report
+}

@@ -1,0 +1,136 @@
+package reshape
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	// A replica or a shard this far behind is worth a look: about ten seconds of a busy cluster.
+	lagEntries = 5000
+	lagEpochs  = 1000
+)
+
+func roleOf(node *reprisev1.NodeStatus) model.Role {
+	id, _ := model.ParseNode(node.Node) // Names come from certificates.
+	return id.Role()
+}
+
+func findNode(status *reprisev1.GetClusterResponse, node string) *reprisev1.NodeStatus {
+	if at := slices.IndexFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == node }); at >= 0 {
+		return status.Nodes[at]
+	}
+	return nil
+}
+
+func findReplica(lane *reprisev1.LaneStatus, node string) *reprisev1.ReplicaStatus {
+	if at := slices.IndexFunc(lane.Replicas, func(r *reprisev1.ReplicaStatus) bool { return r.Node == node }); at >= 0 {
+		return lane.Replicas[at]
+	}
+	return nil
+}
+
+func workersBesides(status *reprisev1.GetClusterResponse, worker string) (n int) {
+	for _, node := range status.Nodes {
+		if roleOf(node) == model.Worker && node.Up && !node.Drained && node.Node != worker {
+			n++
+		}
+	}
+	return n
+}
+
+func copiesOn(status *reprisev1.GetClusterResponse, worker string) (n int) {
+	for _, lane := range status.Lanes {
+		for _, shard := range lane.Shards {
+			if slices.Contains(shard.Workers, worker) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// movement says how a lane's members differ from the wanted ones, if they do.
+func movement(lane *reprisev1.LaneStatus) string {
+	for _, node := range lane.WantedReplicas {
+		if r := findReplica(lane, node); r == nil {
+			return fmt.Sprintf("lane %d has yet to add %s", lane.Lane, node)
+		} else if r.Learner {
+			return fmt.Sprintf("lane %d is filling %s, which is %d entries behind", lane.Lane, node, r.Lag)
+		}
+	}
+	for _, r := range lane.Replicas {
+		if !slices.Contains(lane.WantedReplicas, r.Node) {
+			return fmt.Sprintf("lane %d has yet to release %s", lane.Lane, r.Node)
+		}
+	}
+	return ""
+}
+
+// LaneProblems lists what is wrong with a lane that has a leader.
+func LaneProblems(lane *reprisev1.LaneStatus) []string { return laneProblems(lane, "") }
+
+// laneProblems leaves out the troubles of one node's own replica.
+func laneProblems(lane *reprisev1.LaneStatus, ignored string) (problems []string) {
+	add := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
+	if moving := movement(lane); moving != "" {
+		add("%s", moving)
+	}
+	for _, r := range lane.Replicas {
+		switch {
+		case r.Learner || r.Node == ignored:
+		case !r.Healthy:
+			add("lane %d: %s is not keeping up, and is %d entries behind; it may be down, restarting or out of disk", lane.Lane, r.Node, r.Lag)
+		case r.Lag > lagEntries:
+			add("lane %d: %s is %d entries behind", lane.Lane, r.Node, r.Lag)
+		}
+	}
+	unplaced := 0
+	for _, shard := range lane.Shards {
+		switch {
+		case shard.Quarantined:
+			add("lane %d: the copies of shard %d on %v disagree, and no third has decided yet", lane.Lane, shard.Shard, shard.Workers)
+		case len(shard.Workers) < 2:
+			unplaced++
+		case shard.VerifiedEpoch+lagEpochs < lane.Epoch:
+			add("lane %d: shard %d on %v is %d epochs behind", lane.Lane, shard.Shard, shard.Workers, lane.Epoch-shard.VerifiedEpoch)
+		}
+	}
+	if unplaced > 0 {
+		add("lane %d: %d shards run on fewer than two workers", lane.Lane, unplaced)
+	}
+	return problems
+}
+
+// NodeProblems lists what is wrong with a node. A drained one may be stopped.
+func NodeProblems(node *reprisev1.NodeStatus) (problems []string) {
+	if !node.Up && !node.Drained {
+		return []string{node.Node + " is down or cut off; start it, or remove it with `reprise cluster remove`"}
+	}
+	if !node.Up {
+		return nil
+	}
+	return node.Problems
+}
+
+// MayStop returns why a node should not be stopped now, or nothing if the
+// cluster can both carry on without it and take it back. status must list the nodes.
+func MayStop(status *reprisev1.GetClusterResponse, node model.NodeID) (reasons []string) {
+	for _, lane := range status.Lanes {
+		if lane.Leader == "" {
+			reasons = append(reasons, fmt.Sprintf("lane %d has no leader", lane.Lane))
+		} else {
+			reasons = append(reasons, laneProblems(lane, node.String())...)
+		}
+	}
+	// A leader's view of its peers is up to half a second old, so each journal node is asked too.
+	for _, other := range status.Nodes {
+		if roleOf(other) == model.Journal && other.Node != node.String() && !other.Ready && !other.Drained {
+			reasons = append(reasons, NodeProblems(other)...)
+		}
+	}
+	return reasons
+}

@@ -1,0 +1,125 @@
+// Package server starts the actors of a journal node: the log's writer, a
+// replica of each of its lanes, the grid if it holds the control lane, and the relay.
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// Config describes a journal node.
+type Config struct {
+	ID model.NodeID
+	// Topology founds a new cluster. Once the node has seen a later one, that is used.
+	Topology *journalpb.Topology
+	Disk     disk.FS
+	Lanes    lane.Settings
+	Log      wal.Options
+	// TelemetryBytes bounds the cache of the grid's records; 0 means the default.
+	TelemetryBytes int64
+	// OnTopology, if set, is told of each topology that the node adopts. It must not block.
+	OnTopology func(*journalpb.Topology)
+}
+
+// Node is a journal node, as the rest of its process sees it. It implements history.Journal.
+type Node struct {
+	cfg     Config
+	log     *wal.Log
+	changes history.Changes
+
+	mu       sync.Mutex
+	topology *journalpb.Topology
+	lanes    []model.LaneID
+	views    map[model.LaneID]*lane.View
+}
+
+// Open reads the node's disk. Spawning Start at PortMain then runs the node.
+func Open(cfg Config) (*Node, error) {
+	saved, err := LoadTopology(cfg.Disk)
+	if err != nil {
+		return nil, err
+	}
+	log, err := wal.Open(cfg.Disk, cfg.Log)
+	if err != nil {
+		return nil, fmt.Errorf("opening the journal: %w", err)
+	}
+	n := &Node{cfg: cfg, log: log, topology: cfg.Topology, views: map[model.LaneID]*lane.View{}}
+	if saved.GetVersion() > cfg.Topology.Version {
+		n.topology = saved
+	}
+	return n, nil
+}
+
+// Close releases the log, once the node's actors have stopped.
+func (n *Node) Close() error { return n.log.Close() }
+
+// Log returns the node's log, for reading.
+func (n *Node) Log() *wal.Log { return n.log }
+
+// Changes returns what the node's grid passes to the catalog.
+func (n *Node) Changes() *history.Changes { return &n.changes }
+
+// Topology returns the latest topology that the node knows.
+func (n *Node) Topology() *journalpb.Topology {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.topology
+}
+
+// Lanes lists the lanes that the node runs.
+func (n *Node) Lanes() []model.LaneID {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.lanes)
+}
+
+// View returns what is known of a lane's replica here, which may not have started yet.
+func (n *Node) View(id model.LaneID) *lane.View {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.views[id] == nil {
+		n.views[id] = &lane.View{}
+	}
+	return n.views[id]
+}
+
+// Await blocks until the lane's entry at index is committed here, and returns the highest that is.
+func (n *Node) Await(ctx context.Context, id model.LaneID, index uint64) (uint64, error) {
+	return n.View(id).Await(ctx, index)
+}
+
+// First returns the index of the oldest entry that the node holds of a lane.
+func (n *Node) First(id model.LaneID) uint64 { return n.log.First(id) }
+
+// Entries returns the packed inputs of committed entries, from lo and below hi.
+func (n *Node) Entries(id model.LaneID, lo, hi uint64, maxBytes int) ([][]byte, error) {
+	entries, err := n.log.Entries(id, lo, hi, maxBytes)
+	packed := make([][]byte, len(entries))
+	for i := range entries {
+		packed[i] = entries[i].Data
+	}
+	return packed, err
+}
+
+// Copies returns the telemetry ports of the nodes that are known to run a shard.
+func (n *Node) Copies(id model.LaneID, shard int) []actor.Addr {
+	nodes := []model.NodeID{n.cfg.ID}
+	if id != model.ControlLane {
+		nodes = n.View(id).Workers(shard)
+	}
+	addrs := make([]actor.Addr, len(nodes))
+	for i, node := range nodes {
+		addrs[i] = actor.Addr{Node: node, Port: actor.PortTelemetry}
+	}
+	return addrs
+}

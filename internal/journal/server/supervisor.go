@@ -1,0 +1,159 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/gridhost"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history/cache"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+const (
+	topologyFile = "topology"
+	tickEvery    = time.Second
+)
+
+// supervisor is the actor at a journal node's PortMain. It follows the topology and relays outputs.
+type supervisor struct {
+	*Node
+	env   actor.Env
+	relay relay
+
+	hosting     bool
+	gridRecords *cache.Store
+	departures  map[model.LaneID]departure
+}
+
+type tick struct{}
+
+// Start is the start function of the node's actor at PortMain.
+func (n *Node) Start(env actor.Env) actor.Actor {
+	s := &supervisor{Node: n, env: env, relay: newRelay(env.Uptime()), departures: map[model.LaneID]departure{}}
+	wal.Start(env, n.log)
+	s.adopt(n.Topology())
+	env.Send(env.Self(), tick{})
+	return s
+}
+
+func (s *supervisor) Receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.Outputs:
+		if from.Node.Role() == model.Worker {
+			s.relay.forward(m)
+		}
+	case *meshpb.Listen:
+		s.relay.listen(s.env, from, m.Addresses)
+	case *meshpb.GetTopology:
+		s.env.Send(from, s.Topology())
+	case *journalpb.Topology:
+		if from.Node.Role() == model.Journal && m.Version > s.Topology().Version {
+			s.adopt(m)
+			if err := SaveTopology(s.cfg.Disk, m); err != nil {
+				s.env.Log().Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
+			}
+		}
+	case *reprisev1.LaneStatus:
+		if from.Node.Role() == model.Journal {
+			s.considerLeaving(m)
+		}
+	case laneDropped:
+		s.departures[m.lane] = departure{dropped: true}
+		s.adopt(s.Topology())
+	case tick:
+		s.askAboutLeaving()
+		s.relay.expire(s.env.Uptime())
+		nodes := s.Topology().Nodes
+		peer := model.NodeID(nodes[s.env.Rand().IntN(len(nodes))].Id)
+		s.env.Send(actor.Addr{Node: peer, Port: actor.PortMain}, &meshpb.GetTopology{})
+		s.env.After(tickEvery, tick{})
+	}
+}
+
+func (s *supervisor) Flush() { s.relay.flush(s.env) }
+
+// adopt starts the lanes that are new to this node. One that is moving away
+// keeps running, since it may be needed until its successor has caught up.
+func (s *supervisor) adopt(topology *journalpb.Topology) {
+	for _, node := range topology.Nodes {
+		s.env.Learn(model.NodeID(node.Id), node.MeshAddress)
+	}
+	running := s.Lanes()
+	for i, config := range topology.Lanes {
+		id := model.LaneID(i)
+		if slices.Contains(running, id) {
+			s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, topology)
+		} else if s.mayBeMember(id, config) {
+			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id)}
+			s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
+			running = append(running, id)
+			delete(s.departures, id)
+		}
+	}
+	if s.cfg.OnTopology != nil {
+		s.cfg.OnTopology(topology)
+	}
+	s.hostGrid(s.wanted(topology.Lanes[model.ControlLane]) && slices.Contains(running, model.ControlLane))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.topology, s.lanes = topology, running
+}
+
+func (s *supervisor) wanted(config *journalpb.LaneConfig) bool {
+	return slices.Contains(config.Replicas, uint32(s.cfg.ID))
+}
+
+// mayBeMember reports whether a lane that is not running needs to. Its peers
+// wait to hear from every voter, even from one that is leaving and has lost its disk.
+func (s *supervisor) mayBeMember(id model.LaneID, config *journalpb.LaneConfig) bool {
+	switch d := s.departures[id]; {
+	case d.dropping:
+		return false
+	case s.wanted(config):
+		return true
+	default:
+		return !d.dropped && (s.log.Last(id) > 0 || config.Leaving == uint32(s.cfg.ID))
+	}
+}
+
+// hostGrid starts or stops the node's copy of the grid.
+func (s *supervisor) hostGrid(host bool) {
+	if host == s.hosting {
+		return
+	}
+	if s.hosting = host; !host {
+		s.env.Spawn(actor.PortGrid, vacate)
+		return
+	}
+	if s.gridRecords == nil {
+		s.gridRecords = cache.Start(s.env, s.cfg.Disk, s.cfg.TelemetryBytes)
+	}
+	store := s.gridRecords
+	s.env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return gridhost.New(env, store, s.Changes()) })
+	s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(model.ControlLane)}, lane.TellLeadership{})
+}
+
+// SaveTopology gives a node's disk the topology that it starts with, unless it is configured with a later one.
+func SaveTopology(fs disk.FS, topology *journalpb.Topology) error {
+	return disk.WriteChecked(fs, topologyFile, model.Marshal(topology))
+}
+
+// LoadTopology returns what SaveTopology saved, or nil if the file is missing or damaged: peers have it too.
+// The only error is for one of a later release.
+func LoadTopology(fs disk.FS) (*journalpb.Topology, error) {
+	var topology journalpb.Topology
+	if saved, err := disk.ReadChecked(fs, topologyFile); err != nil || proto.Unmarshal(saved, &topology) != nil {
+		return nil, nil //nolint:nilerr // Damage is no error.
+	}
+	return &topology, ledger.CheckTopology(&topology)
+}

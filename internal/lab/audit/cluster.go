@@ -1,0 +1,137 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/lab/audit/faults"
+	"github.com/reprise-grid/reprise/internal/lab/audit/load"
+	"github.com/reprise-grid/reprise/internal/lab/nodefault"
+	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+const (
+	// firstAgent is clear of the numbers of a cluster's own agents.
+	firstAgent = 1 << 22
+	// simulated is the provider whose agent is a process of the audit's own cluster.
+	simulated = "alpha"
+)
+
+// cluster is the system under audit.
+type cluster struct {
+	*local.Cluster
+	// injector is set if the audit started the cluster.
+	injector *nodefault.Injector
+	unmount  func() error
+	api      *client.Client
+	direct   []*client.Client
+	agents   []model.NodeID
+}
+
+// open starts a cluster, or connects to the given one. Close it even after an error.
+func (c *cluster) open(ctx context.Context, o *Options) (err error) {
+	first := firstAgent + rand.IntN(firstAgent)
+	c.agents = []model.NodeID{model.NodeOf(model.Agent, first), model.NodeOf(model.Agent, first+1)}
+	if o.Cluster != "" {
+		c.Cluster, err = local.Open(o.Cluster)
+	} else {
+		err = c.start(ctx, o)
+	}
+	if err != nil {
+		return err
+	}
+	settings, err := client.LoadConfig(c.ClientPath())
+	if err != nil {
+		return err
+	}
+	for i, endpoint := range settings.Endpoints {
+		alone := settings
+		alone.Endpoints = []string{endpoint}
+		direct, err := client.New(alone)
+		if err != nil {
+			return err
+		}
+		if c.direct = append(c.direct, direct); c.injector != nil {
+			settings.Endpoints[i] = "https://" + c.injector.Route(nodefault.Outside, config.ID(c.Journals[i].Name), c.Journals[i].API)
+		}
+	}
+	if c.api, err = client.New(settings); err == nil {
+		c.api = c.api.RetryingFor(load.Patience)
+	}
+	return err
+}
+
+func (c *cluster) start(ctx context.Context, o *Options) (err error) {
+	shape := o.Shape
+	shape.Providers, shape.Lanes = []string{simulated}, cmp.Or(shape.Lanes, 2)
+	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {
+		return err
+	}
+	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
+	if slices.ContainsFunc(o.Faults, faults.NeedsMounts) {
+		if c.unmount, err = faults.Mount(c.Cluster); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, load.Patience)
+	defer cancel()
+	return c.Start(ctx)
+}
+
+func (c *cluster) startAgent(n int, provider string, driver agent.Driver) (stop func(), err error) {
+	return c.startAgentAs(c.agents[n], provider, driver)
+}
+
+// startExtraAgent is startAgent for agents besides those of the load.
+func (c *cluster) startExtraAgent(n int, provider string, driver agent.Driver) (stop func(), err error) {
+	return c.startAgentAs(c.agents[len(c.agents)-1]+model.NodeID(1+n), provider, driver)
+}
+
+func (c *cluster) startAgentAs(id model.NodeID, provider string, driver agent.Driver) (stop func(), err error) {
+	authority, err := c.Authority()
+	if err != nil {
+		return nil, fmt.Errorf("%w; the audit issues its agents' certificates, so it needs the cluster's ca.crt and ca.key", err)
+	}
+	credentials, err := authority.Credentials(pki.Identity{Node: id, Provider: provider})
+	if err != nil {
+		return nil, err
+	}
+	options := node.Options{Cluster: c.Cluster.Cluster, ID: id, Dial: map[model.NodeID]string{}, Log: slog.New(slog.DiscardHandler)}
+	for _, j := range c.Journals {
+		if c.injector != nil {
+			options.Dial[config.ID(j.Name)] = c.injector.Route(options.ID, config.ID(j.Name), j.Mesh)
+		}
+	}
+	running, err := node.StartAgent(options, credentials, driver)
+	if err != nil {
+		return nil, err
+	}
+	return func() { running.Close() }, nil
+}
+
+func (c *cluster) close() (err error) {
+	for _, api := range append(c.direct, c.api) {
+		if api != nil {
+			api.Close()
+		}
+	}
+	if c.injector != nil {
+		err = c.Stop()
+		c.injector.Close()
+	}
+	if c.unmount != nil {
+		err = errors.Join(err, c.unmount())
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
+)
+
+// leastNotice is how soon a window may start after the seal that grants or moves it.
+const leastNotice = 10 * time.Millisecond
+
+// window names a reservation by its holder.
+type window struct {
+	cell
+	id uint64
+}
+
+// checkCalendar follows the grid's records of windows. None may overlap another that is held, and only a movable one may move.
+func (j *judge) checkCalendar() {
+	held := map[string]map[window]*reprisev1.ReservationEvent{}
+	for _, e := range j.Log {
+		r := e.Record.GetReservation()
+		if e.Job != 0 || r == nil {
+			continue
+		}
+		if held[r.Device] == nil {
+			held[r.Device] = map[window]*reprisev1.ReservationEvent{}
+		}
+		w, queue := window{cell{r.Job, r.Part}, r.Id}, held[r.Device]
+		before := queue[w]
+		delete(queue, w)
+		switch r.Kind {
+		case reprisev1.ReservationEvent_KIND_GRANTED:
+		case reprisev1.ReservationEvent_KIND_MOVED:
+			j.verdict.Moves++
+			if job := j.jobs[r.Job]; job != nil {
+				j.expect(trace.Calendar, job.Movable, "a window of job %d moved, though it is not movable", r.Job)
+			}
+			if before == nil {
+				continue // A withheld or revoked window moves too, but nobody holds it.
+			}
+			j.expect(trace.Calendar, r.Start < before.Start && r.End-r.Start == before.End-before.Start,
+				"a window did not move earlier and whole: from %v to %v", before, r)
+		case reprisev1.ReservationEvent_KIND_REVOKED:
+			j.revoked[w] = true
+			continue
+		default:
+			continue
+		}
+		j.expect(trace.Calendar, r.Start >= e.Time+int64(leastNotice), "in epoch %d a window was placed without notice: %v", e.Epoch, r)
+		var rival *reprisev1.ReservationEvent
+		for name, other := range queue {
+			if other.End < e.Time {
+				delete(queue, name)
+			} else if other.Start < r.End && r.Start < other.End {
+				rival = other
+			}
+		}
+		j.expect(trace.Calendar, rival == nil, "two windows overlap: %v and %v", r, rival)
+		queue[w] = r
+	}
+}

@@ -1,0 +1,56 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/lab/audit/faults"
+	"github.com/reprise-grid/reprise/internal/lab/audit/load"
+	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
+)
+
+// Scenario says what an audit does.
+type Scenario struct {
+	Name string
+	load.Size
+	// Faults are injected one after another, each for Hold. With Shuffle, the seed picks their order.
+	Faults  []string
+	Shuffle bool
+	Hold    time.Duration
+	// Hostile programs run after the faults, beside the load.
+	Hostile []trials.Program
+	// Flood, if set, is how many messages each session of a greedy researcher then sends at once.
+	Flood int
+	// Revoked and Records are what the largest fault must reach, for the run to be of its stated size.
+	Revoked, Records int
+	// MemoryMiB is the most that any node may hold.
+	MemoryMiB uint64
+}
+
+var ordinary = load.Size{Slots: 12, Messages: 400, Results: 50, Holders: 8, Windows: 4, Idlers: 2, Bulk: 8000}
+
+// Scenarios returns them all, the default first.
+func Scenarios() []Scenario {
+	outage, telemetry := ordinary, ordinary
+	outage.Holders, outage.Windows, outage.Idlers = 320, 10, 80
+	telemetry.Bulk = 2_000_000
+	return []Scenario{
+		{
+			Name: "nodes", Size: ordinary, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,
+			Faults: slices.DeleteFunc(faults.All(), faults.NeedsMounts),
+		},
+		{
+			Name: "disks", Size: ordinary, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,
+			Faults: slices.DeleteFunc(faults.All(), func(name string) bool { return !faults.NeedsMounts(name) }),
+		},
+		{
+			Name: "outage", Size: outage, Hold: 3 * time.Second, MemoryMiB: 1024, Revoked: 3000, Records: 50_000,
+			Faults: []string{"outage", "overlapping-outages", "outage"},
+		},
+		{
+			Name: "telemetry", Size: telemetry, Hold: 4 * time.Second, MemoryMiB: 1024,
+			Faults: []string{"stall-telemetry", "wipe:worker", "full-telemetry", "wipe-workers"},
+		},
+		{Name: "hostile", Size: ordinary, Hostile: trials.Programs, Flood: 50_000, MemoryMiB: 2048},
+	}
+}

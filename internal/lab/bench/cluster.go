@@ -1,0 +1,230 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/internal/lab/nodefault"
+	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+const (
+	// clusterWait is how long a cluster has to start, to elect, or to verify its last epochs.
+	clusterWait = 2 * time.Minute
+	statusPoll  = 50 * time.Millisecond
+	// Agents take a random run of numbers from here on, clear of the cluster's own.
+	firstAgent = 1 << 22
+)
+
+// cluster is the system under test.
+type cluster struct {
+	*local.Cluster
+	api *client.Client
+	// owned is set if the run started it, and faults if its nodes can be made to fail.
+	owned  bool
+	faults *nodefault.Injector
+	// drawn holds the victim of each of the workload's node faults that strikes at random.
+	drawn     []model.NodeID
+	agents    []*live.Node
+	nextAgent int
+	sites     []io.ReadWriteCloser
+	// replayers are the same machines' connections for the replay.
+	replayers []io.ReadWriteCloser
+}
+
+// lanesFor sizes a local cluster as an operator would, by docs/operations.md. On one machine, more than a few lanes only add commits.
+func lanesFor(w *workload.Workload) int {
+	const messagesPerLane, handlerCoresPerLane, bytesPerLane, mostLanes = 400_000, 2, 25e6, 3
+	load := max(w.MessagesPerS()/messagesPerLane, w.HandlerCores()/handlerCoresPerLane, w.EnteringBytesPerS()/bytesPerLane)
+	return min(1+int(load), mostLanes)
+}
+
+// openCluster starts a cluster in dir, or if the options give one, connects to that.
+func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err error) {
+	c = &cluster{owned: o.Cluster == "", nextAgent: firstAgent + rand.IntN(firstAgent)}
+	if !c.owned {
+		c.Cluster, err = local.Open(o.Cluster)
+	} else {
+		shape := o.Shape
+		shape.Lanes = cmp.Or(shape.Lanes, lanesFor(o.Workload))
+		c.Cluster, err = local.Create(dir, shape)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.Binary = o.Binary
+	if c.owned {
+		if o.NodeFaults {
+			c.planFaults(o.Workload)
+		}
+		starting, cancel := context.WithTimeout(ctx, clusterWait)
+		defer cancel()
+		err = c.Start(starting)
+	}
+	if err == nil {
+		c.api, err = c.connect()
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	return c, nil
+}
+
+// planFaults prepares the nodes that the workload's node faults can strike.
+func (c *cluster) planFaults(w *workload.Workload) {
+	nodes, random := c.Nodes(), rand.New(rand.NewPCG(w.Seed, 0))
+	c.drawn = make([]model.NodeID, len(w.NodeFaults))
+	for i, f := range w.NodeFaults {
+		if f.Target == workload.RandomNode {
+			c.drawn[i] = nodes[random.IntN(len(nodes))]
+		}
+	}
+	c.faults = nodefault.Attach(c.Cluster)
+	c.faults.Only(func(kind string, id model.NodeID) bool {
+		for i, f := range w.NodeFaults {
+			if f.Kind == kind && (id == c.drawn[i] && id != nodefault.Outside || f.Target == workload.JournalNode && id.Role() == model.Journal ||
+				f.Target == workload.BusiestNode && slices.Contains(nodes, id)) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (c *cluster) connect() (*client.Client, error) {
+	settings, err := client.LoadConfig(c.ClientPath())
+	if err != nil {
+		return nil, err
+	}
+	if c.faults != nil {
+		for i, j := range c.Journals {
+			settings.Endpoints[i] = "https://" + c.faults.Route(nodefault.Outside, config.ID(j.Name), j.API)
+		}
+	}
+	return client.New(settings)
+}
+
+// addAgent runs a provider's agent in this process, as a node of its own.
+func (c *cluster) addAgent(provider string, driver agent.Driver, log *slog.Logger) error {
+	id := model.NodeOf(model.Agent, c.nextAgent)
+	c.nextAgent++
+	authority, err := c.Authority()
+	if err != nil {
+		return fmt.Errorf("%w; the benchmark issues its agents' certificates, so it needs the cluster's ca.crt and ca.key", err)
+	}
+	pair, err := authority.IssueNode(pki.Identity{Node: id, Provider: provider})
+	if err != nil {
+		return err
+	}
+	credentials, err := pki.LoadCredentials(authority.Cert, pair)
+	if err != nil {
+		return err
+	}
+	options := node.Options{Cluster: c.Cluster.Cluster, ID: id, Dial: map[model.NodeID]string{}, Log: log.With("provider", provider)}
+	for _, j := range c.Journals {
+		if c.faults != nil {
+			options.Dial[config.ID(j.Name)] = c.faults.Route(id, config.ID(j.Name), j.Mesh)
+		}
+	}
+	running, err := node.StartAgent(options, credentials, driver)
+	if err == nil {
+		c.agents = append(c.agents, running)
+	}
+	return err
+}
+
+// casualties reports the nodes that stopped although nothing told them to.
+func (c *cluster) casualties() error {
+	var errs []error
+	for _, id := range c.Nodes() {
+		if c.owned && c.PID(id) == 0 {
+			errs = append(errs, fmt.Errorf("%s stopped by itself; see %s", id, c.LogPath(id)))
+		}
+	}
+	for _, running := range c.agents {
+		errs = append(errs, running.Err())
+	}
+	return errors.Join(errs...)
+}
+
+func (c *cluster) close() (err error) {
+	for _, running := range c.agents {
+		running.Close()
+	}
+	for _, site := range slices.Concat(c.sites, c.replayers) {
+		site.Close()
+	}
+	if c.api != nil {
+		c.api.Close()
+	}
+	if c.owned {
+		err = c.Stop()
+	}
+	if c.faults != nil {
+		c.faults.Close()
+	}
+	return err
+}
+
+// discard removes a temporary cluster's folder, or with keepLogs, all of it but the nodes' logs.
+func discard(dir string, keepLogs bool) error {
+	if !keepLogs {
+		return os.RemoveAll(dir)
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.Name() != "logs" {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
+
+func allLed(status *reprisev1.GetClusterResponse) bool {
+	return !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return lane.Leader == "" })
+}
+
+// awaitStatus returns the first status that passes a test.
+func awaitStatus(ctx context.Context, api *client.Client, what string, test func(*reprisev1.GetClusterResponse) bool) (*reprisev1.GetClusterResponse, error) {
+	for began := time.Now(); ; {
+		status, err := client.CallSlow(ctx, api, statusWait, client.API.GetCluster, &reprisev1.GetClusterRequest{})
+		if err != nil || test(status) {
+			return status, err
+		}
+		if time.Since(began) > clusterWait {
+			return nil, fmt.Errorf("waited %v for %s; the cluster is at epoch %d, has verified %d, and reports: %s",
+				clusterWait, what, status.Epoch, status.VerifiedEpoch, strings.Join(status.Problems, "; "))
+		}
+		if err := sleep(ctx, statusPoll); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,261 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+)
+
+// slot is the place of one live job.
+type slot struct {
+	class, number int
+	random        *rand.Rand
+	// current is the latest job that the cluster accepted.
+	current atomic.Pointer[tracked]
+	// churn asks for the job to be replaced now.
+	churn chan struct{}
+}
+
+// tracked is a job that the generator follows. The roster's lock guards its state.
+type tracked struct {
+	Job
+	// terminated is closed once a fault is ending the job.
+	terminated chan struct{}
+}
+
+// roster submits jobs, follows their states and replaces them.
+type roster struct {
+	*shared
+	owners ranks
+	slots  [][]*slot
+	// replacing bounds the open calls. Tens of thousands of them starve the agents in this process.
+	replacing *semaphore.Weighted
+
+	mu sync.Mutex
+	// jobs is indexed by the number in the request id, which a change can name before Submit returns.
+	jobs        []*tracked
+	submitWaits []Waits
+	succeeded   []uint64
+	ended       int
+	epoch       uint64
+
+	largestPartMiB uint32
+}
+
+func newRoster(s *shared) *roster {
+	r := &roster{shared: s, owners: newRanks(s.plan.Researchers, s.plan.Skew), submitWaits: make([]Waits, len(s.plan.Classes))}
+	r.replacing = semaphore.NewWeighted(parallelReplacements)
+	for class, c := range s.plan.Classes {
+		slots := make([]*slot, c.Jobs)
+		for i := range slots {
+			slots[i] = &slot{class: class, number: i, random: draws(s.plan.Workload, drawSlots, class<<32|i), churn: make(chan struct{}, 1)}
+		}
+		r.slots = append(r.slots, slots)
+	}
+	return r
+}
+
+// where returns the slots whose class passes a test.
+func (r *roster) where(test func(*workload.Class) bool) []*slot {
+	var slots []*slot
+	for class, c := range r.plan.Classes {
+		if test(c) {
+			slots = append(slots, r.slots[class]...)
+		}
+	}
+	return slots
+}
+
+func isService(c *workload.Class) bool  { return c.Shape == workload.Service }
+func isOrdinary(c *workload.Class) bool { return c.Shape != workload.Service }
+
+// as returns the client of a job's researcher.
+func (r *roster) as(job *tracked) *client.Client {
+	return r.operator.As("researcher-" + strconv.Itoa(job.Owner+1))
+}
+
+// submit fills a slot. A replacement for a terminated job has the same owner.
+func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
+	req, err := r.plan.Submission(s.class, s.number)
+	if err != nil {
+		return err
+	}
+	req.Spec.MemoryMib = min(req.Spec.MemoryMib, r.largestPartMiB) // the plan's figure is a generous guess
+	job := &tracked{Job: Job{Class: s.class, Slot: s.number, Owner: r.owners.draw(s.random)}, terminated: make(chan struct{})}
+	if replaces != nil {
+		job.Owner, job.Replaces, req.Spec.Replaces = replaces.Owner, replaces.ID, replaces.ID
+	}
+	r.mu.Lock()
+	req.RequestId = fmt.Sprintf("%s-%d", r.plan.Run, len(r.jobs))
+	r.jobs = append(r.jobs, job)
+	r.mu.Unlock()
+
+	accepted, err := r.as(job).Submit(ctx, req)
+	if err != nil {
+		return fmt.Errorf("submitting %s: %w", req.Spec.Name, err)
+	}
+	r.mu.Lock()
+	job.ID = accepted.Id
+	r.update(job, accepted)
+	r.mu.Unlock()
+	if replaces != nil && !r.outside(replaces.ID) || r.meetsOutage(s) {
+		r.reach(job.ID)
+	}
+	s.current.Store(job)
+	return nil
+}
+
+// occupy replaces a slot's job whenever its time is up or it is terminated, until the end of the run.
+func (r *roster) occupy(ctx context.Context, s *slot) error {
+	lifetime := workload.Seconds(r.plan.Classes[s.class].LifetimeS)
+	due := time.Duration(s.random.Float64() * float64(lifetime))
+	for {
+		job, ends := s.current.Load(), r.plan.Duration()
+		if lifetime > 0 {
+			ends = min(ends, due)
+		}
+		var replaces *tracked
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(ends - r.clock.now()):
+			due = ends
+		case <-s.churn:
+			due = r.clock.now()
+		case <-job.terminated:
+			due, replaces = r.clock.now(), job
+		}
+		if r.clock.now() >= r.plan.Duration() {
+			return nil
+		}
+		if err := r.replace(ctx, s, replaces); err != nil {
+			return err
+		}
+		if due >= r.plan.WarmUp() {
+			r.mu.Lock()
+			r.submitWaits[s.class].Submit.Add(due, r.clock.now()-due)
+			r.mu.Unlock()
+		}
+		due += time.Duration((0.5 + s.random.Float64()) * float64(lifetime))
+	}
+}
+
+// replace finishes a slot's job, unless it is the terminated one, and at once submits the next.
+func (r *roster) replace(ctx context.Context, s *slot, terminated *tracked) error {
+	if err := r.replacing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.replacing.Release(1)
+	var finishing errgroup.Group
+	if old := s.current.Load(); terminated == nil {
+		finishing.Go(func() error { return r.finish(ctx, old) })
+	}
+	return cmp.Or(r.submit(ctx, s, terminated), finishing.Wait())
+}
+
+func (r *roster) finish(ctx context.Context, job *tracked) error {
+	r.mu.Lock()
+	job.Finished = true
+	r.mu.Unlock()
+	if _, err := r.as(job).Finish(ctx, job.ID); err != nil {
+		return fmt.Errorf("finishing job %d: %w", job.ID, err)
+	}
+	return nil
+}
+
+// watch follows the jobs' changes after an epoch, until the context ends.
+func (r *roster) watch(ctx context.Context, after uint64) error {
+	return r.operator.WatchJobs(ctx, after, func(changes *reprisev1.WatchJobsResponse) error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.epoch = max(r.epoch, changes.Epoch)
+		for _, state := range changes.Jobs {
+			digits, ours := strings.CutPrefix(state.RequestId, r.plan.Run+"-")
+			if n, err := strconv.Atoi(digits); ours && err == nil && 0 <= n && n < len(r.jobs) {
+				r.update(r.jobs[n], state)
+			}
+		}
+		return nil
+	})
+}
+
+func isTerminated(state reprisev1.JobState) bool {
+	return state == reprisev1.JobState_JOB_STATE_TERMINATING || state == reprisev1.JobState_JOB_STATE_TERMINATED
+}
+
+// update takes a state unless a later one is known. States only ever move to higher numbers.
+func (r *roster) update(job *tracked, state *reprisev1.Job) {
+	if client.Final(job.State) || state.State <= job.State {
+		return
+	}
+	if isTerminated(state.State) && !isTerminated(job.State) {
+		close(job.terminated)
+	}
+	job.State, job.Error, job.Result = state.State, state.Error, state.Result
+	job.StartEpoch, job.EndEpoch = state.StartEpoch, state.EndEpoch
+	if client.Final(job.State) {
+		r.ended++
+	}
+	switch job.State {
+	case reprisev1.JobState_JOB_STATE_SUCCEEDED:
+		r.succeeded = append(r.succeeded, state.Id)
+	case reprisev1.JobState_JOB_STATE_FAILED, reprisev1.JobState_JOB_STATE_REFUSED:
+		r.fail(fmt.Errorf("job %d (%s) ended as %v: %v: %s", state.Id, state.Spec.GetName(), state.State, state.Reason, state.Error))
+	}
+}
+
+// endedAllBut returns how many jobs have ended, and whether at most so many others have not.
+func (r *roster) endedAllBut(others int) (uint64, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return uint64(r.ended), len(r.jobs)-r.ended <= others
+}
+
+// meetsOutage reports whether one of a slot's providers is in an outage now.
+func (r *roster) meetsOutage(s *slot) bool {
+	if !r.clock.running() {
+		return false
+	}
+	now := r.clock.now()
+	return slices.ContainsFunc(r.plan.Events, func(e workload.Event) bool {
+		return e.Kind == workload.Outage && e.Start() <= now && now < e.End() && r.uses(s, int(e.Arg))
+	})
+}
+
+func (r *roster) uses(s *slot, provider int) bool {
+	return slices.ContainsFunc(r.plan.SlotDevices(s.class, s.number), func(device int) bool {
+		return r.plan.Devices[device].Provider == provider
+	})
+}
+
+// markScope notes the live jobs that the format's rules put in the scope of an outage.
+func (r *roster) markScope(provider int) {
+	for class, slots := range r.slots {
+		owners := map[int]bool{}
+		for _, s := range slots {
+			if job := s.current.Load(); r.uses(s, provider) {
+				r.reach(job.ID)
+				owners[job.Owner] = r.plan.Classes[class].OnFault == workload.AbortOwner
+			}
+		}
+		for _, s := range slots {
+			if job := s.current.Load(); owners[job.Owner] {
+				r.reach(job.ID)
+			}
+		}
+	}
+}

@@ -1,0 +1,116 @@
+// Package nodefault makes the nodes of a local cluster fail, from outside them.
+package nodefault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/internal/node/local"
+)
+
+// Injector fails the nodes of one cluster.
+type Injector struct {
+	cluster *local.Cluster
+	network *network
+	// planned, if set, says which faults may come.
+	planned func(kind string, id model.NodeID) bool
+
+	mu sync.Mutex
+	// broken is the first failure to start a proxy.
+	broken error
+}
+
+// Attach prepares a cluster that has not started: its nodes will dial through
+// proxies, and watch a file that slows their disks. Close the injector after the cluster.
+func Attach(cluster *local.Cluster) *Injector {
+	in := &Injector{cluster: cluster, network: newNetwork()}
+	cluster.Dial = in.Route
+	cluster.Flags = func(id model.NodeID) []string {
+		if !in.may(workload.SlowDisk, id) {
+			return nil
+		}
+		return []string{"--slow-disk-while", in.slowDiskFile(id)}
+	}
+	return in
+}
+
+// Only limits the faults to those that pass a test, before the cluster starts. A proxy doubles
+// what each frame costs, so links that no fault will touch then go without, and cannot be Cut.
+func (in *Injector) Only(planned func(kind string, id model.NodeID) bool) { in.planned = planned }
+
+func (in *Injector) may(kind string, id model.NodeID) bool {
+	return in.planned == nil || in.planned(kind, id)
+}
+
+func (in *Injector) proxied(id model.NodeID) bool {
+	return in.may(workload.Slow, id) || in.may(workload.Isolate, id)
+}
+
+// Close stops the proxies.
+func (in *Injector) Close() { in.network.close() }
+
+// Route returns the address that from should dial to reach to, which listens at address.
+func (in *Injector) Route(from, to model.NodeID, address string) string {
+	if !in.proxied(from) && !in.proxied(to) {
+		return address
+	}
+	proxy, err := in.network.route(from, to, address)
+	if err != nil {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.broken = fmt.Errorf("%s reaches %s without a proxy: %w", from, to, err)
+		return address
+	}
+	return proxy
+}
+
+func (in *Injector) slowDiskFile(id model.NodeID) string {
+	return in.cluster.Resolve(id.String() + ".slow-disk")
+}
+
+// Cut breaks the link between two nodes, which both still reach all others, until mend is called.
+func (in *Injector) Cut(a, b model.NodeID) (mend func()) {
+	mendA, mendB := in.network.set(&in.network.cut[0], a), in.network.set(&in.network.cut[1], b)
+	return func() { mendA(); mendB() }
+}
+
+// Inject keeps a node failed in one way until the context ends, and then restores it.
+func (in *Injector) Inject(ctx context.Context, kind string, id model.NodeID) error {
+	in.mu.Lock()
+	err := in.broken
+	in.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if !in.may(kind, id) {
+		return fmt.Errorf("%s was not prepared for the fault %q", id, kind)
+	}
+	var restore func() error
+	switch kind {
+	case workload.Kill:
+		err, restore = in.cluster.Kill(id), func() error { return in.cluster.StartNode(id) }
+	case workload.Pause:
+		err, restore = in.cluster.Signal(id, syscall.SIGSTOP), func() error { return in.cluster.Signal(id, syscall.SIGCONT) }
+	case workload.SlowDisk:
+		err, restore = os.WriteFile(in.slowDiskFile(id), nil, 0o600), func() error { return os.Remove(in.slowDiskFile(id)) }
+	case workload.Isolate:
+		defer in.network.isolate(id)()
+	case workload.Slow:
+		defer in.network.slowDown(id)()
+	default:
+		return fmt.Errorf("%q is no kind of node fault", kind)
+	}
+	if err == nil {
+		<-ctx.Done()
+	}
+	if restore != nil {
+		err = errors.Join(err, restore())
+	}
+	return err
+}

@@ -1,0 +1,175 @@
+package nodefault
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	// slowDelay is added to all that a slow node sends.
+	slowDelay = 200 * time.Millisecond
+	// These let so much be on the way that a delay does not cap the rate.
+	chunkBytes     = 64 << 10
+	chunksInFlight = 16384
+	// Outside stands for the clients, which dial API ports.
+	Outside model.NodeID = 0
+)
+
+// network is a TCP proxy on loopback for each node that dials and each address
+// that it dials. Only journal nodes listen, so that is all the traffic there is.
+type network struct {
+	mu       sync.Mutex
+	changed  sync.Cond
+	slow     model.NodeID
+	isolated model.NodeID
+	// cut holds the two ends of a broken link.
+	cut       [2]model.NodeID
+	closed    bool
+	listeners map[link]net.Listener
+}
+
+type link struct {
+	from, to model.NodeID
+	address  string
+}
+
+func newNetwork() *network {
+	n := &network{listeners: map[link]net.Listener{}}
+	n.changed.L = &n.mu
+	return n
+}
+
+// route returns the address that from should dial to reach to, which listens at address.
+func (n *network) route(from, to model.NodeID, address string) (string, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l := link{from, to, address}
+	if n.listeners[l] == nil {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return "", err
+		}
+		n.listeners[l] = listener
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				go n.connect(l, conn)
+			}
+		}()
+	}
+	return n.listeners[l].Addr().String(), nil
+}
+
+// slowDown delays all that a node sends, until the returned function is called.
+func (n *network) slowDown(node model.NodeID) (heal func()) { return n.set(&n.slow, node) }
+
+// isolate holds up all that a node sends and receives, as if its packets were
+// lost, until the returned function is called.
+func (n *network) isolate(node model.NodeID) (heal func()) { return n.set(&n.isolated, node) }
+
+func (n *network) set(condition *model.NodeID, node model.NodeID) func() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	*condition = node
+	n.changed.Broadcast()
+	return func() { n.set(condition, Outside) }
+}
+
+// close stops listening. Connections end when either side closes them.
+func (n *network) close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.closed = true
+	n.changed.Broadcast()
+	for _, listener := range n.listeners {
+		listener.Close()
+	}
+}
+
+func (n *network) broken(from, to model.NodeID) bool {
+	return n.isolated != Outside && (n.isolated == from || n.isolated == to) ||
+		n.cut == [2]model.NodeID{from, to} || n.cut == [2]model.NodeID{to, from}
+}
+
+// admit waits until a link is whole, and returns the delay of what a node sends on it.
+func (n *network) admit(from, to model.NodeID) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for !n.closed && n.broken(from, to) {
+		n.changed.Wait()
+	}
+	if n.slow != Outside && n.slow == from {
+		return slowDelay
+	}
+	return 0
+}
+
+func (n *network) connect(l link, dialer net.Conn) {
+	n.admit(l.from, l.to)
+	listener, err := net.Dial("tcp", l.address)
+	if err != nil {
+		dialer.Close()
+		return
+	}
+	go n.pipe(l.from, l.to, dialer, listener)
+	n.pipe(l.to, l.from, listener, dialer)
+}
+
+// pipe copies one direction. Undelayed bytes are written at once, so that a healthy link costs little.
+func (n *network) pipe(from, to model.NodeID, source, sink net.Conn) {
+	defer sink.Close()
+	var late *delayLine
+	buf := make([]byte, chunkBytes)
+	for {
+		size, err := source.Read(buf)
+		delay := n.admit(from, to)
+		if late != nil && (delay == 0 || err != nil) {
+			late.drain()
+			late = nil
+		}
+		if err != nil {
+			return
+		}
+		if delay == 0 {
+			if _, err := sink.Write(buf[:size]); err != nil {
+				return
+			}
+			continue
+		}
+		if late == nil {
+			late = newDelayLine(sink)
+		}
+		late.chunks <- chunk{append([]byte(nil), buf[:size]...), time.Now().Add(delay)}
+	}
+}
+
+type chunk struct {
+	data []byte
+	due  time.Time
+}
+
+// delayLine writes each chunk when it is due.
+type delayLine struct {
+	chunks chan chunk
+	writer sync.WaitGroup
+}
+
+func newDelayLine(sink net.Conn) *delayLine {
+	d := &delayLine{chunks: make(chan chunk, chunksInFlight)}
+	d.writer.Go(func() {
+		for c := range d.chunks {
+			time.Sleep(time.Until(c.due))
+			if _, err := sink.Write(c.data); err != nil {
+				sink.Close() // which ends the other direction, and so this one
+			}
+		}
+	})
+	return d
+}
+
+func (d *delayLine) drain() {
+	close(d.chunks)
+	d.writer.Wait()
+}

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	_ "embed"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	actEvery = 20 * time.Millisecond
+	// askActs is the gap between questions about the jobs.
+	askActs = 5
+	maxJobs = 12
+	// firstClientTag keeps clients' tags apart from devices'.
+	firstClientTag = 1 << 32
+)
+
+//go:embed job.star
+var jobSource []byte
+
+var jobProgram = sync.OnceValue(func() *journalpb.Submit {
+	program, hash, err := cell.Compile("job.star", jobSource)
+	if err != nil {
+		panic(err)
+	}
+	return &journalpb.Submit{Program: program, ProgramHash: hash}
+})
+
+// client is the researchers. It remembers what it sent and what it was told.
+type client struct {
+	world    *world
+	env      actor.Env
+	producer *producer.Producer
+
+	acts      int
+	finishing bool
+	// jobs are in the order submitted; the first is the service.
+	jobs     []*clientJob
+	messages []sentInput
+	lastTag  int64
+	// newestEpoch is that of the freshest answer received.
+	newestEpoch uint64
+}
+
+type clientJob struct {
+	submit sentInput
+	id     string
+	job    *reprisev1.Job
+	seqs   map[int]uint64
+	ending bool
+}
+
+type sentInput struct {
+	model.Input
+	tag    int64
+	ticket uint64
+}
+
+type act struct{}
+
+func (c *client) start(env actor.Env) actor.Actor {
+	c.env, c.producer, c.lastTag = env, producer.New(env, c.world.topology), firstClientTag
+	c.submit(&reprisev1.JobSpec{Serves: "calibration", Allow: []string{"*"}, ArgsJson: `{"service": true}`})
+	env.After(actEvery, act{})
+	return c
+}
+
+func (c *client) Receive(from actor.Addr, msg any) {
+	if c.producer.Receive(from, msg) {
+		return
+	}
+	switch m := msg.(type) {
+	case act:
+		c.act()
+		c.env.After(actEvery, act{})
+	case *meshpb.GridAnswer:
+		c.answered(m.Answer)
+	}
+}
+
+func (c *client) Flush() { c.producer.Flush() }
+
+func (c *client) acknowledged(in *sentInput) bool {
+	saved, _ := c.producer.Saved(in.Cell.Lane())
+	return in.ticket <= saved
+}
+
+func (c *client) send(in model.Input, tag int64) sentInput {
+	return sentInput{in, tag, c.producer.Add(&in)}
+}
+
+func (c *client) control(control *journalpb.Control) sentInput {
+	return c.send(model.Input{Kind: model.KindControl, Source: model.SourceOf(clientNode, 0), Body: model.Marshal(control)}, 0)
+}
+
+func (c *client) submit(spec *reprisev1.JobSpec) {
+	j := &clientJob{id: fmt.Sprint("request-", len(c.jobs)), seqs: map[int]uint64{}}
+	j.submit = c.control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
+		Owner: pick(c.env.Rand(), "owner-a", "owner-b"), RequestId: j.id, Spec: spec,
+		Program: jobProgram().Program, ProgramHash: jobProgram().ProgramHash,
+	}}})
+	c.jobs = append(c.jobs, j)
+}
+
+func (c *client) submitRandom() {
+	r := c.env.Rand()
+	provider, linked := r.IntN(providers), r.IntN(2) == 0
+	args, _ := json.Marshal(map[string]any{
+		"device": deviceName(provider, 0), "command_device": deviceName(provider, 1), "windows": r.IntN(3),
+		"commands": r.IntN(3) == 0, "linked": linked, "supervised": r.IntN(2) == 0, "crash_after": pick(r, 0, 0, 0, 5, 20),
+	})
+	spec := &reprisev1.JobSpec{
+		ArgsJson: string(args), Parts: pick[uint32](r, 1, 1, 2, 3), OnFault: reprisev1.OnFault(pick[int32](r, 0, 0, 1, 2)), Group: "group",
+	}
+	if linked {
+		spec.Links = []string{"calibration"}
+	}
+	if earlier := pick(r, c.jobs...).job; earlier.GetState() == reprisev1.JobState_JOB_STATE_TERMINATED {
+		spec.Replaces = earlier.Id
+	}
+	c.submit(spec)
+}
+
+func (c *client) act() {
+	r := c.env.Rand()
+	if c.acts++; c.acts%askActs == 0 {
+		if c.world.reshapes() {
+			c.producer.Refresh() // as a gateway does
+		}
+		replica := pick(r, c.producer.Replicas(model.ControlLane)...)
+		c.env.Send(actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}, &meshpb.GridQuery{Query: &journalpb.Query{
+			Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{}},
+		}})
+	}
+	if c.finishing {
+		c.endJobs()
+		return
+	}
+	if len(c.jobs) < maxJobs && c.jobs[0].job != nil && (len(c.jobs) < 5 || r.IntN(20) == 0) {
+		c.submitRandom()
+	}
+	j := pick(r, c.jobs...)
+	switch {
+	case j == c.jobs[0] || j.job == nil:
+	case r.IntN(100) == 0:
+		c.end(j)
+	case r.IntN(30) == 0:
+		// An acknowledgement was lost, and the researcher tries again.
+		c.producer.Add(&pick(r, c.jobs...).submit.Input)
+		if len(c.messages) > 0 {
+			c.producer.Add(&c.messages[r.IntN(len(c.messages))].Input)
+		}
+	default:
+		c.message(j)
+	}
+}
+
+func (c *client) message(j *clientJob) {
+	if j.job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+		return // it has no cells, and a gateway passes nothing on
+	}
+	r := c.env.Rand()
+	part := r.IntN(max(1, int(j.job.Spec.GetParts())))
+	c.lastTag++
+	j.seqs[part]++
+	item := model.Item{Key: r.Uint64N(8), Tag: c.lastTag, Payload: binary.LittleEndian.AppendUint64(nil, r.Uint64())}
+	c.messages = append(c.messages, c.send(model.Input{
+		Kind: model.KindClient, Cell: model.CellOf(model.JobID(j.job.Id), part, int(j.job.Lanes)),
+		Source: model.SessionAddress(1), Seq: j.seqs[part], Epoch: model.Epoch(j.job.StartEpoch), Body: item.Append(nil),
+	}, item.Tag))
+}
+
+func (c *client) end(j *clientJob) {
+	j.ending = true
+	if c.env.Rand().IntN(4) == 0 {
+		c.control(&journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: j.job.Id}})
+	} else {
+		c.control(&journalpb.Control{Kind: &journalpb.Control_Finish{Finish: j.job.Id}})
+	}
+}
+
+func final(job *reprisev1.Job) bool { return job.GetState() >= reprisev1.JobState_JOB_STATE_SUCCEEDED }
+
+// endJobs ends the service last.
+func (c *client) endJobs() {
+	callersLeft := slices.ContainsFunc(c.jobs[1:], func(j *clientJob) bool { return !final(j.job) })
+	for i, j := range c.jobs {
+		if j.job != nil && !j.ending && (i > 0 || !callersLeft) {
+			c.end(j)
+		}
+	}
+}
+
+func (c *client) answered(answer *journalpb.Answer) {
+	if answer.Epoch < c.newestEpoch {
+		return
+	}
+	c.newestEpoch = answer.Epoch
+	for _, job := range answer.Jobs {
+		j := c.jobs[slices.IndexFunc(c.jobs, func(j *clientJob) bool { return j.id == job.RequestId })]
+		switch {
+		case j.job != nil && j.job.Id != job.Id:
+			c.world.violated(Saved, "%s became both job %d and job %d", j.id, j.job.Id, job.Id)
+		case final(j.job) && job.State != j.job.State:
+			c.world.violated(Saved, "job %d went from %s to %s", job.Id, j.job.State, job.State)
+		}
+		j.job = job
+	}
+}
+
+func (c *client) finish() { c.finishing = true }
+
+func (c *client) done() bool {
+	return c.producer.Buffered() == 0 && !slices.ContainsFunc(c.jobs, func(j *clientJob) bool { return !final(j.job) })
+}
+
+func (c *client) describe() string {
+	var states []string
+	for _, j := range c.jobs {
+		if !final(j.job) {
+			states = append(states, fmt.Sprintf("job %d is %s", j.job.GetId(), j.job.GetState()))
+		}
+	}
+	return fmt.Sprintf("%d bytes unsaved, %s", c.producer.Buffered(), strings.Join(states, ", "))
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+)
+
+const (
+	devicesPerProvider = 2
+	pollEvery          = model.Time(15 * time.Millisecond)
+	// A provider fails about once in outageOdds polls.
+	outageOdds = 150
+	// firstDeviceTag keeps results' tags apart from those of commands, which count from 1.
+	firstDeviceTag = 1 << 20
+)
+
+func deviceName(provider, device int) string { return fmt.Sprintf("p%d/q%d", provider, device) }
+
+// deviceLog is what the devices really did, across the agents' restarts.
+type deviceLog struct {
+	lastTag int64
+	// acknowledged are the tags of results that an agent was told are saved.
+	acknowledged []int64
+	started      map[commandID]bool
+}
+
+type commandID struct {
+	cell                model.CellID
+	reservation, number uint64
+}
+
+// driver is a provider whose devices produce results freely, answer commands, and fail.
+type driver struct {
+	world    *world
+	provider int
+	rand     *rand.Rand
+
+	nextPoll model.Time
+	commands []*agent.Command
+	unsaved  map[*agent.Window][]int64
+	down     []int
+	upAt     model.Time
+}
+
+func newDriver(w *world, provider int, r *rand.Rand) *driver {
+	return &driver{world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{}}
+}
+
+func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
+	for i := range devicesPerProvider {
+		devices = append(devices, &reprisev1.Device{Name: deviceName(d.provider, i), Domain: reprisev1.Domain_DOMAIN_QUANTUM, Size: 1})
+	}
+	return fmt.Sprintf("p%d", d.provider), devices
+}
+
+func (*driver) Acquire(model.Time, *agent.Window) {}
+
+func (*driver) Release(model.Time, *agent.Window) {}
+
+func (*driver) Reply(model.Time, agent.Reply) {}
+
+func (*driver) Control(model.Time, *reprisev1.ControlDeviceRequest) error {
+	return errors.New("these devices follow the seed alone")
+}
+
+func (d *driver) Start(_ model.Time, command *agent.Command) {
+	log := &d.world.devices
+	id := commandID{command.Window.Cell, command.Window.Reservation, command.Number}
+	if log.started[id] {
+		d.world.violated(Delivery, "command %d of reservation %d of %s ran twice", id.number, id.reservation, id.cell)
+	}
+	if log.started == nil {
+		log.started = map[commandID]bool{}
+	}
+	log.started[id], d.commands = true, append(d.commands, command)
+}
+
+func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
+	if now < d.nextPoll && now >= d.nextPoll-pollEvery {
+		return agent.Progress{Through: now, Next: d.nextPoll}
+	}
+	d.nextPoll = now + pollEvery
+	commands := d.commands
+	d.commands = nil
+	for _, command := range commands {
+		report.Answer(command, &agent.Result{At: now, Flags: model.FlagLast, Payload: []byte("outcome!")})
+	}
+	if len(d.down) > 0 && (now >= d.upAt || d.world.healed) {
+		report.Up(d.down)
+		d.down = nil
+	}
+	if d.world.healed {
+		return agent.Progress{Through: now}
+	}
+	if len(d.down) == 0 {
+		d.produce(now, report)
+		if d.rand.IntN(outageOdds) == 0 {
+			d.down, d.upAt = pick(d.rand, []int{0}, []int{1}, []int{0, 1}), now+pollEvery*model.Time(1+d.rand.IntN(60))
+			report.Down(now, d.down, reprisev1.Reason_REASON_PROVIDER_OUTAGE, "by the seed")
+		}
+	}
+	return agent.Progress{Through: now, Next: d.nextPoll}
+}
+
+// produce runs each provider's first device freely. The second only answers commands.
+func (d *driver) produce(now model.Time, report agent.Reporter) {
+	log := &d.world.devices
+	for range d.rand.IntN(4) {
+		log.lastTag++
+		result := agent.Result{
+			At: now, Key: d.rand.Uint64N(8), Tag: firstDeviceTag + log.lastTag, Flags: pick(d.rand, 0, model.FlagWantReply, model.FlagNoisy),
+			Payload: binary.LittleEndian.AppendUint64(nil, d.rand.Uint64()),
+		}
+		if window := report.Result(0, &result); window != nil {
+			d.unsaved[window] = append(d.unsaved[window], result.Tag)
+		}
+	}
+}
+
+func (d *driver) Saved(_ model.Time, window *agent.Window, results int) {
+	tags := d.unsaved[window]
+	n := min(results, len(tags))
+	d.world.devices.acknowledged, d.unsaved[window] = append(d.world.devices.acknowledged, tags[:n]...), tags[n:]
+}

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/exec/worker"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+const (
+	providers = 2
+	// watchEvery is how often the replicas' committed entries are compared.
+	watchEvery = 25 * time.Millisecond
+	// reserveBytes is the free space at which a simulated log refuses inputs.
+	reserveBytes = 256 << 10
+)
+
+// clientNode stands in for the gateways. It replicates nothing and never fails.
+var clientNode = model.NodeOf(model.Journal, 99)
+
+// world is one run.
+type world struct {
+	seed uint64
+	net  *simnet.Sim
+	rand *rand.Rand
+	log  *slog.Logger
+
+	topology *journalpb.Topology
+	replicas int
+	journals []*journalMachine
+	workers  []*simnet.Node
+	agents   []*simnet.Node
+	// forgetful are the minority of journal nodes whose disks may lose confirmed writes.
+	forgetful []*journalMachine
+
+	client *client
+	// operator is nil in a run whose topology stays the same.
+	operator *operator
+	devices  deviceLog
+	journal  *journal
+	// faultsEnd is when the last fault runs out.
+	faultsEnd time.Duration
+	healed    bool
+	// tamper, if set, sees each message between nodes, may change it, and drops it by returning false.
+	tamper []func(from, to actor.Addr, msg any) bool
+	// misread, if set, stands for a bug between the journal and its readers.
+	misread func(*past)
+
+	result Result
+}
+
+// journalMachine is a journal node across its restarts.
+type journalMachine struct {
+	*simnet.Node
+	running *server.Node
+	// compared is the index, by lane, through which this life's entries have been checked.
+	compared map[model.LaneID]uint64
+}
+
+func newWorld(seed uint64, log *slog.Logger) *world {
+	w := &world{seed: seed, net: simnet.New(seed), log: slog.New(slog.DiscardHandler)}
+	if log != nil {
+		w.log, w.net.Log = log, log
+	}
+	w.rand = w.net.Rand()
+	w.net.Filter = func(from, to actor.Addr, msg any) bool {
+		for _, tamper := range w.tamper {
+			if !tamper(from, to, msg) {
+				return false
+			}
+		}
+		return true
+	}
+	return w
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func (w *world) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.rand.Int64N(int64(high-low)))
+}
+
+func (w *world) start() {
+	w.replicas = pick(w.rand, 3, 3, 5)
+	nodes := make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 0, 0, 1))
+	if w.reshapes() {
+		nodes = make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 1, 3))
+	}
+	for i := range nodes {
+		id := model.NodeOf(model.Journal, i+1)
+		// Second copies stand by only where the journal nodes share a host.
+		host := [...]string{"localhost", id.String()}[w.seed%2]
+		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: fmt.Sprint(host, ":", i)}
+	}
+	w.topology = lane.FirstTopology(nodes, pick(w.rand, 1, 2, 2, 3), w.replicas)
+	w.journal = newJournal(w)
+	settings := lane.Settings{
+		Epoch:           pick[time.Duration](w.rand, 10, 20, 40, 40) * time.Millisecond,
+		CheckpointEvery: w.between(300*time.Millisecond, 3*time.Second),
+	}
+	log := wal.Options{SegmentBytes: pick(w.rand, 16<<10, 128<<10), CacheBytes: pick(w.rand, 16<<10, 4<<20), ReserveBytes: reserveBytes}
+	for _, node := range nodes {
+		w.addJournal(server.Config{ID: model.NodeID(node.Id), Topology: w.topology, Lanes: settings, Log: log})
+	}
+	for _, i := range w.rand.Perm(len(nodes))[:w.replicas/2] {
+		w.forgetful = append(w.forgetful, w.journals[i])
+	}
+	for i := range pick(w.rand, 3, 3, 4, 7) {
+		w.workers = append(w.workers, w.net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
+			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+				return worker.New(env, worker.Config{Topology: w.topology, Disk: n.Disk(), MemoryBytes: w.workerMemory()})
+			})
+		}))
+	}
+	for i := range providers {
+		w.agents = append(w.agents, w.net.Add(model.NodeOf(model.Agent, i+1), func(n *simnet.Node) {
+			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.New(env, w.topology, newDriver(w, i, env.Rand())) })
+		}))
+	}
+	w.client = &client{world: w}
+	w.net.Add(clientNode, func(n *simnet.Node) {
+		if n.Spawn(actor.PortGateway, w.client.start); w.reshapes() {
+			w.operator = newOperator(w)
+			n.Spawn(actor.PortMonitor, w.operator.start)
+		}
+	})
+	w.watch()
+}
+
+func (w *world) addJournal(cfg server.Config) {
+	m := &journalMachine{}
+	w.journals = append(w.journals, m)
+	m.Node = w.net.Add(cfg.ID, func(n *simnet.Node) {
+		cfg.Disk = n.Disk()
+		running, err := server.Open(cfg)
+		if err != nil {
+			w.violated(Progress, "%s cannot start: %v", cfg.ID, err)
+			return
+		}
+		m.running, m.compared = running, map[model.LaneID]uint64{}
+		n.Spawn(actor.PortMain, running.Start)
+	})
+}
+
+// watch keeps checking that no node has failed and that replicas commit the same entries.
+func (w *world) watch() {
+	for _, n := range w.net.Nodes() {
+		if err := n.Err(); err != nil && !errors.Is(err, agent.ErrSuperseded) {
+			w.violated(Progress, "%s stopped: %v", n.ID(), err)
+		} else if err != nil {
+			// A delayed message of its earlier life fenced it off. Its supervisor would start it again.
+			n.Start()
+		}
+	}
+	for _, m := range w.journals {
+		w.journal.compare(m)
+	}
+	w.net.After(watchEvery, w.watch)
+}
+
+// workerMemory is unlimited, but for one seed in eleven leaves room for only a few jobs.
+func (w *world) workerMemory() int64 {
+	if w.seed%11 == 10 {
+		return 248 << 10 // of which 120 KiB go to the one program that all of them run
+	}
+	return 0
+}

@@ -1,0 +1,100 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+// The names in the credentials folder, besides those of nodes.
+const (
+	authorityName  = "ca"
+	apiSuffix      = "-api"
+	signingKeyFile = "signing.key"
+)
+
+func (c *Cluster) credential(name string) string {
+	return filepath.Join(c.Resolve(c.Credentials), name)
+}
+
+func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
+	if pair.Cert, err = os.ReadFile(c.credential(name + ".crt")); err == nil {
+		pair.Key, err = os.ReadFile(c.credential(name + ".key"))
+	}
+	if err != nil {
+		return pair, fmt.Errorf("cannot read the credentials of %s: %w", name, err)
+	}
+	return pair, nil
+}
+
+func (c *Cluster) writePair(name string, pair pki.Pair) error {
+	return errors.Join(
+		disk.WritePath(c.credential(name+".crt"), pair.Cert, 0o644),
+		disk.WritePath(c.credential(name+".key"), pair.Key, 0o600),
+	)
+}
+
+// Authority loads the cluster's certificate authority. Only whoever adds nodes needs its key.
+func (c *Cluster) Authority() (*pki.Authority, error) {
+	pair, err := c.readPair(authorityName)
+	if err != nil {
+		return nil, err
+	}
+	return pki.LoadAuthority(pair)
+}
+
+// Issue writes a node's credentials. A journal node also gets an API certificate for these hosts.
+func (c *Cluster) Issue(identity pki.Identity, apiHosts ...string) error {
+	authority, err := c.Authority()
+	if err != nil {
+		return err
+	}
+	pair, err := authority.IssueNode(identity)
+	if err == nil {
+		err = c.writePair(identity.Node.String(), pair)
+	}
+	if err != nil || identity.Node.Role() != model.Journal {
+		return err
+	}
+	if pair, err = authority.IssueAPI(apiHosts...); err != nil {
+		return err
+	}
+	return c.writePair(identity.Node.String()+apiSuffix, pair)
+}
+
+// NodeCredentials loads what a node proves its identity with.
+func (c *Cluster) NodeCredentials(id model.NodeID) (*pki.Credentials, error) {
+	authority, err := os.ReadFile(c.credential(authorityName + ".crt"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the cluster's certificate: %w", err)
+	}
+	pair, err := c.readPair(id.String())
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.LoadCredentials(authority, pair)
+	if err == nil && credentials.Node != id {
+		return nil, fmt.Errorf("the certificate of %s names %s", id, credentials.Node)
+	}
+	return credentials, err
+}
+
+// APICertificate loads the one that a journal node shows to clients.
+func (c *Cluster) APICertificate(id model.NodeID) (pki.Pair, error) {
+	return c.readPair(id.String() + apiSuffix)
+}
+
+// SigningKey loads the key with which journal nodes sign hashes.
+func (c *Cluster) SigningKey() (ed25519.PrivateKey, error) {
+	text, err := os.ReadFile(c.credential(signingKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the cluster's signing key: %w", err)
+	}
+	return pki.ParseSigningKey(text)
+}

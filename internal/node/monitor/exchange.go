@@ -1,0 +1,129 @@
+package monitor
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// forgetAfter this long down, a worker or agent is no longer listed.
+	forgetAfter = time.Hour
+	// maxStatusBytes bounds what a worker or an agent can make a journal node keep.
+	maxStatusBytes = 8 << 10
+)
+
+// exchange is the actor at PortMonitor. Workers do not listen, so they cannot be
+// asked: each sends its status to the control replicas, which keep the latest.
+type exchange struct {
+	*Monitor
+	env   actor.Env
+	heard map[model.NodeID]heard
+}
+
+type heard struct {
+	status *reprisev1.NodeStatus
+	at     time.Duration
+}
+
+// report is the node's own status, to be sent out.
+type report struct{ status *reprisev1.NodeStatus }
+
+// ping asks the actor to answer with the same.
+type ping struct{}
+
+func (e *exchange) Receive(from actor.Addr, msg any) {
+	fromJournal := from.Node.Role() == model.Journal
+	switch m := msg.(type) {
+	case ping:
+		e.env.Send(from, m)
+	case report:
+		e.send(m.status)
+		maps.DeleteFunc(e.heard, func(_ model.NodeID, h heard) bool { return e.env.Uptime()-h.at > forgetAfter })
+	case *reprisev1.NodeStatus:
+		e.note(from, m)
+	case *meshpb.StatusNoted:
+		if fromJournal && from.Node != e.Mesh.ID() {
+			e.noted(m)
+		}
+	case *meshpb.GetNodeStatuses:
+		if fromJournal {
+			e.answer(from)
+		}
+	}
+}
+
+func (*exchange) Flush() {}
+
+func (e *exchange) send(status *reprisev1.NodeStatus) {
+	topology := e.Members.Topology()
+	targets := topology.Lanes[model.ControlLane].Replicas
+	// The control lane may have moved while this node was away.
+	if !e.notedWithin(silentAfter) {
+		e.learn(topology)
+		others := slices.Clone(e.Seeds)
+		for _, node := range topology.Nodes {
+			others = append(others, model.NodeID(node.Id))
+		}
+		targets = append(slices.Clone(targets), uint32(others[e.env.Rand().IntN(len(others))]))
+	}
+	for _, node := range targets {
+		e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.PortMonitor}, status)
+	}
+}
+
+func (e *exchange) learn(topology *journalpb.Topology) {
+	for _, node := range topology.Nodes {
+		e.env.Learn(model.NodeID(node.Id), node.MeshAddress)
+	}
+}
+
+func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
+	reply := &meshpb.StatusNoted{Removed: e.Members.Removed(from.Node)}
+	if topology := e.Members.Topology(); !reply.Removed && status.TopologyVersion < topology.Version {
+		reply.Topology = topology
+	}
+	e.env.Send(from, reply)
+	if from.Node.Role() != model.Journal && proto.Size(status) <= maxStatusBytes {
+		e.heard[from.Node] = heard{status, e.env.Uptime()}
+	}
+}
+
+func (e *exchange) noted(m *meshpb.StatusNoted) {
+	if m.Removed {
+		e.env.Fail(ErrRemoved)
+		return
+	}
+	e.notedAt.Store(int64(time.Since(e.started)))
+	if m.Topology == nil || !e.Members.Adopt(m.Topology) {
+		return
+	}
+	e.learn(m.Topology)
+	e.env.Send(e.local(actor.PortMain), m.Topology)
+	if e.Keep != nil {
+		e.Keep(m.Topology)
+	}
+}
+
+func (e *exchange) answer(to actor.Addr) {
+	answer := new(meshpb.NodeStatuses)
+	for id, h := range e.heard {
+		status := proto.CloneOf(h.status)
+		status.Node, status.Up = id.String(), e.env.Uptime()-h.at < silentAfter
+		answer.Others = append(answer.Others, status)
+	}
+	// Probing waits for other actors, which an actor must not.
+	go func() {
+		answer.Own = e.Status(context.Background())
+		e.Mesh.Post(to, answer)
+	}()
+}

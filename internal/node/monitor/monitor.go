@@ -1,0 +1,139 @@
+// Package monitor tells operators how a node is: as a status that it sends to
+// the journal nodes, as Prometheus metrics, and as health checks. The answers to
+// its status also keep the node's topology current, and tell it when it is removed.
+package monitor
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+)
+
+const (
+	reportEvery = 2 * time.Second
+	// retryEvery takes its place while nothing answers.
+	retryEvery = 250 * time.Millisecond
+	// silentAfter two lost reports and a little, a node counts as down.
+	silentAfter = 2*reportEvery + time.Second
+	// probeWait is how long the node's own actors have to answer.
+	probeWait = 400 * time.Millisecond
+)
+
+// ErrRemoved stops a node that an operator has removed from the cluster.
+var ErrRemoved = errors.New("this node has been removed from the cluster; its data folder and credentials can be deleted")
+
+// Config connects a monitor to its node.
+type Config struct {
+	Mesh    *live.Node
+	Members *access.Members
+	// Seeds are journal nodes to try when none in the topology answers. The mesh knows their addresses.
+	Seeds   []model.NodeID
+	Release string
+	// Address is where the node serves Handler.
+	Address string
+	// Probe, if set, adds what the node's role knows, and clears Ready if it must.
+	Probe func(context.Context, *reprisev1.NodeStatus)
+	// Keep, if set, is given each newer topology.
+	Keep func(*journalpb.Topology)
+}
+
+// Monitor watches one node.
+type Monitor struct {
+	Config
+	started  time.Time
+	registry *prometheus.Registry
+	// notedAt is when a journal node last answered, as the time since started, or 0.
+	notedAt atomic.Int64
+}
+
+// Start spawns the actor at PortMonitor, and reports until the node stops.
+func Start(config Config) *Monitor {
+	m := &Monitor{Config: config, started: time.Now(), registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collector{m}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.Mesh.Spawn(actor.PortMonitor, func(env actor.Env) actor.Actor {
+		return &exchange{Monitor: m, env: env, heard: map[model.NodeID]heard{}}
+	})
+	go m.keepReporting()
+	return m
+}
+
+func (m *Monitor) keepReporting() {
+	for {
+		m.Mesh.Post(m.local(actor.PortMonitor), report{m.Status(context.Background())})
+		if !m.sleep(retryEvery) || m.answered() && !m.sleep(reportEvery-retryEvery) {
+			return
+		}
+	}
+}
+
+// answered reports whether the last report got through. A journal node may have no peers, and polls them anyway.
+func (m *Monitor) answered() bool {
+	return m.Mesh.ID().Role() == model.Journal || m.notedWithin(2*retryEvery)
+}
+
+// sleep reports false if the node stops first.
+func (m *Monitor) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-m.Mesh.Done():
+		return false
+	}
+}
+
+// Register adds metrics of the node's other parts.
+func (m *Monitor) Register(more ...prometheus.Collector) { m.registry.MustRegister(more...) }
+
+func (m *Monitor) local(port actor.Port) actor.Addr { return actor.Addr{Node: m.Mesh.ID(), Port: port} }
+
+func (m *Monitor) notedWithin(d time.Duration) bool {
+	at := time.Duration(m.notedAt.Load())
+	return at != 0 && time.Since(m.started)-at < d
+}
+
+// Status returns how the node is now.
+func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
+	status := &reprisev1.NodeStatus{
+		Node: m.Mesh.ID().String(), Release: m.Release, Semantics: model.Semantics, StartedAt: timestamppb.New(m.started),
+		Up: true, Ready: true, TopologyVersion: m.Members.Topology().Version, MetricsAddress: m.Address,
+	}
+	if m.Probe != nil {
+		m.Probe(ctx, status)
+	}
+	return status
+}
+
+// ownView is Status, and the one trouble that a node cannot report to others.
+func (m *Monitor) ownView(ctx context.Context) *reprisev1.NodeStatus {
+	status := m.Status(ctx)
+	if m.Mesh.ID().Role() != model.Journal && !m.notedWithin(silentAfter) {
+		NotReady(status, "no journal node answers; check the network, and that this node's certificate is the cluster's")
+	}
+	return status
+}
+
+// NotReady adds a problem that keeps a node from doing its work.
+func NotReady(status *reprisev1.NodeStatus, problem string) {
+	status.Ready, status.Problems = false, append(status.Problems, status.Node+": "+problem)
+}
+
+// Ask puts a question to an actor of this node, and reports false if no answer of that type comes promptly.
+func Ask[Answer any](ctx context.Context, mesh *live.Node, port actor.Port, question any) (Answer, bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
+	defer cancel()
+	msg, _ := mesh.Call(ctx, actor.Addr{Node: mesh.ID(), Port: port}, question) // An error leaves no answer.
+	answer, ok := msg.(Answer)
+	return answer, ok
+}

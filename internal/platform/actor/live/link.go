@@ -1,0 +1,191 @@
+package live
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+const (
+	// A link that has sent nothing for one to two heartbeats sends one. After silence,
+	// its peer closes it, so that a black hole ends in a new dial and not in TCP's long backoff.
+	heartbeat = 750 * time.Millisecond
+	silence   = 3 * time.Second
+	// writeTimeout ends a link whose peer sends but does not read.
+	writeTimeout = 10 * time.Second
+	// writeChunk is how much is encoded, and then encrypted, for one system call.
+	writeChunk = 256 << 10
+	readBuffer = 64 << 10
+)
+
+// link is one connection to a peer.
+type link struct {
+	peer     *peer
+	identity pki.Identity
+	socket   *socket
+	tls      *tls.Conn
+	dialled  bool
+	began    time.Time
+	wake     chan struct{}
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	// spoke says that a frame was sent since the last tick of the heartbeat.
+	spoke atomic.Bool
+
+	// claimed, under the peer's lock, says that some goroutine is writing. The rest belongs to it.
+	claimed bool
+	spare   []wire.Frame
+	buf     []byte
+}
+
+// establish shakes hands, and starts the link's goroutines. It takes over conn.
+func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, dialled bool) error {
+	l := &link{socket: &socket{Conn: conn}, dialled: dialled, wake: make(chan struct{}, 1)}
+	l.ctx, l.stop = context.WithCancelCause(n.ctx)
+	context.AfterFunc(l.ctx, func() { conn.Close() })
+	l.tls = side(l.socket, config)
+	if err := l.shakeHands(); err != nil {
+		l.stop(err)
+		return err
+	}
+	l.socket.in, l.socket.gathering = bufio.NewReaderSize(conn, readBuffer), true
+	l.peer, l.began = n.peer(l.identity.Node), time.Now()
+	if !l.peer.adopt(l) {
+		// The peer may have written here before it saw the better link, so read until it closes.
+		n.launch(func() { l.stop(l.read()) })
+		return nil
+	}
+	n.launch(func() { l.stop(l.write()) })
+	n.launch(func() {
+		l.stop(l.read())
+		l.peer.release(l)
+		if cause := context.Cause(l.ctx); !errors.Is(cause, errReplaced) && !errors.Is(cause, io.EOF) {
+			l.peer.trouble.log(n, "connection lost", "peer", l.peer.id.String(), "error", cause)
+		}
+	})
+	return nil
+}
+
+func (l *link) shakeHands() (err error) {
+	if err = l.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if err = l.tls.Handshake(); err != nil {
+		// Neither side's error for this has a type of its own.
+		if strings.Contains(err.Error(), "application protocol") {
+			return fmt.Errorf("the peer does not speak %s; upgrade the older of the two nodes: %w", pki.MeshProtocol, err)
+		}
+		return err
+	}
+	// Only a write that has to wait sets a deadline, so this one would end a healthy link.
+	if err = l.socket.SetWriteDeadline(time.Time{}); err != nil {
+		return err
+	}
+	state := l.tls.ConnectionState()
+	l.identity, err = pki.Peer(&state)
+	return err
+}
+
+func (l *link) read() error {
+	n, from := l.peer.node, l.identity.Node
+	if from == n.id {
+		return errors.New("another process has this node's certificate")
+	}
+	defer l.socket.later.run()
+	frames := wire.NewReader(l.tls, wire.MaxBody(n.id, from))
+	for {
+		f, err := frames.Next()
+		if err != nil {
+			return err
+		}
+		if f.Message == nil {
+			continue
+		}
+		n.framesReceived.Add(1)
+		n.bytesReceived.Add(uint64(wire.HeaderSize + f.Size))
+		if allow := n.config.Allow; allow != nil {
+			if err := allow(l.identity, f.To, f.Message); err != nil {
+				l.peer.forbidden.log(n, "message refused", "peer", from.String(), "error", err)
+				continue
+			}
+		}
+		n.dispatch(f.To, mail{actor.Addr{Node: from, Port: f.From}, f.Message}, f.Size+mailOverhead, &l.socket.later)
+	}
+}
+
+// write sends what senders have not sent themselves, and may wait for the socket.
+func (l *link) write() error {
+	ticker := time.NewTicker(heartbeat)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return nil
+		case <-ticker.C:
+			if !l.spoke.Swap(false) {
+				l.peer.enqueue(wire.Frame{}, nil, 0)
+			}
+		case <-l.wake:
+			for done := false; !done; done = l.peer.finish(l) {
+				if err := l.writeQueue(l.socket.flush); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+// writeQueue encodes the waiting frames, and has flush send them piece by piece. The caller has the claim.
+func (l *link) writeQueue(flush func() error) (err error) {
+	n := l.peer.node
+	batch, buf := l.peer.take(l, l.spare), l.buf[:0]
+	for i, f := range batch {
+		if f.Message == nil {
+			buf = wire.AppendHeartbeat(buf)
+		} else if buf, err = f.Append(buf); err != nil {
+			n.log.Error("message not sent", "to", l.peer.id.String(), "error", err)
+		} else {
+			l.spoke.Store(true)
+			n.framesSent.Add(1)
+			n.bytesSent.Add(uint64(wire.HeaderSize + f.Size))
+		}
+		if len(buf) >= writeChunk || i == len(batch)-1 {
+			if err := l.transmit(buf, flush); err != nil {
+				return err
+			}
+			buf = buf[:0]
+		}
+	}
+	clear(batch)
+	if l.spare, l.buf = batch[:0], buf; cap(batch) > keptMail || cap(buf) > 8*writeChunk {
+		l.spare, l.buf = nil, nil
+	}
+	if len(batch) == 0 {
+		return flush()
+	}
+	return nil
+}
+
+func (l *link) transmit(data []byte, flush func() error) error {
+	for chunk := range slices.Chunk(data, 2*writeChunk) {
+		if _, err := l.tls.Write(chunk); err != nil {
+			return err
+		}
+		if err := flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,288 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+var (
+	journal1, journal2 = model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 2)
+	worker1            = model.NodeOf(model.Worker, 1)
+	authority          = must(pki.NewAuthority())
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func mainOf(node model.NodeID) actor.Addr { return actor.Addr{Node: node, Port: actor.PortMain} }
+
+// start runs a node whose main actor answers with the name of the sender.
+func start(t testing.TB, ca *pki.Authority, id model.NodeID, options ...func(*Config)) *Node {
+	config := Config{TLS: must(ca.Credentials(pki.Identity{Node: id})), Log: slog.New(slog.DiscardHandler)}
+	if id.Role() == model.Journal {
+		config.Listen = "127.0.0.1:0"
+	}
+	for _, option := range options {
+		option(&config)
+	}
+	n := must(Start(config))
+	t.Cleanup(func() { n.Close() })
+	n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+		return simnet.Func(func(from actor.Addr, _ any) { env.Send(from, wrapperspb.String(from.Node.String())) })
+	})
+	return n
+}
+
+func address(n *Node) string { return n.config.Listener.Addr().String() }
+
+func connected(t testing.TB) (journal, worker *Node) {
+	journal, worker = start(t, authority, journal1), start(t, authority, worker1)
+	worker.Learn(journal1, address(journal))
+	mustReach(t, worker, journal1)
+	return journal, worker
+}
+
+func reaches(n *Node, to model.NodeID, tries int) bool {
+	for range tries {
+		ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
+		reply, err := n.Call(ctx, mainOf(to), wrapperspb.Bool(true))
+		cancel()
+		if err == nil {
+			return reply.(*wrapperspb.StringValue).Value == n.ID().String()
+		}
+	}
+	return false
+}
+
+func mustReach(t testing.TB, n *Node, to model.NodeID) {
+	t.Helper()
+	if !reaches(n, to, 100) {
+		t.Fatalf("%s cannot reach %s under its own name", n.ID(), to)
+	}
+}
+
+func sink(n *Node, port actor.Port, f func(msg any)) actor.Addr {
+	n.Spawn(port, func(actor.Env) actor.Actor { return simnet.Func(func(_ actor.Addr, msg any) { f(msg) }) })
+	return actor.Addr{Node: n.ID(), Port: port}
+}
+
+func TestMessagesArriveWholeAndInOrder(t *testing.T) {
+	journal, worker := connected(t)
+	mustReach(t, journal, worker1)
+	sizes := make(chan int, 5000)
+	to := sink(journal, actor.PortLog, func(msg any) { sizes <- len(msg.(*wrapperspb.BytesValue).Value) })
+	for size := range cap(sizes) {
+		worker.Post(to, wrapperspb.Bytes(make([]byte, size)))
+	}
+	for want := range cap(sizes) {
+		if got := <-sizes; got != want {
+			t.Fatalf("message %d came in place of %d", got, want)
+		}
+	}
+}
+
+func TestOnlyJournalNodesExchangeSnapshots(t *testing.T) {
+	journal, worker := connected(t)
+	other := start(t, authority, journal2)
+	other.Learn(journal1, address(journal))
+	const attempts = 4
+	sizes := make(chan int, attempts+1)
+	to := sink(journal, actor.PortLog, func(msg any) { sizes <- len(msg.(*wrapperspb.BytesValue).Value) })
+	snapshot := wrapperspb.Bytes(make([]byte, wire.MaxBody(journal1, worker1)+1))
+	if worker.Post(to, snapshot); worker.Stats().Dropped != 1 {
+		t.Errorf("the worker dropped %d messages", worker.Stats().Dropped)
+	}
+	if wire.MaxBody(journal1, journal2) <= 256<<20 {
+		t.Error("a snapshot of 256 MiB does not fit in a frame")
+	}
+	// A link is silent while it encodes, so on a busy machine it may be closed. Raft then sends again too.
+	for range attempts {
+		other.Post(to, snapshot)
+		select {
+		case size := <-sizes:
+			if size != len(snapshot.Value) {
+				t.Fatalf("%d of %d bytes arrived", size, len(snapshot.Value))
+			}
+			return
+		case <-time.After(writeTimeout + silence):
+		}
+	}
+	t.Fatal("the snapshot never arrived")
+}
+
+func TestStrangersAndImpostorsAreRefused(t *testing.T) {
+	t.Parallel()
+	journal, worker := connected(t)
+	stranger := start(t, must(pki.NewAuthority()), model.NodeOf(model.Worker, 2))
+	stranger.Learn(journal1, address(journal))
+	worker.Learn(journal2, address(journal))
+	before := journal.Stats().FramesReceived
+	if reaches(stranger, journal1, 3) || reaches(worker, journal2, 3) || journal.Stats().FramesReceived != before {
+		t.Fatal("a message got through")
+	}
+}
+
+func TestAllowDropsMessages(t *testing.T) {
+	t.Parallel()
+	journal := start(t, authority, journal1, func(c *Config) {
+		c.Allow = func(from pki.Identity, _ actor.Port, _ proto.Message) error {
+			if from.Node == worker1 {
+				return errors.New("no")
+			}
+			return nil
+		}
+	})
+	refused, allowed := start(t, authority, worker1), start(t, authority, journal2)
+	refused.Learn(journal1, address(journal))
+	allowed.Learn(journal1, address(journal))
+	mustReach(t, allowed, journal1)
+	if reaches(refused, journal1, 3) {
+		t.Fatal("a refused message was answered")
+	}
+}
+
+func TestNodesThatDialAtOnceShareOneConnection(t *testing.T) {
+	for range 20 {
+		a, b := start(t, authority, journal1), start(t, authority, journal2)
+		a.Learn(journal2, address(b))
+		b.Learn(journal1, address(a))
+		a.Post(mainOf(journal2), wrapperspb.Bool(true))
+		mustReach(t, b, journal1)
+		mustReach(t, a, journal2)
+	}
+}
+
+func TestReconnectsAfterRestart(t *testing.T) {
+	journal, worker := connected(t)
+	journal.Close()
+	start(t, authority, journal1, func(c *Config) { c.Listen = address(journal) })
+	mustReach(t, worker, journal1)
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func TestReconnectsPastABlackHole(t *testing.T) {
+	t.Parallel()
+	journal, worker := start(t, authority, journal1), start(t, authority, worker1)
+	proxy := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer proxy.Close()
+	// Connections numbered up to swallowed stay open, but carry nothing.
+	var accepted, swallowed atomic.Int32
+	forward := func(number int32, to, from net.Conn) {
+		_, _ = io.Copy(writerFunc(func(p []byte) (int, error) {
+			if number <= swallowed.Load() {
+				return len(p), nil
+			}
+			return to.Write(p)
+		}), from)
+	}
+	go func() {
+		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
+			number, out := accepted.Add(1), must(net.Dial("tcp", address(journal)))
+			defer in.Close()
+			defer out.Close()
+			go forward(number, in, out)
+			go forward(number, out, in)
+		}
+	}()
+	worker.Learn(journal1, proxy.Addr().String())
+	mustReach(t, worker, journal1)
+	swallowed.Store(accepted.Load())
+	mustReach(t, worker, journal1)
+}
+
+func TestStalledActorIsBoundedAndBlocksNoOther(t *testing.T) {
+	journal, worker := connected(t)
+	release := make(chan struct{})
+	defer close(release)
+	to := sink(journal, actor.PortTelemetry, func(any) { <-release })
+	block := wrapperspb.Bytes(make([]byte, 1<<20))
+	for range 4 * mailboxBytes >> 20 {
+		worker.Post(to, block)
+		mustReach(t, worker, journal1)
+	}
+	if dropped := journal.Stats().Dropped; dropped < 2*mailboxBytes>>20 {
+		t.Fatalf("only %d MiB were dropped", dropped)
+	}
+}
+
+func TestTimersSpawnAndFail(t *testing.T) {
+	n, failure := start(t, authority, worker1), errors.New("disk on fire")
+	var order []any
+	n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+		env.After(time.Millisecond, "first")
+		env.After(20*time.Millisecond, "second")
+		env.After(20*time.Millisecond, "after the replacement")
+		return simnet.Func(func(_ actor.Addr, msg any) {
+			if order = append(order, msg); msg != "second" {
+				return
+			}
+			env.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+				return simnet.Func(func(_ actor.Addr, msg any) {
+					order = append(order, msg)
+					env.Fail(failure)
+				})
+			})
+			env.Send(env.Self(), "third")
+		})
+	})
+	<-n.Done()
+	n.Close()
+	if fmt.Sprint(order) != "[first second third]" || !errors.Is(n.Err(), failure) {
+		t.Fatalf("order %v, error %v", order, n.Err())
+	}
+}
+
+func BenchmarkStream(b *testing.B) {
+	for _, size := range []int{64, 4 << 10, 256 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			journal, worker := connected(b)
+			window, seen, drained := min(4096, 4<<20/size), 0, make(chan struct{}, 4)
+			to := sink(journal, actor.PortLog, func(any) {
+				if seen++; seen%window == 0 {
+					drained <- struct{}{}
+				}
+			})
+			msg := wrapperspb.Bytes(make([]byte, size))
+			b.SetBytes(int64(size))
+			for sent := 1; b.Loop(); sent++ {
+				if worker.Post(to, msg); sent%window == 0 && sent > window {
+					<-drained
+				}
+			}
+		})
+	}
+}
+
+func BenchmarkCall(b *testing.B) {
+	journal, worker := connected(b)
+	for name, from := range map[string]*Node{"local": journal, "remote": worker} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				must(from.Call(b.Context(), mainOf(journal1), wrapperspb.Bool(true)))
+			}
+		})
+	}
+}

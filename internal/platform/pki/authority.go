@@ -1,0 +1,115 @@
+// Package pki makes and checks a cluster's credentials: its certificate authority,
+// the certificates of nodes and of the API, the key that signs evidence, and bearer
+// tokens. Certificates and keys are passed as PEM; the package touches no files.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	lifetimeYears = 10
+	// backdate lets a host whose clock is behind accept a new certificate.
+	backdate = 24 * time.Hour
+)
+
+// Pair is a certificate and its private key, in PEM.
+type Pair struct{ Cert, Key []byte }
+
+// Authority issues a cluster's certificates. Nodes need only its Cert, never its Key.
+type Authority struct {
+	Pair
+	parsed tls.Certificate
+}
+
+// NewAuthority makes the authority of a new cluster.
+func NewAuthority() (*Authority, error) {
+	pair, err := issue(nil, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Reprise cluster " + rand.Text()[:8]},
+		IsCA:    true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return LoadAuthority(pair)
+}
+
+// LoadAuthority reads the Pair of an authority.
+func LoadAuthority(pair Pair) (*Authority, error) {
+	parsed, err := pair.TLS()
+	if err != nil {
+		return nil, err
+	}
+	if !parsed.Leaf.IsCA {
+		return nil, fmt.Errorf("the certificate of %q cannot issue others; use the cluster's CA certificate", parsed.Leaf.Subject.CommonName)
+	}
+	return &Authority{Pair: pair, parsed: parsed}, nil
+}
+
+// IssueNode makes a node's certificate. Only a journal node's can accept connections.
+func (a *Authority) IssueNode(id Identity) (Pair, error) {
+	if err := id.validate(); err != nil {
+		return Pair{}, err
+	}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: id.Node.String()}, URIs: []*url.URL{id.uri()},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if id.Node.Role() == model.Journal {
+		template.DNSNames = []string{meshName(id.Node)}
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	return issue(&a.parsed, template)
+}
+
+// IssueAPI makes a certificate for the API port, valid for these host names and IP
+// addresses and for loopback. It cannot be used to join the mesh.
+func (a *Authority) IssueAPI(hosts ...string) (Pair, error) {
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: "Reprise API"},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return issue(&a.parsed, template)
+}
+
+// issue signs a certificate for a new key, or without a parent, signs it with that key.
+// Keys are P-256, since browsers and some gRPC builds refuse Ed25519 certificates.
+func issue(parent *tls.Certificate, template *x509.Certificate) (Pair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return Pair{}, err
+	}
+	if parent == nil {
+		parent = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.BasicConstraintsValid = true
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().AddDate(lifetimeYears, 0, 0)
+	cert, certErr := x509.CreateCertificate(rand.Reader, template, parent.Leaf, key.Public(), parent.PrivateKey)
+	keyPEM, keyErr := encodeKey(key)
+	return Pair{Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), Key: keyPEM}, errors.Join(certErr, keyErr)
+}
+
+func encodeKey(key any) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
+}

@@ -1,0 +1,196 @@
+package debugger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// The grid takes its inputs at a seal and decides at once, so the cause of a
+// decision is found among the control lane's inputs, without running the grid.
+
+// deferredEpochs is how far back that search goes. The grid defers answers to a cell that floods it.
+const deferredEpochs = 1024
+
+// gridInput is a control input, or one request of a crossing.
+type gridInput struct {
+	epoch   model.Epoch
+	input   model.Input
+	control *journalpb.Control
+	request *journalpb.Request
+	item    int
+}
+
+func (g *gridInput) sender() model.CellID {
+	if g.request == nil {
+		return model.Grid
+	}
+	return model.CellID(g.input.Source)
+}
+
+// findGridInput returns the first wanted input of the latest epoch, up to the given one, that has any.
+func (w *walk) findGridInput(through model.Epoch, wanted func(*gridInput) bool) (found *gridInput, err error) {
+	consider := func(g gridInput) {
+		if (found == nil || found.epoch < g.epoch) && wanted(&g) {
+			found = &g
+		}
+	}
+	for _, from := range []model.Epoch{through, through - min(through-1, deferredEpochs)} {
+		epoch := from
+		err := w.src.Lane(w.ctx, model.ControlLane, from, through, true, func(inputs []byte) error {
+			for in := range model.Inputs(inputs) {
+				control, requests := new(journalpb.Control), new(journalpb.Requests)
+				switch {
+				case in.Kind == model.KindSeal:
+					epoch++
+				case in.Kind == model.KindControl && proto.Unmarshal(in.Body, control) == nil:
+					consider(gridInput{epoch: epoch, input: *in, control: control})
+				case in.Kind == model.KindCrossing && proto.Unmarshal(in.Body, requests) == nil:
+					for i, request := range requests.Requests {
+						consider(gridInput{epoch: epoch, input: *in, request: request, item: i})
+					}
+				}
+			}
+			return nil
+		})
+		if found != nil || err != nil {
+			return found, err
+		}
+	}
+	return nil, fmt.Errorf("the control lane has no input behind a decision of epoch %d", through)
+}
+
+// decision follows one of the grid's decisions for the cell of a spot.
+func (w *walk) decision(in spot, body []byte, index int) (move, error) {
+	var all journalpb.Decisions
+	if err := proto.Unmarshal(body, &all); err != nil || index >= len(all.Decisions) {
+		return nil, fmt.Errorf("the decisions for %v in epoch %d are damaged", in.cell, in.Epoch)
+	}
+	job := in.cell.Job()
+	var wanted func(*gridInput) bool
+	switch d := all.Decisions[index].Kind.(type) {
+	case *journalpb.Decision_Start:
+		return w.submission(in.job), nil
+	case *journalpb.Decision_Fault:
+		return w.fault(d.Fault.Fault, in)
+	case *journalpb.Decision_Waiting:
+		return w.fault(d.Waiting.Fault, in)
+	case *journalpb.Decision_Granted:
+		return w.answer(in, d.Granted.Id, d.Granted.Device)
+	case *journalpb.Decision_Moved:
+		return w.end(rootInput, in.Epoch, "moved", "the device would otherwise have been idle before reservation %d", d.Moved.Id)
+	case *journalpb.Decision_Refused:
+		return w.refusal(in, d.Refused)
+	case *journalpb.Decision_Stop:
+		wanted = func(g *gridInput) bool {
+			return g.control.GetCancel() == uint64(job) || g.request.GetEnded() != nil && g.sender() == cellOf(in.job, 0)
+		}
+	case *journalpb.Decision_LinkDown:
+		return w.linkDown(model.JobID(d.LinkDown), in.Epoch)
+	default: // the job is to finish, or has drained
+		wanted = func(g *gridInput) bool {
+			return g.control.GetFinish() == uint64(job) || g.request.GetIdle() != nil && g.sender().Job() == job
+		}
+	}
+	return w.gridInput(in.Epoch, wanted)
+}
+
+// gridInput goes to the input that led to a decision.
+func (w *walk) gridInput(epoch model.Epoch, wanted func(*gridInput) bool) (move, error) {
+	g, err := w.findGridInput(epoch, wanted)
+	switch {
+	case err != nil:
+		return nil, err
+	case g.request != nil:
+		return w.crossing(&g.input, g.epoch, g.item)
+	case g.control.GetCancel() != 0:
+		return w.end(rootInput, g.epoch, "cancel", "a client cancelled job %d", g.control.GetCancel())
+	case g.control.GetFinish() != 0:
+		return w.end(rootInput, g.epoch, "finish", "a client told job %d to finish", g.control.GetFinish())
+	}
+	return w.end(rootInput, g.epoch, "devices_up", "%v brought back the device that the request had waited for", model.SourceNode(g.input.Source))
+}
+
+// answer follows the answer to a booking: to the request, or to the return of the device that it waited for.
+func (w *walk) answer(in spot, id uint64, device string) (move, error) {
+	return w.gridInput(in.Epoch, func(g *gridInput) bool {
+		if book := cmp.Or(g.request.GetBook(), g.request.GetClaim()); book != nil {
+			return g.sender() == in.cell && book.Id == id
+		}
+		offered := func(d *reprisev1.Device) bool { return d.Name == device }
+		return slices.Contains(g.control.GetDevicesUp().GetDevices(), device) || slices.ContainsFunc(g.control.GetAgentStart().GetDevices(), offered)
+	})
+}
+
+func (w *walk) refusal(in spot, refused *journalpb.Refused) (move, error) {
+	if refused.Reason == reprisev1.Reason_REASON_WINDOW_MISSED {
+		waited := func(r *reprisev1.Record) bool {
+			return r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_WAITING && reservationOf(r) == refused.Id
+		}
+		if next, err := w.lastRecord(in, waited); next != nil || err != nil {
+			return next, err
+		}
+	}
+	return w.answer(in, refused.Id, "")
+}
+
+func (w *walk) linkDown(service model.JobID, epoch model.Epoch) (move, error) {
+	w.addText(epoch, "link_down", "the service, job %d, had ended", service)
+	job, err := w.visibleJob(w.ctx, service)
+	if err != nil {
+		return nil, err
+	} else if job == nil {
+		return w.end(rootPrivate, epoch, "private", "job %d is not shared with you", service)
+	}
+	found, err := w.findEnd(w.ctx, job, nil)
+	if found == nil {
+		return nil, cmp.Or(err, fmt.Errorf("job %d has no record of its end", service))
+	}
+	return w.record(*found, wholeRecord), nil
+}
+
+// fault ends at a device's fault, and follows a program's into the job in which it arose.
+func (w *walk) fault(id uint64, in spot) (move, error) {
+	// The whole scope is read, since its first job is the origin. Only what the viewer may see is told.
+	query := &journalpb.Query{Kind: &journalpb.Query_Faults{Faults: &reprisev1.ListFaultsRequest{Fault: id}}}
+	answer, err := w.src.Catalog(w.ctx, query, in.Epoch)
+	if len(answer.GetFaults()) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("the history has no fault %d", id))
+	}
+	f := answer.Faults[0]
+	event := &reprisev1.Event{Epoch: f.Epoch, Kind: "fault", Fault: id, Text: fmt.Sprintf("fault %d (%s)", id, format.Name(f.Reason))}
+	w.add(event)
+	if len(f.Devices) > 0 || len(f.Affected) == 0 {
+		event.Text = with(event.Text+" struck "+abbreviate(strings.Join(f.Devices, ", ")), ": %s", f.Detail)
+		w.found.Root = rootInput
+		return nil, nil
+	}
+	origin, err := w.visibleJob(w.ctx, model.JobID(f.Affected[0].Job))
+	if err != nil {
+		return nil, err
+	} else if origin == nil {
+		return w.end(rootPrivate, model.Epoch(f.Epoch), "private", "it arose in a job of the same group that is not shared with you")
+	}
+	event.Text += fmt.Sprintf(" arose in job %d", origin.Id)
+	g, err := w.findGridInput(model.Epoch(f.Epoch), func(g *gridInput) bool {
+		return g.request.GetEscalate() != nil && uint64(g.sender().Job()) == origin.Id && sameError(g.request.GetEscalate().Error, f.Detail)
+	})
+	if err != nil {
+		return nil, err
+	}
+	failed := func(r *reprisev1.Record) bool {
+		return isTermination(r) && r.GetEscalation().Error == g.request.GetEscalate().Error
+	}
+	if next, err := w.lastRecord(spot{job: origin, cell: g.sender()}.at(g.input.Epoch, 0), failed); next != nil || err != nil {
+		return next, err
+	}
+	return w.crossing(&g.input, g.epoch, g.item)
+}

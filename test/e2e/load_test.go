@@ -1,0 +1,163 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node/local"
+)
+
+// tally has part 0 pass each client message's tag to part 1, which emits it.
+const tally = `
+def main(args):
+    while True:
+        m = recv()
+        if m.kind == "finish":
+            return
+        if m.kind == "client":
+            send(pid(1, 0), m.tag)
+            reply(m.origin, None, tag=m.tag)
+        else:
+            emit_each("tag", ints([m.value]))
+`
+
+// shot needs an agent to hear of a reservation, take a command from a worker, and save its result.
+const shot = `
+def main(args):
+    def measure():
+        r = book("quantum", 1.0)
+        o = run(r, 'OPENQASM 2.0; include "qelib1.inc"; qreg q[1]; creg c[1]; x q[0]; measure q -> c;', shots=8)
+        release(r)
+        send(pid(0, 0), o.ok)
+    spawn(measure, domain="quantum")
+    return recv().value
+`
+
+// load keeps one client busy for as long as an operator works on the cluster.
+// It is never given the cluster's configuration again.
+type load struct {
+	user
+	api     *client.Client
+	tally   uint64
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	acknowledged atomic.Int64
+	longestWait  time.Duration
+	// lanes holds those on which a short job has run.
+	lanes sync.Map
+	jobs  atomic.Int64
+}
+
+func (u user) cluster() *local.Cluster {
+	u.Helper()
+	cluster, err := local.Open(filepath.Join(u.dir, ".reprise"))
+	if err != nil {
+		u.Fatal(err)
+	}
+	return cluster
+}
+
+func (u user) startLoad() *load {
+	api, err := u.cluster().Client()
+	if err != nil {
+		u.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	l := &load{user: u, api: api.RetryingFor(commandLimit), stop: stop}
+	u.Cleanup(func() {
+		stop()
+		l.running.Wait()
+		api.Close()
+	})
+	job, err := l.api.Submit(u.Context(), &reprisev1.SubmitRequest{Filename: "tally.star", Source: tally, Spec: &reprisev1.JobSpec{Parts: 2}})
+	if err != nil {
+		u.Fatal(err)
+	}
+	l.tally = job.Id
+	l.running.Go(func() { l.sendMessages(ctx) })
+	l.running.Go(func() {
+		for ctx.Err() == nil && l.runJob("def main(args):\n    sleep(0.02)\n    return True\n") {
+		}
+	})
+	return l
+}
+
+func (l *load) sendMessages(ctx context.Context) {
+	session, err := l.api.OpenSession(l.Context(), func(*reprisev1.Reply) {})
+	if err != nil {
+		l.Error(err)
+		return
+	}
+	defer session.Close()
+	for tag := int64(1); ctx.Err() == nil; tag++ {
+		began := time.Now()
+		if err := session.Send(l.Context(), client.Message{Job: l.tally, Tag: tag, WantReply: true}); err != nil {
+			l.Errorf("message %d: %v", tag, err)
+			return
+		}
+		l.acknowledged.Store(tag)
+		l.longestWait = max(l.longestWait, time.Since(began))
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+// runJob runs a program that must return True.
+func (l *load) runJob(source string) bool {
+	ctx, cancel := context.WithTimeout(l.Context(), commandLimit)
+	defer cancel()
+	job, err := l.api.Submit(ctx, &reprisev1.SubmitRequest{Filename: "job.star", Source: source})
+	if err == nil {
+		job, err = l.api.Wait(ctx, job.Id)
+	}
+	if err != nil || job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED || job.Result.GetJson() != "true" {
+		l.Errorf("got job %v, error %v", job, err)
+		return false
+	}
+	l.lanes.Store(model.CellOf(model.JobID(job.Id), 0, int(job.Lanes)).Lane(), true)
+	l.jobs.Add(1)
+	return true
+}
+
+// verify ends the load. Every acknowledged message must have reached the tally's
+// second part, once and in order, and the whole history must replay.
+func (l *load) verify() { l.verifyAs(l.user) }
+
+func (l *load) verifyAs(operator user) {
+	l.Helper()
+	before := l.acknowledged.Load()
+	l.eventually("more messages are saved", func() bool { return l.acknowledged.Load() > before || l.Failed() })
+	l.stop()
+	l.running.Wait()
+	l.runJob(shot)
+	job := fmt.Sprint(l.tally)
+	l.ok("finish", job)
+	if _, err := l.api.Wait(l.Context(), l.tally); err != nil {
+		l.Fatal(err)
+	}
+	var seen int64
+	request := &reprisev1.LogsRequest{Job: l.tally, Follow: true, Kinds: []string{"telemetry"}}
+	err := l.api.Logs(l.Context(), request, func(response *reprisev1.LogsResponse) error {
+		for _, block := range response.Blocks {
+			for _, record := range block.Records {
+				if seen++; !slices.Equal(record.GetTelemetry().GetInts(), []int64{seen}) {
+					return fmt.Errorf("record %d is %v", seen, record)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil || seen != l.acknowledged.Load() {
+		l.Fatalf("%d messages were acknowledged, and %d delivered; error %v", l.acknowledged.Load(), seen, err)
+	}
+	operator.ok("replay", job)
+	l.Logf("%d messages, the longest wait %v; %d jobs; %s", seen, l.longestWait, l.jobs.Load(), operator.ok("replay"))
+}

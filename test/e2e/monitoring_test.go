@@ -1,0 +1,108 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/local"
+)
+
+// get returns the status 0 if the server cannot be reached.
+func get(address string) (status int, body string) {
+	response, err := http.Get("http://" + address)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
+}
+
+func (u user) metricsAddresses() map[string]string {
+	status, addresses := u.json("cluster"), map[string]string{}
+	for i, node := range status.pluck("nodes", "node") {
+		addresses[node] = status.pluck("nodes", "metrics_address")[i]
+	}
+	return addresses
+}
+
+func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
+	prometheus, err := exec.LookPath("prometheus")
+	if err != nil {
+		t.Skip("Prometheus is not installed: put prometheus on the PATH")
+	}
+	t.Parallel()
+	u := newOperator(t)
+	l := u.startLoad()
+	deploy := filepath.Join(examples, "../deploy")
+	u.write("nodes.json", u.ok("cluster", "targets"))
+	u.write("agents.json", `[{"targets": ["`+u.metricsAddresses()["agent-1"]+`"]}]`)
+	u.write("alerts.yml", u.read(filepath.Join(deploy, "alerts.yml")))
+	u.write("prometheus.yml", strings.NewReplacer("10s", "1s", "/var/lib/prometheus/reprise.json", "nodes.json, agents.json").
+		Replace(u.read(filepath.Join(deploy, "prometheus.yml"))))
+	free, err := local.FreeAddresses(1)
+	u.must(err)
+	server := exec.CommandContext(t.Context(), prometheus, "--web.listen-address", free[0], "--log.level", "error")
+	server.Dir, server.Stderr = u.dir, t.Output()
+	u.must(server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	holds := func(queries ...string) {
+		for _, query := range queries {
+			u.eventually(query, func() bool {
+				status, body := get(free[0] + "/api/v1/query?query=" + url.QueryEscape(query))
+				return status == http.StatusOK && u.lastLine(body).number("data.result.#") > 0
+			})
+		}
+	}
+
+	holds(`sum(up) == 7 and sum(reprise_ready) == 7 and count(count by (role) (reprise_node_info)) == 3`,
+		`sum(reprise_replica_leader) == 3 and sum(reprise_lane_replica_healthy) == 9`,
+		`sum(reprise_worker_copies) == sum(reprise_shard_copies) > 0`,
+		`delta(reprise_verified_epoch[5s]) > 0`, `rate(reprise_lane_inputs_total[5s]) > 0`,
+		`reprise_api_calls_total{method="Send", code="ok"} > 0`, `count(process_cpu_seconds_total) == 7`)
+	if _, body := get(free[0] + "/api/v1/rules"); strings.Contains(body, `"health":"err"`) {
+		t.Errorf("a rule fails: %s", body)
+	}
+	l.verify()
+
+	u.must(u.cluster().Kill(config.ID("journal-2")))
+	holds(`ALERTS{alertname="RepriseNodeDown", instance="journal-2"}`, `ALERTS{alertname="RepriseReplicaUnhealthy", replica="journal-2"}`)
+	u.must(u.cluster().Kill(config.ID("journal-3")))
+	holds(`ALERTS{alertname="RepriseLaneWithoutLeader", lane="0"}`, `ALERTS{alertname="RepriseNodeUnhealthy", instance="journal-1"}`)
+}
+
+func TestAReplicaThatWaitsForItsPeersSaysWhy(t *testing.T) {
+	t.Parallel()
+	u := newOperator(t)
+	for node, address := range u.metricsAddresses() {
+		if status, body := get(address + "/readyz"); status != http.StatusOK {
+			t.Errorf("%s is not ready: %s", node, body)
+		}
+	}
+	u.contains(u.read(".reprise/logs/journal-1.log"), `"node":"journal-1"`, `"leader":"journal-`)
+
+	// With one of three replicas down, another cannot come back from a restart.
+	cluster := u.cluster()
+	cluster.Binary = reprise
+	u.must(cluster.Kill(config.ID("journal-3")))
+	u.must(cluster.Kill(config.ID("journal-2")))
+	u.must(cluster.StartNode(config.ID("journal-2")))
+	const why = "journal-2: lane 0: waiting to hear from journal-3"
+	u.eventually("the status says why", func() bool { return strings.Contains(u.ok("cluster"), why) })
+	u.contains(u.ok("cluster"), "lane 1 has no leader", "journal-3 is down")
+	address := u.metricsAddresses()["journal-2"]
+	alive, _ := get(address + "/healthz")
+	if ready, body := get(address + "/readyz"); alive != http.StatusOK || ready != http.StatusServiceUnavailable || !strings.Contains(body, why) {
+		t.Errorf("/healthz gives %d, and /readyz %d: %s", alive, ready, body)
+	}
+	u.fails("stopped waiting", "cluster", "wait", "--timeout", "2s")
+
+	u.ok("up", "--detach", "--lanes", "2")
+	u.change("wait")
+}

@@ -13,7 +13,7 @@ import (
 
 // The fixture has every kind of cause, on both sides of checkpoints.
 func TestDebuggerExplainsEveryRecord(t *testing.T) {
-	f := open(t, current)
+	f := open(t, released)
 	reader, roots, stopped := records.New(f.source), map[string]int{}, map[string]bool{}
 	lookup := func(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 		answer, err := f.source.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}, f.Through)

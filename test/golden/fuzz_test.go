@@ -37,7 +37,7 @@ func wantGridToSurvive(t *testing.T, g *grid.Grid, seal model.Seal) {
 }
 
 func FuzzGridCheckpoint(f *testing.F) {
-	golden := open(f, current)
+	golden := open(f, released)
 	for _, c := range golden.Checkpoints {
 		f.Add(golden.state(f, model.ControlLane, 0, c.Epoch))
 	}
@@ -49,7 +49,7 @@ func FuzzGridCheckpoint(f *testing.F) {
 }
 
 func FuzzGridInputs(f *testing.F) {
-	golden := open(f, current)
+	golden := open(f, released)
 	start := golden.Checkpoints[0].Epoch
 	state := golden.state(f, model.ControlLane, 0, start)
 	var seal model.Seal
@@ -71,7 +71,7 @@ func FuzzGridInputs(f *testing.F) {
 }
 
 func FuzzShardCheckpoint(f *testing.F) {
-	golden := open(f, current)
+	golden := open(f, released)
 	for _, lane := range golden.log.Lanes()[1:] {
 		for number := range lane.Shards() {
 			f.Add(golden.state(f, lane, number, golden.Checkpoints[0].Epoch))
@@ -92,7 +92,7 @@ func FuzzShardCheckpoint(f *testing.F) {
 }
 
 func FuzzLedger(f *testing.F) {
-	golden := open(f, current)
+	golden := open(f, released)
 	for _, lane := range golden.log.Lanes() {
 		books, samples := ledger.New(lane), map[model.Kind]int{}
 		for index := golden.log.First(lane); index <= golden.log.Last(lane); index++ {

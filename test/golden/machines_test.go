@@ -85,7 +85,7 @@ func (m manner) run(t *testing.T, inputs []model.Input) *outputs {
 }
 
 func TestCellsIgnoreSlicingAndObservers(t *testing.T) {
-	f := open(t, current)
+	f := open(t, released)
 	for _, m := range []manner{{1 << 40, 1, false}, {1 << 40, 1, true}, {1 << 40, 1 << 30, false}, {97, 1, true}, {30_000, 9, false}, {30_000, 9, true}} {
 		t.Run(fmt.Sprintf("%+v", m), func(t *testing.T) {
 			for _, lane := range f.log.Lanes()[1:] {
@@ -100,7 +100,7 @@ func TestCellsIgnoreSlicingAndObservers(t *testing.T) {
 }
 
 func TestTheGridIgnoresQueriesAndRestores(t *testing.T) {
-	f := open(t, current)
+	f := open(t, released)
 	for _, disturbed := range []bool{false, true} {
 		g, out := grid.New(), &outputs{states: map[model.Epoch][]byte{}}
 		for _, in := range f.laneInputs(t, model.ControlLane) {

@@ -123,7 +123,7 @@ func TestFaultsStayContained(t *testing.T) {
 
 // A fixture that lacked something would pass the other tests and prove nothing about it.
 func TestTheFixtureHasALittleOfEverything(t *testing.T) {
-	f := open(t, current)
+	f := open(t, released)
 	seen := map[string]bool{}
 	for _, job := range f.Jobs {
 		seen[job.State], seen[job.Name+" "+job.State] = true, true
@@ -157,7 +157,7 @@ func TestTheFixtureHasALittleOfEverything(t *testing.T) {
 }
 
 func TestOneChangedDigitIsCaught(t *testing.T) {
-	f := open(t, current)
+	f := open(t, released)
 	changed := rewritten{Source: f.source, batch: 100, change: func(in *model.Input) {
 		if in.Kind == model.KindClient {
 			in.Body = bytes.Replace(in.Body, []byte("0.1"), []byte("0.2"), 1)

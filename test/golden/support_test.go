@@ -22,6 +22,9 @@ import (
 
 const archiveFolder = "archive"
 
+// released names the fixture of the latest release.
+const released = "semantics1"
+
 // current names the fixture that -update records.
 var current = fmt.Sprintf("semantics%d", model.Semantics)
 

@@ -76,7 +76,7 @@ func TestANodeStopsAtALaterTopology(t *testing.T) {
 }
 
 func TestANodeStopsAtALaterLogFormat(t *testing.T) {
-	segment, err := os.ReadFile(filepath.Join(open(t, current).folder, wal.Dir, "000000000001.log"))
+	segment, err := os.ReadFile(filepath.Join(open(t, released).folder, wal.Dir, "000000000001.log"))
 	must(t, err)
 	// The layout is in docs/specification.md.
 	binary.LittleEndian.PutUint64(segment[8:], future)
@@ -93,7 +93,7 @@ func TestANodeStopsAtALaterLogFormat(t *testing.T) {
 }
 
 func TestEveryReaderRefusesLaterVersions(t *testing.T) {
-	f := open(t, current)
+	f := open(t, released)
 	postdate := func(in *model.Input) {
 		if seal, err := in.Seal(); err == nil && (in.Kind == model.KindSeal || in.Kind == model.KindMarker) && in.Epoch > 50 {
 			seal.Semantics = future

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -60,6 +61,7 @@ type Cell struct {
 
 	epoch     model.Epoch
 	now       model.Time
+	rules     rules.Set // of the open epoch
 	records   []byte
 	sentBytes int // of this epoch's crossings and commands
 
@@ -132,8 +134,8 @@ func (c *Cell) Live() bool { return c.live }
 func (c *Cell) Program() *Program { return c.program }
 
 // Begin shows the cell a marker: it earns fuel, and its due timers fire.
-func (c *Cell) Begin(epoch model.Epoch, now model.Time) {
-	c.epoch, c.now = epoch, now
+func (c *Cell) Begin(epoch model.Epoch, now model.Time, inForce rules.Set) {
+	c.epoch, c.now, c.rules = epoch, now, inForce
 	if last := len(c.env.blocks) - 1; last >= 0 {
 		c.records, c.env.blocks = c.env.blocks[last], c.env.blocks[:last]
 	}

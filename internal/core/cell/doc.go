@@ -8,7 +8,7 @@
 // Package shard is the one caller. For every epoch in which the cell has an
 // input, and for the first marker whose time is at or past Wake, it calls
 //
-//	c.Begin(epoch, time)
+//	c.Begin(epoch, time, rules)
 //	c.Apply(decisions)      // if there are any
 //	c.Run(fuel)             // until settled
 //	c.Apply(input)          // each further input in turn,

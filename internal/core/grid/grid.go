@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -72,6 +73,9 @@ func New() *Grid {
 func (g *Grid) Epoch() model.Epoch { return g.seal.Epoch }
 
 func (g *Grid) now() model.Time { return g.seal.Time }
+
+// Rules returns those of the latest seal.
+func (g *Grid) Rules() rules.Set { return rules.Of(g.seal) }
 
 // Apply buffers a control input or a crossing until the next seal. It ignores
 // other kinds, and keeps no reference to the input.

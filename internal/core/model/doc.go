@@ -2,6 +2,6 @@
 // inputs that lanes store, and the bytes that are hashed. It is pure.
 package model
 
-// Semantics is the version of the rules by which the grid, cells and programs
+// Semantics is the latest version of the rules by which the grid, cells and programs
 // decide. Seals record the version in force.
-const Semantics = 1
+const Semantics = 2

@@ -185,7 +185,7 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 // enter shows a cell its marker and decisions. No process runs between them,
 // so none outlives a decision that ends it.
 func (s *Set) enter(sl *slot) {
-	sl.cell.Begin(sl.at.epoch, sl.at.time)
+	sl.cell.Begin(sl.at.epoch, sl.at.time, sl.at.rules)
 	sl.entered, sl.unsettled = true, true
 	s.fuel += turnFuel
 	for next := sl.inputs.first(); next != nil && next.at == sl.at && next.input.Kind == model.KindDecision; next = sl.inputs.first() {

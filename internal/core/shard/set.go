@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -72,6 +73,7 @@ type Set struct {
 type marker struct {
 	epoch      model.Epoch
 	time       model.Time
+	rules      rules.Set
 	checkpoint bool
 	pins       int // slots that are in this epoch, or enter it next
 }
@@ -157,7 +159,7 @@ func (s *Set) pushMarker(in *model.Input) error {
 	}
 	s.End()
 	s.epoch, s.deciding = seal.Epoch, true
-	s.current = &marker{epoch: seal.Epoch, time: seal.Time, checkpoint: seal.Checkpoint}
+	s.current = &marker{epoch: seal.Epoch, time: seal.Time, rules: rules.Of(seal), checkpoint: seal.Checkpoint}
 	s.markers = append(s.markers, s.current)
 	for len(s.timers) > 0 && s.timers[0].wake <= seal.Time {
 		due := s.timers[0]

@@ -69,6 +69,8 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&duration, "duration", 0, "run for so many `seconds`, with the events moved in proportion (default: as in the file)")
 	flags.Uint64Var(&seed, "seed", 0, "seed the generator (default: as in the file)")
 	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
+	flags.DurationVar(&options.SlowBy, "slow-by", 0, "what a slow node adds to all that it sends, such as 20ms (default 200ms)")
+	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "add this round trip, such as 20ms, between all nodes, agents and clients")
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")
@@ -77,7 +79,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&options.Listen, "listen", ":7410", "wait for those at `HOST:PORT`")
 	flags.StringVar(&options.Dir, "dir", "", "keep the new cluster's files in `DIR` (default: a temporary folder)")
 	flags.IntVar(&options.Shape.Journals, "journals", 0, "journal nodes (default 3)")
-	sizing := []string{"dir", "journals"}
+	sizing := []string{"dir", "journals", "slow-by", "round-trip"}
 	shapeFlags(&options.Shape).VisitAll(func(flag *pflag.Flag) {
 		if flag.Name != "providers" {
 			flags.AddFlag(flag)

@@ -50,6 +50,10 @@ type Options struct {
 
 	// NodeFaults injects the workload's node faults into a started cluster.
 	NodeFaults bool
+	// SlowBy is what a slow node adds to all that it sends. 0 is the workload format's 200 ms.
+	SlowBy time.Duration
+	// RoundTrip is added between all the nodes, agents and clients of a started cluster, until the load ends.
+	RoundTrip time.Duration
 	// OutsideFaults says that something else is making nodes fail.
 	OutsideFaults bool
 	// ReplayWorkers is how many processes replay the grid. With 0, the sites do, or else this process on a worker for each core.
@@ -60,6 +64,8 @@ type Options struct {
 	// Progress takes a line for each stage.
 	Progress io.Writer
 }
+
+const maxDelay = 10 * time.Second
 
 // run is one benchmark in progress.
 type run struct {
@@ -78,6 +84,12 @@ type run struct {
 func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.Cluster != "" && o.NodeFaults {
 		return nil, errors.New("node faults can be injected only into a cluster that the benchmark starts; inject them yourself, and pass --outside-faults")
+	}
+	if min(o.SlowBy, o.RoundTrip) < 0 || max(o.SlowBy, o.RoundTrip) > maxDelay {
+		return nil, fmt.Errorf("--slow-by and --round-trip must be from 0 to %v", maxDelay)
+	}
+	if o.SlowBy > 0 && !o.NodeFaults {
+		return nil, errors.New("--slow-by is the delay of a slow node fault, so it needs --node-faults")
 	}
 	if o.Sites < 0 || o.Sites > replay.MaxMachines || o.Sites > 0 && o.Cluster == "" {
 		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to %d", replay.MaxMachines)
@@ -102,6 +114,9 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	defer func() { err = errors.Join(err, r.cluster.close()) }()
 	if err := r.offer(ctx); err != nil {
 		return nil, errors.Join(err, r.cluster.casualties())
+	}
+	if r.cluster.faults != nil {
+		r.cluster.faults.EndDelays()
 	}
 	if err := r.preview(); err != nil {
 		return nil, err

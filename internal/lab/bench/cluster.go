@@ -73,8 +73,9 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 	}
 	c.Binary = o.Binary
 	if c.owned {
-		if o.NodeFaults {
+		if o.NodeFaults || o.RoundTrip > 0 {
 			c.planFaults(o.Workload)
+			c.faults.Delay(o.RoundTrip, cmp.Or(o.SlowBy, nodefault.DefaultSlowBy))
 		}
 		starting, cancel := context.WithTimeout(ctx, clusterWait)
 		defer cancel()

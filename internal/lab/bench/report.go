@@ -57,6 +57,9 @@ type ClassReport struct {
 	Route        WaitsReport `json:"route"`
 	Submit       WaitsReport `json:"submit"`
 	OutsideScope WaitsReport `json:"outside_scope"`
+	// These divide Route by where the input came from.
+	ClientRoute WaitsReport `json:"client_route"`
+	DeviceRoute WaitsReport `json:"device_route"`
 }
 
 // NodeFaultReport is one injected node fault, and what it did to the waits.
@@ -69,6 +72,8 @@ type NodeFaultReport struct {
 	workload.Period
 	// RouteP99MS is of the worst class, in the seconds that the fault overlaps.
 	RouteP99MS float64 `json:"route_p99_ms"`
+	// SettledRouteP99MS is the same in the whole seconds from 1 s after it begins.
+	SettledRouteP99MS float64 `json:"settled_route_p99_ms"`
 	// Events says that one which changes the load overlaps those seconds too.
 	Events bool `json:"events"`
 }
@@ -162,6 +167,9 @@ func (r *Report) addNodeFaults(events []workload.Event, route *waits.Timeline) {
 	for i := range r.NodeFaults {
 		f := &r.NodeFaults[i]
 		f.RouteP99MS = max(f.RouteP99MS, ms(route.During(f.Overlaps)))
+		f.SettledRouteP99MS = max(f.SettledRouteP99MS, ms(route.During(func(from, to time.Duration) bool {
+			return from >= f.Start()+time.Second && to <= f.End()
+		})))
 		f.Events = eventful(f.Start().Truncate(time.Second), (f.End() + time.Second - 1).Truncate(time.Second))
 	}
 	r.CalmRouteP99MS = max(r.CalmRouteP99MS, ms(route.During(func(from, to time.Duration) bool {
@@ -176,6 +184,7 @@ func (r *Report) addClass(plan *traffic.Plan, class int, w *load.Waits) {
 	c := ClassReport{
 		Name: plan.ClassName(class), Parts: plan.Layouts[class].AllParts(),
 		First: summary(&w.First), Route: summary(&w.Route), Submit: summary(&w.Submit), OutsideScope: summary(&w.Outside),
+		ClientRoute: summary(&w.Clients), DeviceRoute: summary(&w.Devices),
 	}
 	var duringOutages []time.Duration
 	for _, e := range plan.Events {
@@ -210,11 +219,12 @@ func newTable(out io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(out,
 
 // writeMeasured writes what is known as soon as the load has ended.
 func (r *Report) writeMeasured(w io.Writer) {
-	fmt.Fprintln(w, "WAITS (ms)\tSAMPLES\tFIRST P99\tROUTE P50\tROUTE P99\tWORST 5 S\tLONGEST\tOUTSIDE SCOPE\tSUBMIT P99")
+	fmt.Fprintln(w, "WAITS (ms)\tSAMPLES\tFIRST P99\tROUTE P50\tROUTE P99\tWORST 5 S\tLONGEST\tOUTSIDE SCOPE\tSUBMIT P99\tDEVICES P50\tP99\tCLIENTS P50\tP99")
 	for _, c := range r.Classes {
 		fmt.Fprintf(w, "%s\t%d", c.Name, c.Route.Samples)
 		for _, value := range []float64{
 			c.First.P99MS, c.Route.P50MS, c.Route.P99MS, c.Route.Worst5sP99MS, c.Route.LongestMS, c.OutsideScope.Worst5sP99MS, c.Submit.P99MS,
+			c.DeviceRoute.P50MS, c.DeviceRoute.P99MS, c.ClientRoute.P50MS, c.ClientRoute.P99MS,
 		} {
 			fmt.Fprintf(w, "\t%s", wait(value))
 		}
@@ -222,7 +232,7 @@ func (r *Report) writeMeasured(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\ncalm\troute p99 %s ms\n", wait(r.CalmRouteP99MS))
 	for _, f := range r.NodeFaults {
-		fmt.Fprintf(w, "node fault\troute p99 %s ms in the %s", wait(f.RouteP99MS), &f)
+		fmt.Fprintf(w, "node fault\troute p99 %s ms (%s after a second) in the %s", wait(f.RouteP99MS), wait(f.SettledRouteP99MS), &f)
 		if f.Events {
 			fmt.Fprint(w, ", beside an event")
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
@@ -20,6 +21,8 @@ type Injector struct {
 	network *network
 	// planned, if set, says which faults may come.
 	planned func(kind string, id model.NodeID) bool
+	// distant says that every link has been given a delay.
+	distant bool
 
 	mu sync.Mutex
 	// broken is the first failure to start a proxy.
@@ -49,8 +52,17 @@ func (in *Injector) may(kind string, id model.NodeID) bool {
 }
 
 func (in *Injector) proxied(id model.NodeID) bool {
-	return in.may(workload.Slow, id) || in.may(workload.Isolate, id)
+	return in.distant || in.may(workload.Slow, id) || in.may(workload.Isolate, id)
 }
+
+// Delay adds a round trip to every link, and sets what a slow node adds to that. Call it before the cluster starts.
+func (in *Injector) Delay(roundTrip, slowBy time.Duration) {
+	in.distant = roundTrip > 0
+	in.network.setDelays(roundTrip, slowBy)
+}
+
+// EndDelays takes both away again.
+func (in *Injector) EndDelays() { in.network.setDelays(0, 0) }
 
 // Close stops the proxies.
 func (in *Injector) Close() { in.network.close() }

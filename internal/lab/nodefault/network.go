@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// slowDelay is added to all that a slow node sends.
-	slowDelay = 200 * time.Millisecond
+	// DefaultSlowBy is added to all that a slow node sends.
+	DefaultSlowBy = 200 * time.Millisecond
 	// These let so much be on the way that a delay does not cap the rate.
 	chunkBytes     = 64 << 10
 	chunksInFlight = 16384
@@ -21,10 +21,12 @@ const (
 // network is a TCP proxy on loopback for each node that dials and each address
 // that it dials. Only journal nodes listen, so that is all the traffic there is.
 type network struct {
-	mu       sync.Mutex
-	changed  sync.Cond
-	slow     model.NodeID
-	isolated model.NodeID
+	mu      sync.Mutex
+	changed sync.Cond
+	// oneWay is added to all traffic, and slowBy to what the slow node sends.
+	oneWay, slowBy time.Duration
+	slow           model.NodeID
+	isolated       model.NodeID
 	// cut holds the two ends of a broken link.
 	cut       [2]model.NodeID
 	closed    bool
@@ -37,7 +39,7 @@ type link struct {
 }
 
 func newNetwork() *network {
-	n := &network{listeners: map[link]net.Listener{}}
+	n := &network{slowBy: DefaultSlowBy, listeners: map[link]net.Listener{}}
 	n.changed.L = &n.mu
 	return n
 }
@@ -101,9 +103,15 @@ func (n *network) admit(from, to model.NodeID) time.Duration {
 		n.changed.Wait()
 	}
 	if n.slow != Outside && n.slow == from {
-		return slowDelay
+		return n.oneWay + n.slowBy
 	}
-	return 0
+	return n.oneWay
+}
+
+func (n *network) setDelays(roundTrip, slowBy time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.oneWay, n.slowBy = roundTrip/2, slowBy
 }
 
 func (n *network) connect(l link, dialer net.Conn) {

@@ -43,10 +43,14 @@ func TestSlowAndIsolatedLinksLoseNothing(t *testing.T) {
 	}
 	for _, node := range []model.NodeID{worker, journal} {
 		heal := n.slowDown(node)
-		takesAtLeast(slowDelay, time.Now(), "slow "+node.String())
+		takesAtLeast(DefaultSlowBy, time.Now(), "slow "+node.String())
 		heal()
 		began := time.Now()
 		time.AfterFunc(100*time.Millisecond, n.isolate(node))
 		takesAtLeast(100*time.Millisecond, began, "isolated "+node.String())
 	}
+	n.setDelays(60*time.Millisecond, 30*time.Millisecond)
+	takesAtLeast(60*time.Millisecond, time.Now(), "far away")
+	n.slowDown(worker)
+	takesAtLeast(90*time.Millisecond, time.Now(), "far away, and slow too")
 }

@@ -76,7 +76,7 @@ func (b *books) reply(tag int64, now time.Duration) {
 			return
 		}
 		in.Route, b.lastReply = false, now
-		w.addRoute(in.Due, now-in.Due, b.outside(in.Job))
+		w.addRoute(in.Input, in.Due, now-in.Due, b.outside(in.Job))
 	}
 	if !in.First && !in.Route {
 		delete(b.open, tag)

@@ -69,6 +69,8 @@ type Waits struct {
 	First, Route, Submit waits.Timeline
 	// Outside holds the route waits of jobs that no outage had reached.
 	Outside waits.Timeline
+	// Clients and Devices divide the route waits by where the input came from.
+	Clients, Devices waits.Timeline
 }
 
 // Unanswered is a scored input that lacks its first reply, an end reply, or both.
@@ -87,12 +89,17 @@ func (o *Outcome) CountInfinite(u Unanswered) {
 		w.First.Add(u.Due, waits.Infinite)
 	}
 	if u.Route {
-		w.addRoute(u.Due, waits.Infinite, u.Outside)
+		w.addRoute(u.Input, u.Due, waits.Infinite, u.Outside)
 	}
 }
 
-func (w *Waits) addRoute(due, wait time.Duration, outside bool) {
+func (w *Waits) addRoute(in traffic.Input, due, wait time.Duration, outside bool) {
 	w.Route.Add(due, wait)
+	if in.FromClient {
+		w.Clients.Add(due, wait)
+	} else {
+		w.Devices.Add(due, wait)
+	}
 	if outside {
 		w.Outside.Add(due, wait)
 	}
@@ -103,6 +110,8 @@ func (w *Waits) merge(other *Waits) {
 	w.Route.Merge(&other.Route)
 	w.Submit.Merge(&other.Submit)
 	w.Outside.Merge(&other.Outside)
+	w.Clients.Merge(&other.Clients)
+	w.Devices.Merge(&other.Devices)
 }
 
 // Replay is the replay of one finished job.

@@ -84,6 +84,8 @@ type Input struct {
 	// Sum is the sum of the payload's words.
 	Sum                     uint64
 	Sampled, Noisy, Timeout bool
+	// FromClient is set for a client's message, and not for a device's result.
+	FromClient bool
 }
 
 // Make returns a source's input with that number, which counts from 1, and appends its payload to buf.
@@ -91,7 +93,7 @@ func (p *Plan) Make(from int, number uint64, buf []byte) (Input, []byte) {
 	s := &p.sources[from]
 	id := number*uint64(len(p.sources)) + uint64(from)
 	draw := oracle.Mix(p.Seed ^ oracle.Mix(id))
-	in := Input{Tag: int64(id) << (p.positionBits + 1), Class: s.class}
+	in := Input{Tag: int64(id) << (p.positionBits + 1), Class: s.class, FromClient: from >= len(p.Devices)}
 	if in.Timeout = draw>>(64-shareBits) < s.timeouts; in.Timeout {
 		return in, buf
 	}

@@ -9,14 +9,18 @@ tens of thousands of messages a second without slowing the journal beside it.
 
 Workers and agents share one ordered stream for each lane. The gateway cannot: one client's gap in its numbers would then
 hold up all the others. So each request is its own offer to each lane, and lives only as long as the request. A refused
-request is never sent later, which keeps every repeat far inside the lanes' ten-minute memory of streams.
+request is never sent later.
+
+The gateway once had its own copy of the code that sends, repeats and redirects offers, so the simulator never ran the path on which
+clients are acknowledged. Now a request is an offer in the producer's one queue for its lane, marked as able to fail alone, and the
+simulator's client sends nothing else. The copy had a timer for each request. The queue needs only one: when its oldest offer has gone
+unanswered for 150 ms, all that are open go again. That also covers an offer that a later one has overtaken.
 
 ## Slow is not cut off
 
 A flat one-second timeout would turn a burst into a storm of retries, since the control lane admits 512 requests an epoch and
 queues the rest. So a request fails after a second of *silence*: a second in which its lane saved nothing for this gateway
-(and after ten seconds in any case). For the same reason an offer is repeated only if the lane has gone quiet, has a new
-leader, or has saved a later offer, which shows that this one was lost.
+(and after ten seconds in any case). For the same reason offers are repeated only if the oldest goes unanswered, or the lane has a new leader.
 
 ## Submissions
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
 // RetryHeader, on an error, says how many milliseconds to wait before a retry.
@@ -68,9 +69,9 @@ func public(ctx context.Context, err error) error {
 		return ctx.Err()
 	case coded:
 		return err
-	case errors.Is(err, uplink.ErrGap):
+	case errors.Is(err, producer.ErrGap):
 		return refuse(connect.CodeAborted, "%w; send each part's messages again, from the first that is not acknowledged", err)
-	case errors.Is(err, uplink.ErrBusy), errors.Is(err, uplink.ErrOverflow):
+	case errors.Is(err, producer.ErrBusy), errors.Is(err, uplink.ErrOverflow):
 		return overloaded(busyHint, err)
 	}
 	// What remains is this node's trouble, and another may do better.

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
 // pushWait is how long a saved submission waits for its job to be pushed, before it
@@ -103,7 +104,7 @@ func (g *Gateway) admit(ctx context.Context, submit *journalpb.Submit) (*reprise
 	defer stop()
 	if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: submit}}); err != nil {
 		// A busy lane cannot tell a new submission from the retry of one that was admitted.
-		if errors.Is(err, uplink.ErrBusy) {
+		if errors.Is(err, producer.ErrBusy) {
 			if job, _ := g.admitted(ctx, submit); job != nil { // otherwise the lane's refusal is the better error
 				return job, nil
 			}

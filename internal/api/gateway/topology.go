@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
@@ -28,7 +29,7 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 	}
 	status, current := g.survey(ctx, true)
 	if current == nil {
-		return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", uplink.ErrNoMajority)
+		return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", producer.ErrNoMajority)
 	}
 	wanted, pending, err := reshape.Step(current, status, req.Msg)
 	if err == nil && wanted != nil {

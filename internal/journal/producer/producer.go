@@ -1,9 +1,14 @@
 // Package producer gets inputs saved in their lanes, in order, through any
 // failover. It resends until a leader confirms; the leader drops duplicates.
+//
+// Workers and agents Add inputs to one ordered stream for each lane, which never gives up. A gateway
+// makes a Request of each client's call, which succeeds or fails alone. Both travel as offers in one queue.
 package producer
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -15,7 +20,7 @@ import (
 const (
 	// offerBytes closes an offer. One input may take it past this.
 	offerBytes = 256 << 10
-	// maxOffers may be in flight before even full offers wait.
+	// maxOffers may be in flight before even full offers wait. A request never does, since the lane may be holding those ahead of it.
 	maxOffers = 64
 	// Offers to one lane are a gap apart, so that inputs share packets. A cluster with more lanes has
 	// more producers, and each leader hears from them all, so the gap grows with the lanes.
@@ -68,7 +73,10 @@ type stream struct {
 type offer struct {
 	msg    *meshpb.Offer
 	ticket uint64 // of its last input
-	saved  bool
+	// request is nil for inputs that were added.
+	request *Request
+	// over says that the offer is saved, or that its request has failed.
+	over bool
 }
 
 // New returns a producer that starts from a topology that may be out of date.
@@ -158,13 +166,18 @@ func (p *Producer) stream(lane model.LaneID) *stream {
 	return p.streams[lane]
 }
 
-func (p *Producer) close(s *stream) {
+func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
 	if len(s.offers) == 0 {
 		s.progressAt = p.env.Uptime()
 	}
 	p.lastID++
+	o.msg = &meshpb.Offer{Id: p.lastID, Inputs: inputs}
+	s.offers = append(s.offers, o)
+}
+
+func (p *Producer) close(s *stream) {
 	s.hurried = false
-	s.offers = append(s.offers, offer{msg: &meshpb.Offer{Id: p.lastID, Inputs: s.open}, ticket: s.added})
+	p.enqueue(s, s.open, offer{ticket: s.added})
 	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
 }
 
@@ -202,48 +215,66 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 	if s.inFlight == 0 {
 		s.resendAt = p.env.Uptime() + s.backoff
 	}
-	for ; s.inFlight < min(len(s.offers), maxOffers); s.inFlight++ {
-		p.Send(lane, s.offers[s.inFlight].msg)
+	for ; s.inFlight < len(s.offers); s.inFlight++ {
+		switch o := &s.offers[s.inFlight]; {
+		case o.over:
+		case o.request == nil && s.inFlight >= maxOffers:
+			return
+		case o.request == nil || o.request.Wanted():
+			p.Send(lane, o.msg)
+		}
 	}
 }
 
 func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
-	at := 0
-	for at < min(len(s.offers), maxOffers) && s.offers[at].msg.Id != reply.Id {
-		at++
-	}
-	if at == min(len(s.offers), maxOffers) {
+	at, found := slices.BinarySearchFunc(s.offers, reply.Id, func(o offer, id uint64) int { return cmp.Compare(o.msg.Id, id) })
+	if !found || s.offers[at].over {
 		return
 	}
-	switch reply.Status {
-	case meshpb.OfferReply_STATUS_SAVED:
-		s.offers[at].saved = true
-		s.epoch = max(s.epoch, model.Epoch(reply.Epoch))
-		p.retire(s)
-	case meshpb.OfferReply_STATUS_INVALID:
-		p.env.Fail(fmt.Errorf("the journal refused this node's inputs: %s", reply.Detail))
-	case meshpb.OfferReply_STATUS_NOT_LEADER, meshpb.OfferReply_STATUS_GAP:
+	switch o := &s.offers[at]; {
+	case reply.Status == meshpb.OfferReply_STATUS_SAVED:
+		s.epoch, s.progressAt = max(s.epoch, model.Epoch(reply.Epoch)), p.env.Uptime()
+		if at == 0 {
+			// Offers behind one that the lane has just saved are not lost, and repeats would lengthen its queue.
+			s.backoff, s.resendAt = minResend, s.progressAt+minResend
+		}
+		p.end(o, model.Epoch(reply.Epoch), nil)
+	case o.request != nil && reply.Status != meshpb.OfferReply_STATUS_NOT_LEADER:
+		p.end(o, 0, o.request.refusal(reply))
+	case reply.Status == meshpb.OfferReply_STATUS_NOT_LEADER, reply.Status == meshpb.OfferReply_STATUS_GAP:
 		// The next tick is soon enough, and keeps two confused nodes from spinning.
 		s.resendAt = 0
-	case meshpb.OfferReply_STATUS_BUSY:
+	case reply.Status == meshpb.OfferReply_STATUS_INVALID:
+		p.env.Fail(fmt.Errorf("the journal refused this node's inputs: %s", reply.Detail))
+	}
+	s.retire()
+}
+
+// end leaves the offer in its place, without its inputs, until those ahead of it have ended too.
+func (p *Producer) end(o *offer, epoch model.Epoch, err error) {
+	p.buffered -= len(o.msg.Inputs)
+	o.msg, o.over = &meshpb.Offer{Id: o.msg.Id}, true
+	if request := o.request; request != nil {
+		o.request = nil
+		request.Done(epoch, err)
 	}
 }
 
-func (p *Producer) retire(s *stream) {
-	for len(s.offers) > 0 && s.offers[0].saved {
-		s.saved = s.offers[0].ticket
-		p.buffered -= len(s.offers[0].msg.Inputs)
+func (s *stream) retire() {
+	for len(s.offers) > 0 && s.offers[0].over {
+		s.saved = max(s.saved, s.offers[0].ticket)
 		s.offers[0] = offer{}
 		s.offers, s.inFlight = s.offers[1:], max(0, s.inFlight-1)
-		s.progressAt, s.backoff = p.env.Uptime(), minResend
-		s.resendAt = s.progressAt + s.backoff
 	}
 }
 
 func (p *Producer) checkStalls() {
 	now := p.env.Uptime()
 	for lane, s := range p.streams {
-		if s == nil || len(s.offers) == 0 {
+		if s == nil {
+			continue
+		}
+		if p.expire(s, now); len(s.offers) == 0 {
 			continue
 		}
 		if now-s.progressAt >= suspectAfter {

@@ -64,8 +64,8 @@ func (p *past) arrivals() map[int64]*arrival {
 func (w *world) checkSaved(p *past) {
 	arrivals := p.arrivals()
 	tags := slices.Clone(w.devices.acknowledged)
-	for i := range w.client.messages {
-		if m := &w.client.messages[i]; w.client.acknowledged(m) {
+	for _, m := range w.client.messages {
+		if m.acknowledged {
 			tags = append(tags, m.tag)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	_ "embed"
 	"encoding/binary"
 	"encoding/json"
@@ -49,14 +50,17 @@ type client struct {
 	finishing bool
 	// jobs are in the order submitted; the first is the service.
 	jobs     []*clientJob
-	messages []sentInput
-	lastTag  int64
+	messages []*sentInput
+	// failed are the inputs to send again, and unsaved counts those with the ones under way.
+	failed  []*sentInput
+	unsaved int
+	lastTag int64
 	// newestEpoch is that of the freshest answer received.
 	newestEpoch uint64
 }
 
 type clientJob struct {
-	submit sentInput
+	submit *sentInput
 	id     string
 	job    *reprisev1.Job
 	seqs   map[int]uint64
@@ -65,8 +69,8 @@ type clientJob struct {
 
 type sentInput struct {
 	model.Input
-	tag    int64
-	ticket uint64
+	tag          int64
+	acknowledged bool
 }
 
 type act struct{}
@@ -93,16 +97,37 @@ func (c *client) Receive(from actor.Addr, msg any) {
 
 func (c *client) Flush() { c.producer.Flush() }
 
-func (c *client) acknowledged(in *sentInput) bool {
-	saved, _ := c.producer.Saved(in.Cell.Lane())
-	return in.ticket <= saved
+func (c *client) send(in model.Input, tag int64) *sentInput {
+	sent := &sentInput{Input: in, tag: tag}
+	c.unsaved++
+	c.offer(sent)
+	return sent
 }
 
-func (c *client) send(in model.Input, tag int64) sentInput {
-	return sentInput{in, tag, c.producer.Add(&in)}
+// offer takes a gateway's path: a request of its own, which may fail although it is saved.
+func (c *client) offer(in *sentInput) {
+	c.producer.Offer(&producer.Request{
+		Lane: in.Cell.Lane(), Inputs: in.Append(nil), Wanted: func() bool { return true },
+		Done: func(_ model.Epoch, err error) {
+			if err != nil {
+				c.failed = append(c.failed, in)
+			} else {
+				in.acknowledged = true
+				c.unsaved--
+			}
+		},
+	})
 }
 
-func (c *client) control(control *journalpb.Control) sentInput {
+func (c *client) retryFailed() {
+	slices.SortStableFunc(c.failed, func(a, b *sentInput) int { return cmp.Compare(a.Seq, b.Seq) })
+	for _, in := range c.failed {
+		c.offer(in)
+	}
+	c.failed = nil
+}
+
+func (c *client) control(control *journalpb.Control) *sentInput {
 	return c.send(model.Input{Kind: model.KindControl, Source: model.SourceOf(clientNode, 0), Body: model.Marshal(control)}, 0)
 }
 
@@ -136,6 +161,7 @@ func (c *client) submitRandom() {
 
 func (c *client) act() {
 	r := c.env.Rand()
+	c.retryFailed()
 	if c.acts++; c.acts%askActs == 0 {
 		if c.world.reshapes() {
 			c.producer.Refresh() // as a gateway does
@@ -159,9 +185,9 @@ func (c *client) act() {
 		c.end(j)
 	case r.IntN(30) == 0:
 		// An acknowledgement was lost, and the researcher tries again.
-		c.producer.Add(&pick(r, c.jobs...).submit.Input)
+		c.send(pick(r, c.jobs...).submit.Input, 0)
 		if len(c.messages) > 0 {
-			c.producer.Add(&c.messages[r.IntN(len(c.messages))].Input)
+			c.send(pick(r, c.messages...).Input, 0)
 		}
 	default:
 		c.message(j)
@@ -224,7 +250,7 @@ func (c *client) answered(answer *journalpb.Answer) {
 func (c *client) finish() { c.finishing = true }
 
 func (c *client) done() bool {
-	return c.producer.Buffered() == 0 && !slices.ContainsFunc(c.jobs, func(j *clientJob) bool { return !final(j.job) })
+	return c.unsaved == 0 && !slices.ContainsFunc(c.jobs, func(j *clientJob) bool { return !final(j.job) })
 }
 
 func (c *client) describe() string {
@@ -234,5 +260,5 @@ func (c *client) describe() string {
 			states = append(states, fmt.Sprintf("job %d is %s", j.job.GetId(), j.job.GetState()))
 		}
 	}
-	return fmt.Sprintf("%d bytes unsaved, %s", c.producer.Buffered(), strings.Join(states, ", "))
+	return fmt.Sprintf("%d inputs unsaved, %s", c.unsaved, strings.Join(states, ", "))
 }

@@ -105,7 +105,7 @@ var plantedBugs = map[Promise]func(*world){
 		w.net.After(faultsFor/2, func() {
 			retry := w.client.messages[0].Input
 			retry.Source = model.SessionAddress(1 << 40)
-			w.client.producer.Add(&retry)
+			w.client.send(retry, 0)
 		})
 	},
 	// A scope leaves out a job that its fault acted on.

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 )
@@ -28,7 +29,7 @@ func (u *Uplink) Query(ctx context.Context, query *journalpb.Query) (*journalpb.
 		return []actor.Addr{{Node: model.NodeID(hosts[(next-1)%len(hosts)]), Port: actor.PortGrid}}
 	})
 	if errors.Is(err, errSilence) {
-		return nil, noMajority(model.ControlLane)
+		return nil, producer.NoMajority(model.ControlLane)
 	} else if err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func AskLeader[Reply proto.Message](ctx context.Context, u *Uplink, lane model.L
 	}
 	reply, _, err := ask[Reply](ctx, u, request, nothingHeard, func() []actor.Addr { return replicas })
 	if errors.Is(err, errSilence) {
-		err = noMajority(lane)
+		err = producer.NoMajority(lane)
 	}
 	return reply, err
 }
@@ -77,11 +78,11 @@ func ask[Reply any](ctx context.Context, u *Uplink, request any, heard func() in
 	}
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers, began, timer := make(chan answer), u.now(), time.NewTimer(patience)
+	answers, began, timer := make(chan answer), u.now(), time.NewTimer(producer.Patience)
 	defer timer.Stop()
-	for wait := hedgeAfter; ; wait = min(2*wait, patience) {
+	for wait := hedgeAfter; ; wait = min(2*wait, producer.Patience) {
 		now := u.now()
-		left := min(patience-time.Duration(now-max(began, heard())), longestWait-time.Duration(now-began))
+		left := min(producer.Patience-time.Duration(now-max(began, heard())), producer.LongestWait-time.Duration(now-began))
 		if left <= 0 {
 			return none, 0, errSilence
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
 const (
@@ -67,7 +68,7 @@ func (f *Feed) Stalled() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.advanced) > stallAfter {
-		return noMajority(model.ControlLane)
+		return producer.NoMajority(model.ControlLane)
 	}
 	return nil
 }

@@ -4,8 +4,6 @@
 package uplink
 
 import (
-	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -17,21 +15,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 )
 
-const (
-	// patience is how long a call waits while its lane shows no sign of a majority.
-	patience = time.Second
-	// longestWait bounds a call to a lane that is slow but making progress.
-	longestWait = 10 * time.Second
-	// renewEvery paces subscriptions.
-	renewEvery = 500 * time.Millisecond
-)
-
-// ErrNoMajority matches the error of a call whose lane did not answer.
-var ErrNoMajority = errors.New("this node cannot reach a majority")
-
-func noMajority(lane model.LaneID) error {
-	return fmt.Errorf("%w of lane %d; retry the same request at another node, and see `reprise cluster`", ErrNoMajority, lane)
-}
+// renewEvery paces subscriptions.
+const renewEvery = 500 * time.Millisecond
 
 // Uplink is safe for concurrent use.
 type Uplink struct {
@@ -53,9 +38,9 @@ func Start(node *live.Node, topology *journalpb.Topology, tokensChanged func()) 
 	u.topology.Store(topology)
 	u.host.Store(uint32(node.ID()))
 	node.Spawn(actor.PortGateway, func(env actor.Env) actor.Actor {
-		router := producer.NewRouter(env, topology)
+		offers := producer.New(env, topology)
 		env.After(0, renew{})
-		return &carrier{uplink: u, env: env, router: router, offers: newOffers(env, router), replies: newReplies(env, router)}
+		return &carrier{uplink: u, env: env, router: offers.Router, offers: offers, replies: newReplies(env, offers.Router)}
 	})
 	return u
 }
@@ -84,7 +69,7 @@ type carrier struct {
 	uplink   *Uplink
 	env      actor.Env
 	router   *producer.Router
-	offers   *offers
+	offers   *producer.Producer
 	replies  *replies
 	children []child
 	// source passes on changed jobs, and sourceTime is that of the latest seal that it has told of.
@@ -98,19 +83,15 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	if from.Node.Role() != model.Journal {
 		return
 	}
-	if c.router.Receive(from, msg) {
+	if c.offers.Receive(from, msg) {
 		c.uplink.raise(c.router.Topology())
 		return
 	}
 	switch m := msg.(type) {
 	case renew:
 		c.renew()
-	case *offer:
-		c.offers.add(m)
-	case retry:
-		c.offers.retry()
-	case *meshpb.OfferReply:
-		c.offers.answer(m)
+	case *producer.Request:
+		c.offers.Offer(m)
 	case *meshpb.GridUpdate:
 		c.takeUpdate(from, m)
 	case *meshpb.WatchGrid:
@@ -124,7 +105,10 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	}
 }
 
-func (c *carrier) Flush() { c.replies.flush() }
+func (c *carrier) Flush() {
+	c.offers.Flush()
+	c.replies.flush()
+}
 
 func (c *carrier) renew() {
 	c.watchJobs()

@@ -1,0 +1,79 @@
+package producer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+const (
+	// Patience is how long a request waits while its lane shows no sign of a majority.
+	Patience = time.Second
+	// LongestWait bounds a request to a lane that is slow but making progress.
+	LongestWait = 10 * time.Second
+)
+
+// The ways in which a request fails. After any of them, its inputs may yet be saved.
+var (
+	ErrGap        = errors.New("a message came before the one numbered before it")
+	ErrBusy       = errors.New("the journal is not taking new inputs")
+	ErrNoMajority = errors.New("this node cannot reach a majority")
+	ErrUnwanted   = errors.New("the caller has gone")
+)
+
+// NoMajority returns the error of a call whose lane did not answer.
+func NoMajority(lane model.LaneID) error {
+	return fmt.Errorf("%w of lane %d; retry the same request at another node, and see `reprise cluster`", ErrNoMajority, lane)
+}
+
+// Request is one caller's inputs for one lane. Requests never share an offer, so that a
+// gap in one client's messages holds up nobody else.
+type Request struct {
+	Lane model.LaneID
+	// Inputs are packed, and not empty.
+	Inputs []byte
+	// Wanted reports whether the caller still waits. Nothing is sent once it does not.
+	Wanted func() bool
+	// Done is called once: with an epoch that no input lies after, or with an error. It must not block, or use the producer.
+	Done func(model.Epoch, error)
+
+	began time.Duration
+}
+
+// Offer queues a request, which leaves at the next Flush.
+func (p *Producer) Offer(r *Request) {
+	r.began = p.env.Uptime()
+	p.buffered += len(r.Inputs)
+	p.enqueue(p.stream(r.Lane), r.Inputs, offer{request: r})
+}
+
+func (r *Request) refusal(reply *meshpb.OfferReply) error {
+	switch reply.Status {
+	case meshpb.OfferReply_STATUS_GAP:
+		return ErrGap
+	case meshpb.OfferReply_STATUS_BUSY:
+		return fmt.Errorf("%w in lane %d (%s)", ErrBusy, r.Lane, reply.Detail)
+	default:
+		return fmt.Errorf("lane %d refused the input: %s", r.Lane, reply.Detail)
+	}
+}
+
+// expire fails the requests that have waited too long. One in a lane that is saving others is slow, not cut off.
+func (p *Producer) expire(s *stream, now time.Duration) {
+	for i := range s.offers {
+		o := &s.offers[i]
+		switch r := o.request; {
+		case r == nil:
+		case !r.Wanted():
+			p.end(o, 0, ErrUnwanted)
+		case now-max(r.began, s.progressAt) > Patience:
+			p.end(o, 0, NoMajority(r.Lane))
+		case now-r.began > LongestWait:
+			p.end(o, 0, fmt.Errorf("%w in lane %d (no answer in %v)", ErrBusy, r.Lane, LongestWait))
+		}
+	}
+	s.retire()
+}

@@ -5,6 +5,13 @@
 // Each fixture is testdata/NAME.tar.zst, with a journal node's log and the cluster's
 // archive as they lay on disk, and testdata/NAME.json, with the hashes.
 //
+// The corpus in testdata/corpus goes deeper. It holds tapes: runs of inputs for the
+// grid or for cells, chosen to reach every rule, with what the release made of each
+// epoch. scripts/record-corpus records it. To see how a tape differs, compare
+//
+//	scripts/record-corpus grid/calendar
+//	go test ./test/golden -run 'TestCorpus/grid/calendar$' -records -v
+//
 // A failure here means that a stored format or the semantics have changed. Once a
 // version is released its fixture never changes: raise the version, keep reading
 // the old one, and record a fixture beside it with

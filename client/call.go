@@ -128,6 +128,12 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected 
 	}
 }
 
+// invalidText is protobuf's error for a string that it cannot encode.
+type invalidText interface {
+	error
+	InvalidUTF8() bool
+}
+
 // retries paces the attempts of one call or stream.
 type retries struct {
 	client   *Client
@@ -136,6 +142,9 @@ type retries struct {
 
 // after returns how long to wait before the next attempt, or why there is none.
 func (r *retries) after(err error) (time.Duration, error) {
+	if _, unsendable := errors.AsType[invalidText](err); unsendable {
+		return 0, connect.NewError(connect.CodeInvalidArgument, errors.New("the request holds text that is not UTF-8"))
+	}
 	if !transient(err) {
 		return 0, err
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -9,6 +8,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 // ConfigEnv names the environment variable that holds the path of client.json.
@@ -34,12 +35,12 @@ func LoadConfig(path string) (Config, error) {
 	if path == "" {
 		return Config{}, fmt.Errorf("no cluster is configured; set %s to the client.json that `reprise up` wrote", ConfigEnv)
 	}
-	text, err := os.ReadFile(path)
+	text, err := usertext.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("cannot read the client configuration: %w; set %s to the client.json that `reprise up` wrote", err, ConfigEnv)
 	}
 	var config Config
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &config); err != nil {
+	if err := json.Unmarshal([]byte(text), &config); err != nil {
 		return Config{}, fmt.Errorf("%s is not a client configuration: %w", path, err)
 	}
 	if err := config.validate(); err != nil {

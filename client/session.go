@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 
@@ -117,6 +118,9 @@ func (s *Session) Send(ctx context.Context, m Message) error {
 func (s *Session) Post(m Message, saved func(error)) error {
 	if size := m.size() - messageOverhead; size > MaxPayload {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d; split it", size, MaxPayload)
+	}
+	if !utf8.ValidString(m.Payload.GetJson()) {
+		return errors.New("the message's JSON is not UTF-8 text; send bytes as a raw payload")
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

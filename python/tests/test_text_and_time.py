@@ -100,6 +100,22 @@ def test_a_program_saved_on_windows_behaves_like_a_clean_one(cluster, client, tm
     assert str(windows.value) == str(clean.value)
 
 
+def test_text_is_read_as_it_was_written_or_refused(client, noiseless, tmp_path):
+    saved = tmp_path / "saved.star"
+    for content in (PROGRAM.encode("utf-16"), PROGRAM.replace("\n", "\r").encode()):
+        saved.write_bytes(content)
+        assert client.submit(saved, {"名前": 2**63 - 1}).result(60) == ["one\ntwo", 3, 2**63 - 1]
+    with pytest.raises(reprise.ApiError, match="9223372036854775808"):
+        client.submit(saved, {"名前": 2**63})
+    for content in ("# größe".encode("cp1252"), PROGRAM.encode("utf-16-le")):
+        saved.write_bytes(content)
+        with pytest.raises(ValueError, match=r"saved\.star: the file is not UTF-8"):
+            client.submit(saved)
+    with client.session() as session:
+        circuit = "qubit q; bit c; // flip it\rx q;\rc = measure q;\r"
+        assert session.run(circuit, shots=10, timeout=60).counts == {"1": 10}
+
+
 def test_a_circuit_saved_on_windows_behaves_like_a_clean_one(cluster, client, noiseless, tmp_path):
     text = "OPENQASM 3.0;\n// größe\ninput float θ;\nqubit[2] 量子;\nbit[2] é;\nrx(θ) 量子[0];\né = measure 量子;\n"
     saved = tmp_path / "schaltung ü.qasm"

@@ -112,11 +112,24 @@ func savedFiles(u user) {
 	wide, _ := binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune(windows(program))))
 	u.write("args é.json", windows("{\n\"名\": \"ü\"\n}\n"))
 	u.write("ünï.json", windows(u.read(".reprise/client.json")))
-	for i, text := range []string{program, windows(program), string(wide)} {
+	for i, text := range []string{program, windows(program), string(wide), strings.ReplaceAll(program, "\n", "\r")} {
 		file := u.write(fmt.Sprintf("мой job %d.star", i), text)
 		u.json("submit", file, "--args", "@args é.json", "--config", "ünï.json", "--wait").is("result", "θ\nü")
 	}
 	u.fails("UTF-8", "submit", u.write("latin1.star", "# \xe9\n"+program))
+
+	show := u.write("show.star", "def main(args):\n    return str(args)\n")
+	u.fails("latin1.json:2: the file is not UTF-8", "submit", show, "--args", "@"+u.write("latin1.json", "{\n\"a\": \"\xe9\"}"))
+	u.fails("not UTF-8", "submit", show, "--arg", "a=\xe9")
+	u.fails("not UTF-8", "submit", show, "--name", "\xe9")
+	u.fails("is empty", "submit", show, "--args", "@"+u.write("empty.json", "\r\n"))
+	u.fails("9223372036854775808", "submit", show, "--arg", "seed=9223372036854775808")
+	u.json("submit", show, "--arg", "seed=-9223372036854775808", "--wait").is("result", `{"seed": -9223372036854775808}`)
+	circuit := "qubit q; bit c; // flip it\rx q;\rc = measure q;\r"
+	wide, _ = binary.Append(nil, binary.BigEndian, utf16.Encode([]rune("\ufeff"+circuit)))
+	for _, text := range []string{circuit, string(wide)} {
+		u.json("circuit", u.write("saved.qasm", text), "--exact").is("probabilities.1", 1)
+	}
 }
 
 func accessRules(operator user) {

@@ -119,14 +119,16 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		return &reprisev1.SubmitRequest{Source: echoProgram, Spec: spec}
 	}
 	for want, req := range map[string]*reprisev1.SubmitRequest{
-		"größe.star:2:12": {Filename: "größe.star", Source: "def main(args):\n    return nowhere\n"},
-		"has no main":     {Source: "x = 1"},
-		"1048576":         {Source: strings.Repeat("1+", 1<<20)},
-		"parts is 257":    withSpec(&reprisev1.JobSpec{Parts: 257}),
-		"JSON object":     withSpec(&reprisev1.JobSpec{ArgsJson: "[1]"}),
-		"is not JSON":     withSpec(&reprisev1.JobSpec{ArgsJson: "{a}"}),
-		"one line":        withSpec(&reprisev1.JobSpec{Name: "a\x1b[2J"}),
-		"on_fault 9":      withSpec(&reprisev1.JobSpec{OnFault: 9}),
+		"größe.star:2:12":      {Filename: "größe.star", Source: "def main(args):\n    return nowhere\n"},
+		"has no main":          {Source: "x = 1"},
+		"1048576":              {Source: strings.Repeat("1+", 1<<20)},
+		"parts is 257":         withSpec(&reprisev1.JobSpec{Parts: 257}),
+		"JSON object":          withSpec(&reprisev1.JobSpec{ArgsJson: "[1]"}),
+		"is not JSON":          withSpec(&reprisev1.JobSpec{ArgsJson: "{a}"}),
+		"-9223372036854775809": withSpec(&reprisev1.JobSpec{ArgsJson: `{"a": ["99999999999999999999", 99999999999999999999.0, -9223372036854775809]}`}),
+		"not UTF-8":            withSpec(&reprisev1.JobSpec{Group: "\xe9"}),
+		"one line":             withSpec(&reprisev1.JobSpec{Name: "a\x1b[2J"}),
+		"on_fault 9":           withSpec(&reprisev1.JobSpec{OnFault: 9}),
 	} {
 		mentions(refused(t, connect.CodeInvalidArgument, c.operator, client.API.Submit, req), want)
 	}
@@ -136,6 +138,7 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		"no part 1":          func(r *reprisev1.SendRequest) { r.Messages[0].Part = 1 },
 		"count seq from 1":   func(r *reprisev1.SendRequest) { r.Messages[0].Seq = 0 },
 		"is not JSON":        func(r *reprisev1.SendRequest) { r.Messages[0].Payload = jsonPayload("{") },
+		"as a string":        func(r *reprisev1.SendRequest) { r.Messages[0].Payload = jsonPayload("18446744073709551557") },
 		"limit is 4194304":   func(r *reprisev1.SendRequest) { r.Messages[0].Payload = jsonPayload(strings.Repeat("1", 5<<20)) },
 	} {
 		req := message(job, 1)

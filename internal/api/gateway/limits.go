@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -78,12 +77,5 @@ func checkArgs(args string) error {
 	if !strings.HasPrefix(strings.TrimSpace(args), "{") {
 		return errors.New(`args_json must be a JSON object, such as {"shots": 100}`)
 	}
-	return checkJSON("args_json", []byte(args))
-}
-
-func checkJSON(what string, text []byte) error {
-	if err := json.Unmarshal(text, new(json.RawMessage)); err != nil {
-		return fmt.Errorf("%s is not JSON: %w", what, err)
-	}
-	return nil
+	return checkJSON("args_json", args)
 }

@@ -125,11 +125,12 @@ func itemOf(m *reprisev1.ClientMessage, job *outline) (model.Item, error) {
 	}
 	if text, ok := m.Payload.GetValue().(*reprisev1.Payload_Json); ok {
 		item.Flags, item.Payload = item.Flags|model.FlagJSON, []byte(text.Json)
-		if err := checkJSON("the payload", item.Payload); err != nil {
-			return item, err
-		}
 	}
-	return item, atMost("the size of the payload", len(item.Payload), model.MaxPayload)
+	err := atMost("the size of the payload", len(item.Payload), model.MaxPayload)
+	if err == nil && item.Flags&model.FlagJSON != 0 {
+		err = checkJSON("the payload", m.Payload.GetJson())
+	}
+	return item, err
 }
 
 // Replies streams what jobs reply to a session.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 type circuitOptions struct {
@@ -112,17 +112,11 @@ func loadCircuit(path string, assignments []string) (*qasm.Circuit, error) {
 		}
 		inputs[name] = value
 	}
-	file, err := os.Open(path)
+	source, err := usertext.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	// One byte past the limit is enough for the compiler to refuse the file.
-	source, err := io.ReadAll(io.LimitReader(file, qasm.MaxSourceBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	circuit, err := qasm.Compile(string(source), inputs)
+	circuit, err := qasm.Compile(source, inputs)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -9,24 +9,28 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 // maxInputBytes is above every limit of the cluster, which gives the exact one.
-const maxInputBytes = 16 << 20
+const maxInputBytes = usertext.MaxBytes
 
-// readInput reads a file, or standard input for "-".
-func readInput(command *cobra.Command, path string) ([]byte, error) {
-	in := command.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		in = file
+// openInput opens a file, or standard input for "-".
+func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(command.InOrStdin()), nil
 	}
+	return os.Open(path)
+}
+
+// readInput returns an input's bytes.
+func readInput(command *cobra.Command, path string) ([]byte, error) {
+	in, err := openInput(command, path)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
 	content, err := io.ReadAll(io.LimitReader(in, maxInputBytes+1))
 	if len(content) > maxInputBytes {
 		return nil, fmt.Errorf("%s is larger than %d MiB, which no request may be", path, maxInputBytes>>20)
@@ -34,14 +38,14 @@ func readInput(command *cobra.Command, path string) ([]byte, error) {
 	return content, err
 }
 
-// readText is readInput for text, which may start with a byte-order mark.
+// readText returns an input's text.
 func readText(command *cobra.Command, path string) (string, error) {
-	content, err := readInput(command, path)
+	in, err := openInput(command, path)
 	if err != nil {
 		return "", err
 	}
-	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
-	return text, err
+	defer in.Close()
+	return usertext.Read(path, in)
 }
 
 // outputFile is the pair of flags that name a file to write.

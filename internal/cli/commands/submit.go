@@ -3,9 +3,11 @@ package commands
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -108,6 +110,12 @@ func (o *submitOptions) arguments(command *cobra.Command) (text string, err erro
 		if text, err = readText(command, path); err != nil {
 			return "", err
 		}
+	}
+	if command.Flags().Changed("args") && strings.TrimSpace(text) == "" {
+		return "", fmt.Errorf("--args %q is empty; write {} for no arguments", o.argsJSON)
+	}
+	if !utf8.ValidString(text + strings.Join(o.args, " ")) {
+		return "", errors.New("an argument is not UTF-8 text; use a UTF-8 locale")
 	}
 	if len(o.args) == 0 {
 		return text, nil

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 // Program is a parsed circuit whose inputs are still open. It is immutable.
@@ -21,7 +23,7 @@ func Parse(source string) (*Program, error) {
 		return nil, fmt.Errorf("circuit source is over the limit of %d bytes", MaxSourceBytes)
 	}
 	p := &parser{
-		lexer:     lexer{rest: strings.TrimPrefix(source, "\ufeff"), line: 1},
+		lexer:     lexer{rest: usertext.Clean(source), line: 1},
 		program:   &Program{assigned: map[string]bool{}},
 		durations: map[string]bool{},
 	}

@@ -3,12 +3,10 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 // FileName is the usual name of the file.
@@ -94,12 +93,12 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // Load reads and checks a file.
 func Load(path string) (*Cluster, error) {
-	text, err := os.ReadFile(path)
+	text, err := usertext.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster's configuration: %w; `reprise up` or `reprise init` writes one", err)
 	}
 	c := &Cluster{dir: filepath.Dir(path), file: filepath.Base(path)}
-	err = toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).DisallowUnknownFields().Decode(c)
+	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(c)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return nil, fmt.Errorf("%s has an unknown setting:\n%s", path, unknown.String())
 	}

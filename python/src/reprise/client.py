@@ -9,6 +9,7 @@ from importlib.resources import files
 from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack
 
+from ._text import read_text
 from ._transport import Transport
 from ._wire import Json, Seconds, encode_json, in_utc, seconds_of
 from .admin import Admin
@@ -83,7 +84,7 @@ class Client:
         Retries make one job. To get that across restarts of this process too, pass a ``request_id``.
         """
         if path is not None and source is None:
-            filename, source = Path(path).name, Path(path).read_text(encoding="utf-8-sig")
+            filename, source = Path(path).name, read_text(Path(path))
         elif path is None and source is not None:
             filename = "main.star"
         else:

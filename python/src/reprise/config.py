@@ -5,6 +5,7 @@ import os
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from ._text import read_text
 from .errors import ConfigError
 
 _DEFAULT_PATH = ".reprise/client.json"
@@ -30,7 +31,7 @@ class Config:
         """Reads ``path``, or else ``$REPRISE_CONFIG``, or else ``.reprise/client.json``."""
         file = Path(path or os.environ.get("REPRISE_CONFIG") or _DEFAULT_PATH)
         try:
-            content = json.loads(file.read_text(encoding="utf-8-sig"))
+            content = json.loads(read_text(file))
             return cls(tuple(content["endpoints"]), content["ca"], content["token"])
         except OSError as error:
             raise ConfigError(f"cannot read {file}: {error.strerror}; {_ADVICE}") from error

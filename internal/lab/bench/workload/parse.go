@@ -1,35 +1,24 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math"
 	"math/big"
-	"os"
 	"reflect"
 	"strings"
-)
 
-const maxFileBytes = 16 << 20
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
+)
 
 // Load reads a file, scales it and validates the result.
 func Load(path string, scale float64) (*Workload, error) {
-	file, err := os.Open(path)
+	text, err := usertext.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("%s is over the limit of %d MiB for a workload", path, maxFileBytes>>20)
-	}
-	w, err := Parse(text, scale)
+	w, err := Parse([]byte(text), scale)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a valid workload at scale %g: %w; see workloads/FORMAT.md", path, scale, err)
 	}
@@ -41,7 +30,6 @@ func Parse(text []byte, scale float64) (*Workload, error) {
 	if !(scale > 0) {
 		return nil, fmt.Errorf("the scale must be positive")
 	}
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	var w Workload
 	var raw any
 	// The format sets no bound on a seed. Its low 64 bits are used.

@@ -48,7 +48,11 @@ func TestInvalidFilesAreRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Parse([]byte("\ufeff"+strings.ReplaceAll(string(small), "\n", "\r\n")), 1); err != nil {
+	saved := filepath.Join(t.TempDir(), "saved.json")
+	if err := os.WriteFile(saved, []byte("\ufeff"+strings.ReplaceAll(string(small), "\n", "\r\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(saved, 1); err != nil {
 		t.Fatalf("a byte-order mark and CRLF: %v", err)
 	}
 	for _, c := range [][3]string{

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	// writeChunk is how much is encoded, and then encrypted, for one system call.
 	writeChunk = 256 << 10
 	readBuffer = 64 << 10
+	// Encoding a frame of more than largeFrame bytes may outlast a heartbeat.
+	largeFrame = 1 << 20
 )
 
 // link is one connection to a peer.
@@ -154,7 +157,7 @@ func (l *link) writeQueue(flush func() error) (err error) {
 	for i, f := range batch {
 		if f.Message == nil {
 			buf = wire.AppendHeartbeat(buf)
-		} else if buf, err = f.Append(buf); err != nil {
+		} else if buf, err = l.encode(f, buf); err != nil {
 			n.log.Error("message not sent", "to", l.peer.id.String(), "error", err)
 		} else {
 			l.spoke.Store(true)
@@ -176,6 +179,45 @@ func (l *link) writeQueue(flush func() error) (err error) {
 		return flush()
 	}
 	return nil
+}
+
+// encode appends a frame to buf. While it works on a large one, another goroutine sends the
+// heartbeats. All that has been transmitted is whole frames, so they split none.
+func (l *link) encode(f wire.Frame, buf []byte) ([]byte, error) {
+	if f.Size <= largeFrame {
+		return f.Append(buf)
+	}
+	encoded := make(chan struct{})
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	defer close(encoded)
+	beating.Go(func() {
+		for {
+			if err := l.transmit(wire.AppendHeartbeat(nil), l.socket.flush); err != nil {
+				l.stop(err)
+				return
+			}
+			select {
+			case <-encoded:
+				return
+			case <-time.After(heartbeat):
+			}
+		}
+	})
+	return f.Append(withRoom(buf, wire.HeaderSize+f.Size))
+}
+
+// withRoom grows buf, and has the kernel supply its pages a few at a time. One copy into fresh
+// memory cannot be preempted, so a collection that began meanwhile would stop every link until it ended.
+func withRoom(buf []byte, size int) []byte {
+	if cap(buf)-len(buf) >= size {
+		return buf
+	}
+	grown := append(make([]byte, 0, len(buf)+size), buf...)
+	for pages := range slices.Chunk(grown[len(buf):cap(grown)], writeChunk) {
+		clear(pages)
+	}
+	return grown
 }
 
 func (l *link) transmit(data []byte, flush func() error) error {

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
-	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
@@ -105,29 +105,43 @@ func TestOnlyJournalNodesExchangeSnapshots(t *testing.T) {
 	journal, worker := connected(t)
 	other := start(t, authority, journal2)
 	other.Learn(journal1, address(journal))
-	const attempts = 4
-	sizes := make(chan int, attempts+1)
+	sizes := make(chan int, 2)
 	to := sink(journal, actor.PortLog, func(msg any) { sizes <- len(msg.(*wrapperspb.BytesValue).Value) })
-	snapshot := wrapperspb.Bytes(make([]byte, wire.MaxBody(journal1, worker1)+1))
-	if worker.Post(to, snapshot); worker.Stats().Dropped != 1 {
-		t.Errorf("the worker dropped %d messages", worker.Stats().Dropped)
+	snapshot := wrapperspb.Bytes(make([]byte, 256<<20))
+	worker.Post(to, snapshot)
+	other.Post(to, snapshot)
+	if size := <-sizes; size != len(snapshot.Value) || worker.Stats().Dropped != 1 {
+		t.Fatalf("%d bytes arrived, and the worker dropped %d", size, worker.Stats().Dropped)
 	}
-	if wire.MaxBody(journal1, journal2) <= 256<<20 {
-		t.Error("a snapshot of 256 MiB does not fit in a frame")
+}
+
+// laborious is a message that is measured at once, and takes longer to encode than a link may be silent.
+type laborious struct {
+	*wrapperspb.BytesValue
+	uses atomic.Int32
+}
+
+func (l *laborious) ProtoReflect() protoreflect.Message {
+	if l.uses.Add(1) == 2 {
+		time.Sleep(silence + heartbeat)
 	}
-	// A link is silent while it encodes, so on a busy machine it may be closed. Raft then sends again too.
-	for range attempts {
-		other.Post(to, snapshot)
-		select {
-		case size := <-sizes:
-			if size != len(snapshot.Value) {
-				t.Fatalf("%d of %d bytes arrived", size, len(snapshot.Value))
-			}
-			return
-		case <-time.After(writeTimeout + silence):
-		}
+	return l.BytesValue.ProtoReflect()
+}
+
+func TestALinkIsNotSilentWhileItEncodes(t *testing.T) {
+	t.Parallel()
+	journal, worker := connected(t)
+	links := func() *link {
+		p := journal.peer(worker1)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.link
 	}
-	t.Fatal("the snapshot never arrived")
+	before, slow := links(), &laborious{BytesValue: wrapperspb.Bytes(make([]byte, 2*largeFrame))}
+	worker.Post(mainOf(journal1), slow)
+	if mustReach(t, worker, journal1); links() != before || slow.uses.Load() < 2 {
+		t.Fatalf("the link was replaced, or the message was not encoded: %d uses", slow.uses.Load())
+	}
 }
 
 func TestStrangersAndImpostorsAreRefused(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf16"
 )
 
@@ -35,7 +36,9 @@ func TestOneCluster(t *testing.T) {
 
 func examplesAnswer(u user) {
 	maxcut := u.submit("maxcut.star")
+	began := time.Now()
 	vqe := u.json("submit", filepath.Join(examples, "vqe_h2.star"), "--wait").is("state", "succeeded", "job", 2)
+	lasted := time.Since(began)
 	if energy := vqe.number("result.energy"); math.Abs(energy+1.85728) > 0.01 {
 		u.Errorf("the energy is %v", energy)
 	}
@@ -51,6 +54,11 @@ func examplesAnswer(u user) {
 			row.is("value", "window_ended")
 			rows++
 		}
+	}
+	// Each retry needs a whole window to have passed.
+	const window, mostRetries = 5 * time.Second, 3
+	if retries := rows - 41; retries > min(mostRetries, int(lasted/window)) {
+		u.Errorf("the job booked again %d times in %v", retries, lasted)
 	}
 	exported.is("rows", rows)
 	u.lastLine(u.read("vqe.jsonl")).is("name", "energy", "value", vqe.at("result.energy"))

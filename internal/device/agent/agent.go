@@ -166,6 +166,7 @@ func (a *Agent) heartbeat() {
 	if now := a.env.Uptime(); now >= a.refreshAt {
 		a.refreshAt = now + refreshInterval
 		a.outbox.producer.Refresh()
+		a.outbox.producer.Suspect(model.ControlLane)
 	}
 	// This also bounds how long a step of the wall clock goes unnoticed.
 	a.due = true

@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	// SilenceLimit is how long an agent may go unheard before its devices count as down.
+	// SilenceLimit is how long an agent may go unheard by every control replica before its devices count as down.
 	SilenceLimit = 5 * time.Second
 	// Silence is counted in ticks of a leader whose epochs advance, so that a
 	// pause or an election on this side is never blamed on an agent.
 	silentTicks = int(SilenceLimit / copies.TickEvery)
+	// After askTicks of it, the other hosts are asked, since the fault may be this one's link.
+	askTicks = silentTicks / 2
 	// keptChanges of an agent's schedule spare it a whole one when it lags a little.
 	keptChanges = 128
 )
@@ -104,6 +106,9 @@ func (h *Host) reportSilentAgents() {
 		if a.silent++; !counting || len(agent.Up) == 0 {
 			a.silent = 0
 		}
+		if a.silent > askTicks {
+			h.askOthers(agent.Node)
+		}
 		if a.silent <= silentTicks {
 			continue
 		}
@@ -116,5 +121,22 @@ func (h *Host) reportSilentAgents() {
 			}}}),
 		}
 		h.toLeader(&meshpb.Offer{Inputs: down.Append(nil)})
+	}
+}
+
+// askOthers goes through the control lane, which knows its replicas.
+func (h *Host) askOthers(agent model.NodeID) {
+	h.env.Send(actor.Addr{Node: h.env.Self().Node, Port: actor.LanePort(model.ControlLane)}, &meshpb.WhoHearsAgent{Agent: uint32(agent)})
+}
+
+func (h *Host) tellHeard(to model.NodeID, agent uint32) {
+	if a := h.schedules.agents[model.NodeID(agent)]; a != nil && a.expires != 0 && to != h.env.Self().Node {
+		h.env.Send(actor.Addr{Node: to, Port: actor.PortGrid}, &meshpb.AgentHeard{Agent: agent, Ago: int64(h.env.Uptime() - (a.expires - watchLease))})
+	}
+}
+
+func (h *Host) heardElsewhere(m *meshpb.AgentHeard) {
+	if a := h.schedules.agents[model.NodeID(m.Agent)]; a != nil {
+		a.silent = min(a.silent, int(time.Duration(m.Ago)/copies.TickEvery))
 	}
 }

@@ -85,6 +85,10 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.markers.watch(h.env, from, m)
 	case *meshpb.WatchGrid:
 		h.jobs.watch(h.env, from, model.Epoch(m.Epoch), h.seal)
+	case *meshpb.WhoHearsAgent:
+		h.tellHeard(from.Node, m.Agent)
+	case *meshpb.AgentHeard:
+		h.heardElsewhere(m)
 	case *meshpb.GridQuery:
 		h.queries.add(h.env, from, m.Query)
 	}

@@ -214,7 +214,9 @@ func (x *OfferReply) GetDetail() string {
 
 // To a lane's replicas.
 type WhoLeads struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a worker or an agent: the replicas that have left its questions unanswered for 250 ms.
+	Unreached     []uint32 `protobuf:"varint,1,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,164 @@ func (*WhoLeads) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *WhoLeads) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+// From a replica to its leader, which that node cannot reach: what a worker or an agent said in WhoLeads.
+type Stranded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Unreached     []uint32               `protobuf:"varint,2,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stranded) Reset() {
+	*x = Stranded{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stranded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stranded) ProtoMessage() {}
+
+func (x *Stranded) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stranded.ProtoReflect.Descriptor instead.
+func (*Stranded) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stranded) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Stranded) GetUnreached() []uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+// From the leader's grid host to the others, about an agent that it does not hear. One that has heard it answers.
+type WhoHearsAgent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         uint32                 `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhoHearsAgent) Reset() {
+	*x = WhoHearsAgent{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhoHearsAgent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhoHearsAgent) ProtoMessage() {}
+
+func (x *WhoHearsAgent) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhoHearsAgent.ProtoReflect.Descriptor instead.
+func (*WhoHearsAgent) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WhoHearsAgent) GetAgent() uint32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+type AgentHeard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Agent uint32                 `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	// How long ago, in nanoseconds.
+	Ago           int64 `protobuf:"varint,2,opt,name=ago,proto3" json:"ago,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentHeard) Reset() {
+	*x = AgentHeard{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentHeard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentHeard) ProtoMessage() {}
+
+func (x *AgentHeard) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentHeard.ProtoReflect.Descriptor instead.
+func (*AgentHeard) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AgentHeard) GetAgent() uint32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *AgentHeard) GetAgo() int64 {
+	if x != nil {
+		return x.Ago
+	}
+	return 0
+}
+
 type Leader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if unknown.
@@ -260,7 +420,7 @@ type Leader struct {
 
 func (x *Leader) Reset() {
 	*x = Leader{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +432,7 @@ func (x *Leader) String() string {
 func (*Leader) ProtoMessage() {}
 
 func (x *Leader) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +445,7 @@ func (x *Leader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leader.ProtoReflect.Descriptor instead.
 func (*Leader) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{3}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leader) GetNode() uint32 {
@@ -311,7 +471,7 @@ type GetTopology struct {
 
 func (x *GetTopology) Reset() {
 	*x = GetTopology{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +483,7 @@ func (x *GetTopology) String() string {
 func (*GetTopology) ProtoMessage() {}
 
 func (x *GetTopology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +496,7 @@ func (x *GetTopology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopology.ProtoReflect.Descriptor instead.
 func (*GetTopology) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{4}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{7}
 }
 
 // To every journal node's relay, each second: forward what cells send to these addresses.
@@ -349,7 +509,7 @@ type Listen struct {
 
 func (x *Listen) Reset() {
 	*x = Listen{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +521,7 @@ func (x *Listen) String() string {
 func (*Listen) ProtoMessage() {}
 
 func (x *Listen) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +534,7 @@ func (x *Listen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listen.ProtoReflect.Descriptor instead.
 func (*Listen) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{5}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Listen) GetAddresses() []uint64 {
@@ -394,7 +554,7 @@ type Listening struct {
 
 func (x *Listening) Reset() {
 	*x = Listening{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[6]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +566,7 @@ func (x *Listening) String() string {
 func (*Listening) ProtoMessage() {}
 
 func (x *Listening) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[6]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +579,7 @@ func (x *Listening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listening.ProtoReflect.Descriptor instead.
 func (*Listening) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{6}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Listening) GetAddresses() []uint64 {
@@ -441,7 +601,7 @@ type Outputs struct {
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +613,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +626,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{7}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outputs) GetOutputs() []*Output {
@@ -500,7 +660,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +672,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +685,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{8}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Output) GetAddress() uint64 {
@@ -588,7 +748,7 @@ type WatchSchedule struct {
 
 func (x *WatchSchedule) Reset() {
 	*x = WatchSchedule{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +760,7 @@ func (x *WatchSchedule) String() string {
 func (*WatchSchedule) ProtoMessage() {}
 
 func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +773,7 @@ func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSchedule.ProtoReflect.Descriptor instead.
 func (*WatchSchedule) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchSchedule) GetEpoch() uint64 {
@@ -640,7 +800,7 @@ type ScheduleUpdate struct {
 
 func (x *ScheduleUpdate) Reset() {
 	*x = ScheduleUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +812,7 @@ func (x *ScheduleUpdate) String() string {
 func (*ScheduleUpdate) ProtoMessage() {}
 
 func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +825,7 @@ func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleUpdate.ProtoReflect.Descriptor instead.
 func (*ScheduleUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScheduleUpdate) GetEpoch() uint64 {
@@ -713,7 +873,7 @@ type GridQuery struct {
 
 func (x *GridQuery) Reset() {
 	*x = GridQuery{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +885,7 @@ func (x *GridQuery) String() string {
 func (*GridQuery) ProtoMessage() {}
 
 func (x *GridQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +898,7 @@ func (x *GridQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuery.ProtoReflect.Descriptor instead.
 func (*GridQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridQuery) GetQuery() *journalpb.Query {
@@ -757,7 +917,7 @@ type GridAnswer struct {
 
 func (x *GridAnswer) Reset() {
 	*x = GridAnswer{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +929,7 @@ func (x *GridAnswer) String() string {
 func (*GridAnswer) ProtoMessage() {}
 
 func (x *GridAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +942,7 @@ func (x *GridAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAnswer.ProtoReflect.Descriptor instead.
 func (*GridAnswer) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GridAnswer) GetAnswer() *journalpb.Answer {
@@ -802,7 +962,7 @@ type WatchGrid struct {
 
 func (x *WatchGrid) Reset() {
 	*x = WatchGrid{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +974,7 @@ func (x *WatchGrid) String() string {
 func (*WatchGrid) ProtoMessage() {}
 
 func (x *WatchGrid) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +987,7 @@ func (x *WatchGrid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGrid.ProtoReflect.Descriptor instead.
 func (*WatchGrid) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchGrid) GetEpoch() uint64 {
@@ -854,7 +1014,7 @@ type GridUpdate struct {
 
 func (x *GridUpdate) Reset() {
 	*x = GridUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1026,7 @@ func (x *GridUpdate) String() string {
 func (*GridUpdate) ProtoMessage() {}
 
 func (x *GridUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1039,7 @@ func (x *GridUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridUpdate.ProtoReflect.Descriptor instead.
 func (*GridUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridUpdate) GetSince() uint64 {
@@ -926,7 +1086,7 @@ type GetLaneStatus struct {
 
 func (x *GetLaneStatus) Reset() {
 	*x = GetLaneStatus{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1098,7 @@ func (x *GetLaneStatus) String() string {
 func (*GetLaneStatus) ProtoMessage() {}
 
 func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1111,7 @@ func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLaneStatus.ProtoReflect.Descriptor instead.
 func (*GetLaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
 }
 
 // To the control lane. Its leader answers with a Sealed, and other replicas with a Leader.
@@ -963,7 +1123,7 @@ type TakeCheckpoint struct {
 
 func (x *TakeCheckpoint) Reset() {
 	*x = TakeCheckpoint{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1135,7 @@ func (x *TakeCheckpoint) String() string {
 func (*TakeCheckpoint) ProtoMessage() {}
 
 func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1148,7 @@ func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeCheckpoint.ProtoReflect.Descriptor instead.
 func (*TakeCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
 }
 
 // To the control lane, answered like TakeCheckpoint.
@@ -1000,7 +1160,7 @@ type GetSealed struct {
 
 func (x *GetSealed) Reset() {
 	*x = GetSealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1172,7 @@ func (x *GetSealed) String() string {
 func (*GetSealed) ProtoMessage() {}
 
 func (x *GetSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1185,7 @@ func (x *GetSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSealed.ProtoReflect.Descriptor instead.
 func (*GetSealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
 }
 
 type Sealed struct {
@@ -1041,7 +1201,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1213,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1226,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sealed) GetEpoch() uint64 {
@@ -1108,7 +1268,7 @@ type SetTopology struct {
 
 func (x *SetTopology) Reset() {
 	*x = SetTopology{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1280,7 @@ func (x *SetTopology) String() string {
 func (*SetTopology) ProtoMessage() {}
 
 func (x *SetTopology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1293,7 @@ func (x *SetTopology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTopology.ProtoReflect.Descriptor instead.
 func (*SetTopology) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetTopology) GetTopology() *journalpb.Topology {
@@ -1153,7 +1313,7 @@ type ControlDevice struct {
 
 func (x *ControlDevice) Reset() {
 	*x = ControlDevice{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1325,7 @@ func (x *ControlDevice) String() string {
 func (*ControlDevice) ProtoMessage() {}
 
 func (x *ControlDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1338,7 @@ func (x *ControlDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDevice.ProtoReflect.Descriptor instead.
 func (*ControlDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControlDevice) GetRequest() *reprisev1.ControlDeviceRequest {
@@ -1197,7 +1357,7 @@ type DeviceControlled struct {
 
 func (x *DeviceControlled) Reset() {
 	*x = DeviceControlled{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1369,7 @@ func (x *DeviceControlled) String() string {
 func (*DeviceControlled) ProtoMessage() {}
 
 func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1382,7 @@ func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceControlled.ProtoReflect.Descriptor instead.
 func (*DeviceControlled) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeviceControlled) GetError() string {
@@ -1253,9 +1413,18 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\n" +
 	"STATUS_GAP\x10\x02\x12\x0f\n" +
 	"\vSTATUS_BUSY\x10\x03\x12\x12\n" +
-	"\x0eSTATUS_INVALID\x10\x04\"\n" +
+	"\x0eSTATUS_INVALID\x10\x04\"(\n" +
+	"\bWhoLeads\x12\x1c\n" +
+	"\tunreached\x18\x01 \x03(\rR\tunreached\"<\n" +
+	"\bStranded\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1c\n" +
+	"\tunreached\x18\x02 \x03(\rR\tunreached\"%\n" +
+	"\rWhoHearsAgent\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\rR\x05agent\"4\n" +
 	"\n" +
-	"\bWhoLeads\"0\n" +
+	"AgentHeard\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\rR\x05agent\x12\x10\n" +
+	"\x03ago\x18\x02 \x01(\x03R\x03ago\"0\n" +
 	"\x06Leader\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\r\n" +
@@ -1325,50 +1494,53 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
 	(*OfferReply)(nil),                     // 2: reprise.mesh.v1.OfferReply
 	(*WhoLeads)(nil),                       // 3: reprise.mesh.v1.WhoLeads
-	(*Leader)(nil),                         // 4: reprise.mesh.v1.Leader
-	(*GetTopology)(nil),                    // 5: reprise.mesh.v1.GetTopology
-	(*Listen)(nil),                         // 6: reprise.mesh.v1.Listen
-	(*Listening)(nil),                      // 7: reprise.mesh.v1.Listening
-	(*Outputs)(nil),                        // 8: reprise.mesh.v1.Outputs
-	(*Output)(nil),                         // 9: reprise.mesh.v1.Output
-	(*WatchSchedule)(nil),                  // 10: reprise.mesh.v1.WatchSchedule
-	(*ScheduleUpdate)(nil),                 // 11: reprise.mesh.v1.ScheduleUpdate
-	(*GridQuery)(nil),                      // 12: reprise.mesh.v1.GridQuery
-	(*GridAnswer)(nil),                     // 13: reprise.mesh.v1.GridAnswer
-	(*WatchGrid)(nil),                      // 14: reprise.mesh.v1.WatchGrid
-	(*GridUpdate)(nil),                     // 15: reprise.mesh.v1.GridUpdate
-	(*GetLaneStatus)(nil),                  // 16: reprise.mesh.v1.GetLaneStatus
-	(*TakeCheckpoint)(nil),                 // 17: reprise.mesh.v1.TakeCheckpoint
-	(*GetSealed)(nil),                      // 18: reprise.mesh.v1.GetSealed
-	(*Sealed)(nil),                         // 19: reprise.mesh.v1.Sealed
-	(*SetTopology)(nil),                    // 20: reprise.mesh.v1.SetTopology
-	(*ControlDevice)(nil),                  // 21: reprise.mesh.v1.ControlDevice
-	(*DeviceControlled)(nil),               // 22: reprise.mesh.v1.DeviceControlled
-	(*reprisev1.Payload)(nil),              // 23: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 24: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 25: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 26: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 27: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 28: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 29: reprise.v1.ControlDeviceRequest
+	(*Stranded)(nil),                       // 4: reprise.mesh.v1.Stranded
+	(*WhoHearsAgent)(nil),                  // 5: reprise.mesh.v1.WhoHearsAgent
+	(*AgentHeard)(nil),                     // 6: reprise.mesh.v1.AgentHeard
+	(*Leader)(nil),                         // 7: reprise.mesh.v1.Leader
+	(*GetTopology)(nil),                    // 8: reprise.mesh.v1.GetTopology
+	(*Listen)(nil),                         // 9: reprise.mesh.v1.Listen
+	(*Listening)(nil),                      // 10: reprise.mesh.v1.Listening
+	(*Outputs)(nil),                        // 11: reprise.mesh.v1.Outputs
+	(*Output)(nil),                         // 12: reprise.mesh.v1.Output
+	(*WatchSchedule)(nil),                  // 13: reprise.mesh.v1.WatchSchedule
+	(*ScheduleUpdate)(nil),                 // 14: reprise.mesh.v1.ScheduleUpdate
+	(*GridQuery)(nil),                      // 15: reprise.mesh.v1.GridQuery
+	(*GridAnswer)(nil),                     // 16: reprise.mesh.v1.GridAnswer
+	(*WatchGrid)(nil),                      // 17: reprise.mesh.v1.WatchGrid
+	(*GridUpdate)(nil),                     // 18: reprise.mesh.v1.GridUpdate
+	(*GetLaneStatus)(nil),                  // 19: reprise.mesh.v1.GetLaneStatus
+	(*TakeCheckpoint)(nil),                 // 20: reprise.mesh.v1.TakeCheckpoint
+	(*GetSealed)(nil),                      // 21: reprise.mesh.v1.GetSealed
+	(*Sealed)(nil),                         // 22: reprise.mesh.v1.Sealed
+	(*SetTopology)(nil),                    // 23: reprise.mesh.v1.SetTopology
+	(*ControlDevice)(nil),                  // 24: reprise.mesh.v1.ControlDevice
+	(*DeviceControlled)(nil),               // 25: reprise.mesh.v1.DeviceControlled
+	(*reprisev1.Payload)(nil),              // 26: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 27: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 28: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 29: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 30: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 31: reprise.journal.v1.Topology
+	(*reprisev1.ControlDeviceRequest)(nil), // 32: reprise.v1.ControlDeviceRequest
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
-	9,  // 1: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	23, // 2: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	24, // 3: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	25, // 4: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	26, // 5: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	27, // 6: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	28, // 7: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	28, // 8: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	29, // 9: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	12, // 1: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
+	26, // 2: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	27, // 3: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	28, // 4: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	29, // 5: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	30, // 6: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	31, // 7: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	31, // 8: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	32, // 9: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1387,7 +1559,7 @@ func file_reprise_mesh_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

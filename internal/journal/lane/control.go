@@ -152,6 +152,7 @@ func (c *controlDuties) sendRoster(w *placement.Enlisted) {
 }
 
 func (c *controlDuties) tick() {
+	c.advise(0, func(model.NodeID) bool { return false })
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
 	if c.rosterWait > 0 {
 		c.rosterWait--

@@ -70,6 +70,7 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 
 func (d *dataDuties) tick() {
 	d.watchMarkers()
+	d.advise(d.markers.better, d.markers.cutOff)
 	d.wakeSoon = false
 	var shards [model.ShardsPerLane]placement.Shard
 	for i := range shards {
@@ -153,7 +154,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	d.placement.Hello(from.Node, m.Leaving, running)
 	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 
-	followers, frugal := d.healthyFollowers(), onOneHost(d.Topology)
+	followers, frugal := d.feedersOf(from.Node), onOneHost(d.Topology)
 	reply := &meshpb.Assignments{Term: d.term}
 	for shard, workers := range d.placement.Workers {
 		at := slices.Index(workers, from.Node)

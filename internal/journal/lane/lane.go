@@ -46,6 +46,7 @@ type Lane struct {
 	raft   *replica.Group
 	ledger *ledger.Ledger
 	feeds  feeds
+	reach  reach
 	// leader is set while this replica leads.
 	leader      *leader
 	knownLeader model.NodeID
@@ -77,7 +78,7 @@ const (
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
-	l := &Lane{Config: cfg, env: env}
+	l := &Lane{Config: cfg, env: env, reach: reach{}}
 	l.ledger = l.loadLedger()
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
@@ -137,7 +138,9 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	if from.Node.Role() != model.Agent && l.receiveFromNode(from, msg) {
 		return
 	}
-	if _, asks := msg.(*meshpb.WhoLeads); !asks && l.leader != nil {
+	if m, asks := msg.(*meshpb.WhoLeads); asks {
+		l.noteReach(from.Node, m.Unreached)
+	} else if l.leader != nil {
 		l.leader.receive(from, msg)
 		return
 	}
@@ -160,6 +163,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case slowTick:
 		l.expireFeeds()
+		l.reach.expire(l.env.Uptime())
 		if l.ID == model.ControlLane {
 			l.toControlReplicas(from.Port, &meshpb.ClockSample{Now: int64(l.env.Now())})
 		}
@@ -174,6 +178,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.feedFromDisk(m)
 	case TellLeadership:
 		l.env.Send(l.local(actor.PortGrid), Leadership{l.knownLeader})
+	case *meshpb.WhoHearsAgent:
+		l.toControlReplicas(actor.PortGrid, m)
 	case Congested:
 		l.congested = bool(m)
 	case Describe:
@@ -200,6 +206,10 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 	case *meshpb.ClockSample:
 		if from.Node.Role() == model.Journal {
 			l.clocks.add(from.Node, model.Time(m.Now), l.env.Uptime())
+		}
+	case *meshpb.Stranded:
+		if from.Node.Role() == model.Journal {
+			l.setReach(model.NodeID(m.Node), m.Unreached)
 		}
 	case *meshpb.LaneReport:
 		if from.Node.Role() == model.Journal {

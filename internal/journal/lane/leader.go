@@ -50,6 +50,8 @@ type leader struct {
 	busyUntil time.Duration
 	verifier  verifier
 	duties    duties
+	// strandedFor counts the ticks for which more workers and agents have reached another replica.
+	strandedFor int
 }
 
 // duties are what differs between leading the control lane and a data lane.

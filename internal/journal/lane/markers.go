@@ -26,6 +26,8 @@ type markerSources struct {
 	hosts []*markerSource
 	// awaited is the epoch that had no second host at the last renewal, if one had none.
 	awaited model.Epoch
+	// better is what betterPlaced said then.
+	better model.NodeID
 }
 
 type markerSource struct {
@@ -52,7 +54,7 @@ func (d *dataDuties) watchMarkers() {
 		d.watch(h, h.silent > 0)
 		h.silent++
 	}
-	d.raft.Advise(s.betterPlaced(d.env.Self().Node), s.cutOff(model.NodeID(d.Topology.Lanes[d.ID].Replicas[0])))
+	s.better = s.betterPlaced(d.env.Self().Node)
 }
 
 // betterPlaced returns the only node that still gets seals through to this one, if that has lasted.
@@ -69,12 +71,10 @@ func (s *markerSources) betterPlaced(self model.NodeID) model.NodeID {
 	return 0
 }
 
-// cutOff returns the node if its host has fallen silent, so that the lead is not handed back to it.
-func (s *markerSources) cutOff(node model.NodeID) model.NodeID {
-	if h := s.host(node); h != nil && h.silent > silentWatches {
-		return node
-	}
-	return 0
+// cutOff reports whether a node's host has fallen silent, so that the lead is not handed to it.
+func (s *markerSources) cutOff(node model.NodeID) bool {
+	h := s.host(node)
+	return h != nil && h.silent > silentWatches
 }
 
 func (s *markerSources) host(node model.NodeID) *markerSource {

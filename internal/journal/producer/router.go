@@ -17,18 +17,23 @@ const (
 )
 
 // Router tracks the topology and guesses each lane's leader. It is embedded in
-// an actor, and has no timer: its user calls Suspect when answers fail to come.
+// an actor, which calls Suspect when answers fail to come.
 type Router struct {
 	env       actor.Env
 	topology  *journalpb.Topology
 	routes    []route
 	nextFetch time.Duration
+	// planned says that a roll call is to come.
+	planned bool
 }
 
 type route struct {
 	leader  model.NodeID
 	term    uint64
 	nextAsk time.Duration
+	// used says that something was sent since the last roll call.
+	used     bool
+	silences []silence
 }
 
 // NewRouter starts from a topology that may be out of date.
@@ -61,6 +66,8 @@ func (r *Router) Leader(lane model.LaneID) model.NodeID {
 // Send sends msg to the best guess at a lane's leader.
 func (r *Router) Send(lane model.LaneID, msg any) {
 	if leader := r.Leader(lane); leader != 0 {
+		r.routes[lane].used = true
+		r.planRollCall()
 		r.env.Send(actor.Addr{Node: leader, Port: actor.LanePort(lane)}, msg)
 	}
 }
@@ -72,8 +79,13 @@ func (r *Router) Suspect(lane model.LaneID) {
 		return
 	}
 	r.routes[lane].nextAsk = r.env.Uptime() + askGap
+	question := &meshpb.WhoLeads{}
+	if r.dials() {
+		question.Unreached = r.routes[lane].ask(replicas, r.env.Uptime())
+		r.planRollCall()
+	}
 	for _, node := range replicas {
-		r.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(lane)}, &meshpb.WhoLeads{})
+		r.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(lane)}, question)
 	}
 }
 
@@ -93,7 +105,15 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 	if from.Node.Role() != model.Journal && from.Node != r.env.Self().Node {
 		return false
 	}
+	if rt := r.routeOf(from); rt != nil {
+		rt.heard(from.Node)
+	}
 	switch m := msg.(type) {
+	case rollCall:
+		if m.owner == r {
+			r.callRoll()
+		}
+		return m.owner == r
 	case *journalpb.Topology:
 		if m.Version > r.topology.Version {
 			r.adopt(m)

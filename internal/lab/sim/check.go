@@ -20,6 +20,7 @@ func (w *world) check() {
 	w.checkDelivery(past)
 	w.checkWindows(past)
 	w.checkResults(past)
+	w.checkSilences(past)
 	w.checkReplay(past)
 	w.checkContainment(past)
 	w.checkTelemetry(past)

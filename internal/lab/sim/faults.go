@@ -38,6 +38,13 @@ var faults = []fault{
 
 // scheduleFaults draws from a random subset of the kinds, so that some runs dwell on few.
 func (w *world) scheduleFaults() {
+	if w.calm {
+		return
+	}
+	if w.cutsOneSide() {
+		w.cutOneSideForGood()
+		return
+	}
 	kinds := slices.Clone(faults)
 	w.rand.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+w.rand.IntN(len(kinds))]
@@ -57,6 +64,7 @@ func (w *world) scheduleFaults() {
 func (w *world) heal() {
 	w.net.Run(max(0, w.faultsEnd-w.net.Now()) + time.Millisecond)
 	w.healed = true
+	w.net.Run(w.linger)
 }
 
 func (w *world) machines() (nodes []*simnet.Node) {

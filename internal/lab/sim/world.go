@@ -52,6 +52,9 @@ type world struct {
 	// faultsEnd is when the last fault runs out.
 	faultsEnd time.Duration
 	healed    bool
+	// calm leaves out the seed's faults, and linger lets the run go on for longer after them.
+	calm   bool
+	linger time.Duration
 	// tamper, if set, sees each message between nodes, may change it, and drops it by returning false.
 	tamper []func(from, to actor.Addr, msg any) bool
 	// misread, if set, stands for a bug between the journal and its readers.

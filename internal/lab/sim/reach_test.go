@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+// cutOffForGood parts a lane's first leader from the workers or the agents, and never mends that.
+func cutOffForGood(w *world, lane model.LaneID, role model.Role, cut func(n *simnet.Sim, leader, other model.NodeID)) {
+	w.calm = true
+	w.net.After(time.Second, func() {
+		for _, n := range w.machines() {
+			if n.ID().Role() == role {
+				cut(w.net, model.NodeID(w.topology.Lanes[lane].Replicas[0]), n.ID())
+			}
+		}
+	})
+}
+
+func bothWays(n *simnet.Sim, a, b model.NodeID) {
+	n.Cut(a, b)
+	n.Cut(b, a)
+}
+
+func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
+	for name, cut := range map[string]func(*simnet.Sim, model.NodeID, model.NodeID){
+		"both ways": bothWays, "mute": (*simnet.Sim).Cut, "deaf": func(n *simnet.Sim, a, b model.NodeID) { n.Cut(b, a) },
+	} {
+		for i, role := range []model.Role{model.Worker, model.Worker, model.Agent, model.Agent} {
+			lane := model.LaneID(i % 2)
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(uint64(i), nil)
+				cutOffForGood(w, lane, role, cut)
+				var terms []uint64
+				w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+					if m, ok := msg.(*meshpb.Leader); ok && from.Port == actor.LanePort(lane) && w.net.Now() > 2*time.Second {
+						terms = append(terms, m.Term)
+					}
+					return true
+				})
+				w.linger = 10 * time.Second
+				if violations := w.run().Violations; len(violations) > 0 {
+					t.Fatalf("lane %d, cut off from each %s: %v", lane, role, violations)
+				}
+				if first, last := terms[0], terms[len(terms)-1]; first != last {
+					t.Errorf("lane %d, cut off from each %s, went from term %d to %d after the first second", lane, role, first, last)
+				}
+			})
+		}
+	}
+}
+
+func TestALeaderThatKeepsTheLeadIsNoticed(t *testing.T) {
+	w := newWorld(1, nil)
+	cutOffForGood(w, 1, model.Worker, bothWays)
+	w.tamper = append(w.tamper, withoutHandover)
+	mustViolate(t, w, Progress, "not finished")
+}
+
+func TestWindowsRevokedForOneCutLinkAreNoticed(t *testing.T) {
+	w := newWorld(1, nil)
+	cutOffForGood(w, model.ControlLane, model.Agent, bothWays)
+	w.tamper, w.linger = append(w.tamper, withoutHandover, func(_, _ actor.Addr, msg any) bool {
+		_, heard := msg.(*meshpb.AgentHeard)
+		return !heard
+	}), 5*time.Second
+	mustViolate(t, w, Containment, "for silence")
+}
+
+func TestAnAgentThatAnyReplicaHearsIsNotSilent(t *testing.T) {
+	w := newWorld(1, nil)
+	cutOffForGood(w, model.ControlLane, model.Agent, bothWays)
+	w.tamper, w.linger = append(w.tamper, withoutHandover), 8*time.Second
+	w.net.After(faultsFor+7*time.Second, w.net.Heal)
+	if violations := w.run().Violations; len(violations) > 0 {
+		t.Fatal(violations)
+	}
+}
+
+func withoutHandover(_, _ actor.Addr, msg any) bool {
+	_, stranded := msg.(*meshpb.Stranded)
+	return !stranded
+}
+
+func mustViolate(t *testing.T, w *world, promise Promise, detail string) {
+	t.Helper()
+	violations := w.run().Violations
+	if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == promise && strings.Contains(v.Detail, detail) }) {
+		t.Errorf("the planted bug went unnoticed; violations: %v", violations)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // finished returns the result of a job once it has drained.
@@ -99,7 +100,7 @@ func TestRetriesAtEveryNodeTakeEffectOnce(t *testing.T) {
 func TestProgramThatTheGridLacksIsSentAgain(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	must(c.gateways[0].programs.compile(t.Context(), "main.star", echoProgram)).admitted.Store(new(time.Now()))
+	must(c.gateways[0].programs.compile(t.Context(), rules.Latest(), "main.star", echoProgram)).admitted.Store(new(time.Now()))
 	if job := submit(t, c.client(c.token, c.endpoints[0]), echoProgram); job.State != reprisev1.JobState_JOB_STATE_RUNNING {
 		t.Fatal(job)
 	}

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -55,9 +58,9 @@ func spareCores() int64 { return int64(max(1, runtime.GOMAXPROCS(0)/4)) }
 func newPrograms() *programs { return &programs{compilers: semaphore.NewWeighted(spareCores())} }
 
 // compile returns the program of a source file. Compile errors are cached too.
-func (ps *programs) compile(ctx context.Context, filename, source string) (*program, error) {
+func (ps *programs) compile(ctx context.Context, inForce rules.Set, filename, source string) (*program, error) {
 	sum := sha256.New()
-	fmt.Fprintf(sum, "%q%s", filename, source)
+	fmt.Fprintf(sum, "%d%q%s", inForce.Version(), filename, source)
 	key := model.Hash(sum.Sum(nil))
 
 	ps.mu.Lock()
@@ -70,10 +73,20 @@ func (ps *programs) compile(ctx context.Context, filename, source string) (*prog
 		return nil, err
 	}
 	defer ps.compilers.Release(1)
-	return ps.entry(key, filename, source)()
+	return ps.entry(key, inForce, filename, source)()
 }
 
-func (ps *programs) entry(key model.Hash, filename, source string) func() (*program, error) {
+// hasHash reports whether a source file has that hash under any rules. A submission may be retried after they change.
+func (ps *programs) hasHash(ctx context.Context, filename, source string, hash []byte) bool {
+	for _, set := range slices.Backward(rules.All()) {
+		if p, err := ps.compile(ctx, set, filename, source); err == nil && bytes.Equal(p.hash, hash) {
+			return true
+		}
+	}
+	return false
+}
+
+func (ps *programs) entry(key model.Hash, inForce rules.Set, filename, source string) func() (*program, error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.cache == nil || ps.bytes > programCacheBytes {
@@ -83,7 +96,7 @@ func (ps *programs) entry(key model.Hash, filename, source string) func() (*prog
 		// Bytecode is about twice the size of its source.
 		ps.bytes += programOverhead + len(filename) + 3*len(source)
 		ps.cache[key] = sync.OnceValues(func() (*program, error) {
-			code, hash, err := cell.Compile(filename, []byte(source))
+			code, hash, err := cell.CompileUnder(inForce, filename, []byte(source))
 			if err != nil {
 				return nil, firstInvalid(err)
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
@@ -41,7 +42,12 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)); err != nil {
 		return nil, err
 	}
-	p, err := g.programs.compile(ctx, req.Filename, req.Source)
+	// The seal that admits the job follows the record of this topology, so its rules are these or later ones.
+	inForce, err := rules.For(g.uplink.Topology().Semantics)
+	if err != nil {
+		return nil, err
+	}
+	p, err := g.programs.compile(ctx, inForce, req.Filename, req.Source)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +61,8 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 	if err != nil {
 		return nil, err
 	}
-	if job.State != reprisev1.JobState_JOB_STATE_REFUSED && !bytes.Equal(job.ProgramHash, p.hash) {
+	if job.State != reprisev1.JobState_JOB_STATE_REFUSED && !bytes.Equal(job.ProgramHash, p.hash) &&
+		!g.programs.hasHash(ctx, req.Filename, req.Source, job.ProgramHash) {
 		return nil, refuse(connect.CodeAlreadyExists, "request_id %q belongs to job %d, which runs another program; use a new request_id", req.RequestId, job.Id)
 	}
 	g.known.note(job)

@@ -85,7 +85,7 @@ func (c *Cell) start(s *journalpb.Start) {
 	if fuel := int64(len(c.program.bytecode)) * decodeFuel; fuel >= vm.LongFuel {
 		c.long(fuel)
 	}
-	err := c.program.decode()
+	err := c.program.decodeUnder(c.rules)
 	if err == nil {
 		c.m, err = vm.NewMachine(c.program.compiled, c.machineConfig())
 	}

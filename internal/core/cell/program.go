@@ -4,15 +4,21 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// Compile turns a source file into a program for a submission, and returns the
-// hash that names it. An error is a *vm.CompileError, with file, line and column.
+// Compile is CompileUnder with the latest rules.
 func Compile(filename string, source []byte) (program *journalpb.Program, hash []byte, err error) {
-	compiled, err := vm.Compile(filename, source, host.Names())
+	return CompileUnder(rules.Latest(), filename, source)
+}
+
+// CompileUnder turns a source file into a program for a submission, and returns the hash that names it.
+// The program starts only once those rules are in force. An error is a *vm.CompileError, with file, line and column.
+func CompileUnder(set rules.Set, filename string, source []byte) (program *journalpb.Program, hash []byte, err error) {
+	compiled, err := vm.Compile(set, filename, source, host.Names())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -45,6 +51,14 @@ const (
 // Footprint returns about how much memory the program takes once it is decoded.
 // No cell's Footprint includes it, as many cells may share it.
 func (p *Program) Footprint() int64 { return int64(len(p.bytecode)) * decodedBytes }
+
+// decodeUnder is decode for a job that starts. Whether that fails depends on the rules in force, and not on this release.
+func (p *Program) decodeUnder(inForce rules.Set) error {
+	if err := vm.CheckVersion(p.bytecode, inForce); err != nil {
+		return fmt.Errorf("decoding the program: %w", err)
+	}
+	return p.decode()
+}
 
 // decode sets compiled or err, for good. The largest programs take a quarter of a second.
 func (p *Program) decode() error {

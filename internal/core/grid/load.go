@@ -25,6 +25,9 @@ func Load(saved []byte) (*Grid, error) {
 	if err == nil && state.Format != stateFormat {
 		return nil, fmt.Errorf("the grid's checkpoint has format %d, and this release reads format %d; use a newer release", state.Format, stateFormat)
 	}
+	if err := model.Later("the grid's checkpoint has semantics version", uint64(state.Semantics), model.Semantics); err != nil {
+		return nil, err
+	}
 	if err == nil {
 		err = g.load(&state)
 	}
@@ -35,7 +38,7 @@ func Load(saved []byte) (*Grid, error) {
 }
 
 func (g *Grid) load(state *journalpb.GridState) error {
-	g.seal = model.Seal{Epoch: model.Epoch(state.Epoch), Time: model.Time(state.Time)}
+	g.seal = model.Seal{Epoch: model.Epoch(state.Epoch), Time: model.Time(state.Time), Semantics: state.Semantics}
 	g.lastInput, g.lastJob = state.LastInput, model.JobID(state.LastJob)
 	g.admissions = state.Admissions
 	for _, p := range state.Programs {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -55,6 +56,9 @@ func (g *Grid) saveAllButJobs() []byte {
 		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
 		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
 		Admissions: g.admissions,
+	}
+	if g.Rules() != (rules.Set{}) {
+		state.Semantics = g.Rules().Version()
 	}
 	for _, a := range g.agents.Values() {
 		state.Agents = append(state.Agents, &journalpb.GridAgent{

@@ -35,7 +35,7 @@ func (s Seal) Input(kind Kind) Input {
 	return Input{Kind: kind, Epoch: s.Epoch, Body: body}
 }
 
-// Seal reads the body of a seal or marker.
+// Seal reads the body of a seal or marker. It refuses one whose rules this release does not know.
 func (in *Input) Seal() (Seal, error) {
 	r := reader{buf: in.Body}
 	s := Seal{
@@ -45,7 +45,7 @@ func (in *Input) Seal() (Seal, error) {
 	if r.failed || s.Lanes < 1 || s.Lanes > MaxLanes {
 		return Seal{}, ErrMalformed
 	}
-	return s, nil
+	return s, s.Supported()
 }
 
 // Supported returns an error if the epoch follows rules that this release does not know.

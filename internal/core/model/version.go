@@ -2,10 +2,16 @@ package model
 
 import "fmt"
 
-// Later returns an error if a number that some release wrote is past the highest that this one knows.
+// LaterError says that some data is sound, but needs a later release.
+type LaterError string
+
+// Error returns the text.
+func (e LaterError) Error() string { return string(e) }
+
+// Later returns a LaterError if a number that some release wrote is past the highest that this one knows.
 func Later(what string, found, known uint64) error {
 	if found <= known {
 		return nil
 	}
-	return fmt.Errorf("%s %d, but this release knows only up to %d; upgrade it", what, found, known)
+	return LaterError(fmt.Sprintf("%s %d, but this release knows only up to %d; upgrade it", what, found, known))
 }

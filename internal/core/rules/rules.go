@@ -18,7 +18,7 @@ func For(version uint32) (Set, error) {
 	return Set{max(version, 1) - 1}, nil
 }
 
-// Of returns the rules in force in an epoch. Whoever reads a seal checks Seal.Supported first.
+// Of returns the rules in force in an epoch. Input.Seal has refused any that are unknown.
 func Of(seal model.Seal) Set {
 	set, err := For(seal.Semantics)
 	if err != nil {
@@ -29,6 +29,15 @@ func Of(seal model.Seal) Set {
 
 // Latest returns the rules with which this release founds a cluster.
 func Latest() Set { return Set{model.Semantics - 1} }
+
+// All lists the rules that this release knows, oldest first.
+func All() []Set {
+	sets := make([]Set, model.Semantics)
+	for i := range sets {
+		sets[i] = Set{uint32(i)}
+	}
+	return sets
+}
 
 // Version returns the number by which the journal names these rules.
 func (s Set) Version() uint32 { return s.sinceFirst + 1 }

@@ -39,7 +39,7 @@ func (r *rig) Checkpoint(epoch model.Epoch, state State) {
 }
 
 func markerOf(epoch model.Epoch) model.Input {
-	return model.Seal{Epoch: epoch, Time: model.Time(epoch) * 1e9, Lanes: 1, Semantics: 1, Checkpoint: true}.Input(model.KindMarker)
+	return model.Seal{Epoch: epoch, Time: model.Time(epoch) * 1e9, Lanes: 1, Semantics: model.Semantics, Checkpoint: true}.Input(model.KindMarker)
 }
 
 func decisionFor(id model.CellID, d *journalpb.Decision) model.Input {

@@ -3,6 +3,8 @@ package vm
 import (
 	"encoding/binary"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // handlerSource is the message handler of workloads/FORMAT.md.
@@ -43,7 +45,7 @@ func newHandlerRig(t testing.TB, processes int, args ...Value) *handlerRig {
 			return None, err
 		}},
 	)
-	program := must(Compile("handler.star", []byte(handlerSource), host.Names()))
+	program := must(Compile(rules.Latest(), "handler.star", []byte(handlerSource), host.Names()))
 	rig.m = must(NewMachine(program, Config{Host: host, MemoryLimit: 1 << 30, Roots: func(c *Census) {
 		for _, thread := range rig.threads {
 			c.Thread(thread)

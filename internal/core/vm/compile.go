@@ -9,22 +9,24 @@ import (
 
 	"go.starlark.net/resolve"
 	"go.starlark.net/syntax"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 var dialect = &syntax.FileOptions{Set: true, While: true, TopLevelControl: true, GlobalReassign: true, Recursion: true}
 
 // Compile translates Starlark source, which may call the named host functions.
 // Its error is a *CompileError.
-func Compile(filename string, source []byte, hostNames []string) (*Program, error) {
+func Compile(under rules.Set, filename string, source []byte, hostNames []string) (*Program, error) {
 	isHost := func(name string) bool { return slices.Contains(hostNames, name) }
-	return compile(filename, source, isHost, func(name string) bool {
+	return compile(under, filename, source, isHost, func(name string) bool {
 		return !strings.HasPrefix(name, "_") && !library[name].IsAbsent()
 	})
 }
 
-func compile(filename string, source []byte, isHost, isLibrary func(string) bool) (*Program, error) {
+func compile(under rules.Set, filename string, source []byte, isHost, isLibrary func(string) bool) (*Program, error) {
 	c := &compiler{
-		program: &Program{filename: filename}, literals: map[literal]int{}, names: map[string]int{}, unconditional: map[*syntax.AssignStmt]bool{}, known: map[int]literal{},
+		program: &Program{rules: under, filename: filename}, literals: map[literal]int{}, names: map[string]int{}, unconditional: map[*syntax.AssignStmt]bool{}, known: map[int]literal{},
 	}
 	if file := c.parse(source, isHost, isLibrary); c.err == nil {
 		module := file.Module.(*resolve.Module)

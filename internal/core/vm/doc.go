@@ -5,7 +5,7 @@
 // # Life of a machine
 //
 //	host := vm.NewHost(vm.HostFunc{Name: "recv", Params: "timeout?", Fn: recv})
-//	program, err := vm.Compile("job.star", source, host.Names())
+//	program, err := vm.Compile(inForce, "job.star", source, host.Names())
 //	m, err := vm.NewMachine(program, vm.Config{Host: host, Roots: roots})
 //	top := m.StartTopLevel(seed)
 //	result := m.Run(top, fuel) // repeat until Done, which freezes the globals
@@ -15,6 +15,11 @@
 //
 // A Program and a Host are immutable and may be shared by many goroutines. A
 // Machine, its threads and its values belong to one goroutine at a time.
+//
+// # Versions
+//
+// Bytecode names the rules that it was compiled under. Its language, library and
+// prices stay those for as long as it runs, whatever comes into force meanwhile.
 //
 // # Duties of the host
 //

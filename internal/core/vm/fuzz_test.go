@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 const fuzzLimit, fuzzBudget = 1 << 18, 300_000
@@ -36,7 +38,7 @@ func FuzzCompile(f *testing.F) {
 		f.Add(source)
 	}
 	f.Fuzz(func(t *testing.T, source string) {
-		if program, err := Compile("fuzz.star", []byte(source), testHost.Names()); err == nil {
+		if program, err := Compile(rules.Latest(), "fuzz.star", []byte(source), testHost.Names()); err == nil {
 			r := newRunner(t, must(DecodeProgram(program.Encode())), fuzzLimit)
 			exercise(t, r)
 			r.reload()

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // testHost offers wait(x), which blocks and is then resumed with x; post(x),
@@ -53,7 +55,12 @@ type runner struct {
 
 func mustCompile(t testing.TB, source string) *Program {
 	t.Helper()
-	p, err := Compile("test.star", []byte(source), testHost.Names())
+	return mustCompileUnder(t, rules.Latest(), source)
+}
+
+func mustCompileUnder(t testing.TB, set rules.Set, source string) *Program {
+	t.Helper()
+	p, err := Compile(set, "test.star", []byte(source), testHost.Names())
 	if err != nil {
 		t.Fatalf("%v\n%s", err, source)
 	}

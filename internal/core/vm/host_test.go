@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 func codeOf(err error) Code {
@@ -31,7 +33,7 @@ func TestHostFunctionsGetBoundArguments(t *testing.T) {
 		HostFunc{Name: "refuse", Fn: func(*Call) (Value, error) { return None, Errorf("quota", "no time left") }},
 	)
 	source := "len(1)\nlen(b = 2, a = 1)\nlen(1, 2, 3, z = len(*[0], **{'b': 4}))\nrefuse()"
-	program := must(Compile("job.star", []byte(source), host.Names()))
+	program := must(Compile(rules.Latest(), "job.star", []byte(source), host.Names()))
 	m := must(NewMachine(program, Config{Host: host}))
 	result := m.Run(m.StartTopLevel(0), testBudget)
 	if want := []string{"1 <absent> [] [] []", "1 2 [] [] []", "0 4 [] [] []", "1 2 [3] [z] [None]"}; !reflect.DeepEqual(calls, want) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 const sameSource = `def same(got, want): return repr(got) == repr(want) and got == want or fail("got", repr(got), "want", repr(want))`
@@ -74,7 +76,7 @@ func TestCompileErrors(t *testing.T) {
 		{"[1 " + strings.Repeat("for x in [] ", 501) + "]", "more than 500 clauses"},
 		{strings.Repeat("a,", 70_000) + "a = []", "more than 65536 variables"},
 	} {
-		_, err := Compile("job.star", []byte(c.source), nil)
+		_, err := Compile(rules.Latest(), "job.star", []byte(c.source), nil)
 		if problem, ok := errors.AsType[*CompileError](err); !ok || !strings.Contains(problem.Error(), c.want) {
 			t.Errorf("%.40q: got %v, want %s", c.source, err, c.want)
 		}

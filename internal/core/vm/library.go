@@ -3,6 +3,8 @@ package vm
 import (
 	"math"
 	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // The library is built once, at start-up, and never changes afterwards.
@@ -146,7 +148,7 @@ func init() {
 
 func loadPrelude() {
 	var err error
-	prelude, err = compile("<builtin>", []byte(preludeSource),
+	prelude, err = compile(rules.Set{}, "<builtin>", []byte(preludeSource),
 		func(string) bool { return false }, func(name string) bool { return !library[name].IsAbsent() })
 	if err != nil {
 		panic(err)

@@ -1,9 +1,5 @@
 package vm
 
-// SemanticsVersion numbers everything that a replay depends on: the meaning of
-// bytecode, the library, fuel and memory charges, and the encodings.
-const SemanticsVersion = 1
-
 // Limits on programs. Each is part of the semantics.
 const (
 	// MaxSourceBytes is the size of the largest source file.

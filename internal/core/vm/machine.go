@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // Config is the part of a machine that is not saved.
@@ -38,6 +40,7 @@ type Machine struct {
 	Owner any
 
 	program   *Program
+	rules     rules.Set // the program's
 	hostFuncs []*builtin
 	roots     func(c *Census)
 	onYield   func(allocating int64)
@@ -72,7 +75,7 @@ func NewMachine(program *Program, config Config) (*Machine, error) {
 		return nil, fmt.Errorf("memory limit %d is not between 0 and %d bytes", limit, int64(maxMemoryLimit))
 	}
 	m := &Machine{
-		Owner: config.Owner, program: program, roots: config.Roots, onYield: config.Yield, onLong: config.Long, limit: limit,
+		Owner: config.Owner, program: program, rules: program.rules, roots: config.Roots, onYield: config.Yield, onLong: config.Long, limit: limit,
 		globals: make([]Value, len(program.globals)), threshold: limit, patience: yieldFuel, nextMark: 1,
 	}
 	if m.Scratch = config.Scratch; m.Scratch == nil {
@@ -89,6 +92,9 @@ func NewMachine(program *Program, config Config) (*Machine, error) {
 
 // Program returns the program that m runs.
 func (m *Machine) Program() *Program { return m.program }
+
+// Rules returns those that the program was compiled under. They fix its language and its prices for life.
+func (m *Machine) Rules() rules.Set { return m.rules }
 
 // Global returns a global variable, or the absent Value if it is not set.
 func (m *Machine) Global(name string) Value {

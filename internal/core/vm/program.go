@@ -8,10 +8,13 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // Program is a compiled source file. It is immutable.
 type Program struct {
+	rules    rules.Set // those that it was compiled under
 	filename string
 	globals  []string
 	literals []literal
@@ -102,7 +105,7 @@ const programMagic = "RPSB"
 
 // Encode returns the program's bytecode. Equal programs give equal bytes.
 func (p *Program) Encode() []byte {
-	w := &writer{binary.AppendUvarint([]byte(programMagic), SemanticsVersion)}
+	w := &writer{binary.AppendUvarint([]byte(programMagic), uint64(p.rules.Version()))}
 	w.String(p.filename)
 	writeList(w, p.globals, w.String)
 	writeList(w, p.names, w.String)
@@ -146,14 +149,21 @@ func (f *proto) encode(w *writer) {
 	}
 }
 
+// CheckVersion returns an error unless the bytecode was compiled under the rules in force, or earlier ones.
+func CheckVersion(bytecode string, inForce rules.Set) error {
+	_, err := (&reader{data: bytesIn(bytecode)}).preamble(programMagic, "bytecode", inForce)
+	return err
+}
+
 // DecodeProgram reads what Encode wrote. It refuses bytecode that could make
-// the interpreter step outside its tables, and other semantics versions.
+// the interpreter step outside its tables, and later semantics versions.
 func DecodeProgram(data []byte) (*Program, error) {
 	r := &reader{data: data}
-	if err := r.preamble(programMagic, "bytecode"); err != nil {
+	compiledUnder, err := r.preamble(programMagic, "bytecode", rules.Latest())
+	if err != nil {
 		return nil, err
 	}
-	p := &Program{filename: r.String(), globals: readList(r, r.name), names: readList(r, r.name)}
+	p := &Program{rules: compiledUnder, filename: r.String(), globals: readList(r, r.name), names: readList(r, r.name)}
 	p.literals = readList(r, func() literal { return literal{Kind(r.byte()), r.Uint(), r.String()} })
 	p.sites = readList(r, func() callSite {
 		return callSite{
@@ -163,7 +173,7 @@ func DecodeProgram(data []byte) (*Program, error) {
 		}
 	})
 	p.protos = readList(r, func() *proto { return decodeProto(r) })
-	err := r.Finish()
+	err = r.Finish()
 	if err == nil {
 		err = p.validate()
 	}

@@ -26,7 +26,7 @@ func NewDecoder(program *Program, config Config, data []byte) (*Decoder, error) 
 		return nil, err
 	}
 	d := &Decoder{reader: reader{data: data}, m: m}
-	if err := d.preamble(stateMagic, "saved machine"); err != nil {
+	if _, err := d.preamble(stateMagic, "saved machine", program.rules); err != nil {
 		return nil, err
 	}
 	if d.word() != program.checksum {

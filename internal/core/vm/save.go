@@ -44,7 +44,7 @@ func (m *Machine) NewSpillingEncoder(dst []byte, spill func(*Encoder)) *Encoder 
 		writer: writer{append(dst, stateMagic...)}, walk: m.newWalk(),
 		shapeNumbers: map[string]int{}, shapeCache: map[*Shape]int{},
 	}
-	e.Uint(SemanticsVersion)
+	e.Uint(uint64(m.rules.Version()))
 	e.word(m.program.checksum)
 	e.Bool(m.frozen)
 	e.Int(m.fuel)

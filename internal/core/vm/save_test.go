@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // checkSavedAtEveryStep runs a program twice: straight through, and from its
@@ -124,7 +126,7 @@ func TestSavedStateNeedsItsOwnProgramAndVersion(t *testing.T) {
 
 // TestSemanticsAreFixed pins bytecode, results, fuel, memory and saved bytes.
 // It must pass on every processor. If a change to the VM alters the digest, old
-// journals would replay differently: that change needs a new SemanticsVersion.
+// journals would replay differently: that change must be gated on a later rules.Set.
 // Editing the test programs alters it too, so do that in a commit of its own.
 func TestSemanticsAreFixed(t *testing.T) {
 	sources := languagePrograms(t)
@@ -133,7 +135,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 	}
 	digest := sha256.New()
 	for _, source := range sources {
-		r := newRunner(t, mustCompile(t, source), 8000)
+		r := newRunner(t, mustCompileUnder(t, rules.Set{}, source), 8000)
 		digest.Write(r.m.Program().Encode())
 		for r.step(2000) {
 			digest.Write(r.save())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // writer appends the primitives of every encoding in this package.
@@ -145,15 +146,17 @@ func (r *reader) word() uint64 {
 	return 0
 }
 
-func (r *reader) preamble(magic, what string) error {
+// preamble returns the rules that the data names, which may be those in force or earlier ones.
+func (r *reader) preamble(magic, what string, inForce rules.Set) (rules.Set, error) {
 	if string(r.take(len(magic))) != magic {
-		return fmt.Errorf("the data is not %s", what)
+		return rules.Set{}, fmt.Errorf("the data is not %s", what)
 	}
-	if version := r.Uint(); version != SemanticsVersion {
-		return fmt.Errorf("the %s has semantics version %d, but this release runs version %d; upgrade this node",
-			what, version, SemanticsVersion)
+	version := r.Uint()
+	if version == 0 || version > uint64(inForce.Version()) {
+		return rules.Set{}, model.LaterError(fmt.Sprintf("the %s has semantics version %d, but this release runs version %d; upgrade this node",
+			what, version, inForce.Version()))
 	}
-	return nil
+	return rules.For(uint32(version))
 }
 
 func readList[T any](r *reader, read func() T) []T {

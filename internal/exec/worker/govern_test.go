@@ -145,7 +145,7 @@ func (b *bench) push(in model.Input) {
 
 func (b *bench) mark(checkpoint bool) {
 	b.epoch++
-	b.push(model.Seal{Epoch: b.epoch, Time: model.Time(b.epoch) * 1e7, Lanes: 1, Semantics: 1, Checkpoint: checkpoint}.Input(model.KindMarker))
+	b.push(model.Seal{Epoch: b.epoch, Time: model.Time(b.epoch) * 1e7, Lanes: 1, Semantics: model.Semantics, Checkpoint: checkpoint}.Input(model.KindMarker))
 }
 
 func (b *bench) decide(id model.CellID, d *journalpb.Decision) {

@@ -43,7 +43,9 @@ type GridState struct {
 	Tokens        []*Token       `protobuf:"bytes,13,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	Projects      []*GridProject `protobuf:"bytes,14,rep,name=projects,proto3" json:"projects,omitempty"`
 	// Submissions that wait for an epoch with room for their programs.
-	Admissions    []*Submit `protobuf:"bytes,15,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	Admissions []*Submit `protobuf:"bytes,15,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	// The version of the rules in force, left out if it is 1.
+	Semantics     uint32 `protobuf:"varint,16,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *GridState) GetAdmissions() []*Submit {
 		return x.Admissions
 	}
 	return nil
+}
+
+func (x *GridState) GetSemantics() uint32 {
+	if x != nil {
+		return x.Semantics
+	}
+	return 0
 }
 
 type GridAgent struct {
@@ -800,7 +809,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\x86\x05\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xa4\x05\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -820,7 +829,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\bprojects\x18\x0e \x03(\v2\x1f.reprise.journal.v1.GridProjectR\bprojects\x12:\n" +
 	"\n" +
 	"admissions\x18\x0f \x03(\v2\x1a.reprise.journal.v1.SubmitR\n" +
-	"admissions\"~\n" +
+	"admissions\x12\x1c\n" +
+	"\tsemantics\x18\x10 \x01(\rR\tsemantics\"~\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +

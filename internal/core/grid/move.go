@@ -120,8 +120,8 @@ func (d *device) leaves(gap ledger.Span) bool {
 // move brings a window to the start of the gap before it. The time that it leaves goes to the calendar.
 func (g *Grid) move(r *reservation, gap ledger.Span) {
 	d, to := r.device, ledger.Span{Start: gap.Start, End: gap.Start + r.Length()}
-	for _, lent := range d.spare.Overlapping(to) {
-		g.noteLoan(r, ledger.Span{Start: max(lent.Start, to.Start), End: min(lent.End, to.End)})
+	for lent := range d.spare.Overlapping(to) {
+		g.noteLoan(r, lent.Within(to))
 	}
 	d.calendar.Add(r.Span, 0)
 	d.calendar.Remove(to)

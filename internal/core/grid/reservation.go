@@ -120,7 +120,7 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, borrowed bool) 
 
 // noteLoan makes a reservation's job an heir of the faults that voided a span.
 func (g *Grid) noteLoan(r *reservation, span ledger.Span) {
-	for _, lent := range r.device.voided.Overlapping(span) {
+	for lent := range r.device.voided.Overlapping(span) {
 		g.widenScope(lent.Label, r.part.job, r.device, true)
 	}
 }

@@ -68,7 +68,7 @@ func (g *Grid) saveAllButJobs() []byte {
 	for _, d := range g.devices.Values() {
 		state.Devices = append(state.Devices, &journalpb.GridDevice{
 			Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
-			Calendar: packLedger(d.calendar), Spare: packLedger(d.spare), Voided: packLedger(d.voided), Maintenance: d.maintenance,
+			Calendar: packLedger(&d.calendar), Spare: packLedger(&d.spare), Voided: packLedger(&d.voided), Maintenance: d.maintenance,
 			LookAt: int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End),
 		})
 	}
@@ -109,9 +109,8 @@ func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
 	return saved
 }
 
-func packLedger(l ledger.Ledger) []int64 {
-	packed := make([]int64, 0, 3*len(l))
-	for _, entry := range l {
+func packLedger(l *ledger.Ledger) (packed []int64) {
+	for entry := range l.Overlapping(ledger.Always()) {
 		packed = append(packed, int64(entry.Start), int64(entry.End), int64(entry.Label))
 	}
 	return packed

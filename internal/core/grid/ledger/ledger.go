@@ -1,11 +1,11 @@
-// Package ledger keeps sets of time spans. A device's calendar and its spare
-// time are both ledgers of what is still free. It is pure.
+// Package ledger keeps sets of time spans, such as the time that is still free on a device. It is pure.
+//
+// Each operation takes time logarithmic in the number of spans, and linear in those that it returns or removes.
 package ledger
 
 import (
+	"iter"
 	"math"
-	"slices"
-	"sort"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -15,14 +15,25 @@ type Span struct {
 	Start, End model.Time
 }
 
+// Always is all of time.
+func Always() Span { return Span{math.MinInt64, math.MaxInt64} }
+
 // Length returns how long the span lasts, or 0 if it is empty.
-func (s Span) Length() model.Time { return max(s.End-s.Start, 0) }
+func (s Span) Length() model.Time {
+	if s.End <= s.Start {
+		return 0
+	}
+	return s.End - s.Start
+}
 
 // Overlaps reports whether the spans share an instant.
 func (s Span) Overlaps(other Span) bool { return s.Start < other.End && other.Start < s.End }
 
 // After returns the part of the span that lies at or after t.
 func (s Span) After(t model.Time) Span { return Span{max(s.Start, t), s.End} }
+
+// Within returns the part of the span that lies inside another.
+func (s Span) Within(other Span) Span { return Span{max(s.Start, other.Start), min(s.End, other.End)} }
 
 // Entry is a span in a ledger, with a label of the caller's choosing.
 type Entry struct {
@@ -32,7 +43,7 @@ type Entry struct {
 
 // Ledger is a set of disjoint spans in time order. Neighbours with the same
 // label are joined. The zero value is empty.
-type Ledger []Entry
+type Ledger struct{ tree }
 
 // Add puts a span into the ledger, in place of whatever it overlaps.
 func (l *Ledger) Add(s Span, label uint64) {
@@ -40,82 +51,91 @@ func (l *Ledger) Add(s Span, label uint64) {
 		return
 	}
 	l.Remove(s)
-	entries := *l
-	lo := entries.firstEndingAfter(s.Start)
-	hi := lo
-	if lo > 0 && entries[lo-1].End == s.Start && entries[lo-1].Label == label {
-		lo--
-		s.Start = entries[lo].Start
+	before, joinsBefore := l.firstEndingAfter(s.Start - 1)
+	joinsBefore = joinsBefore && before.End == s.Start && before.Label == label
+	after, joinsAfter := l.firstEndingAfter(s.End)
+	joinsAfter = joinsAfter && after.Start == s.End && after.Label == label
+	switch {
+	case joinsBefore && joinsAfter:
+		l.delete(after.Start)
+		l.resize(before.Start, Span{before.Start, after.End})
+	case joinsBefore:
+		l.resize(before.Start, Span{before.Start, s.End})
+	case joinsAfter:
+		l.resize(after.Start, Span{s.Start, after.End})
+	default:
+		l.insert(Entry{s, label})
 	}
-	if hi < len(entries) && entries[hi].Start == s.End && entries[hi].Label == label {
-		s.End = entries[hi].End
-		hi++
-	}
-	*l = slices.Replace(entries, lo, hi, Entry{s, label})
 }
 
 // Remove takes a span out of the ledger.
 func (l *Ledger) Remove(s Span) {
-	lo, hi := l.overlap(s)
-	if lo == hi {
-		return
+	for s.Start < s.End {
+		e, found := l.firstEndingAfter(s.Start)
+		if !found || e.Start >= s.End {
+			return
+		}
+		switch before, after := (Span{e.Start, s.Start}), (Span{s.End, e.End}); {
+		case before.Length() > 0:
+			if l.resize(e.Start, before); after.Length() > 0 {
+				l.insert(Entry{after, e.Label})
+			}
+		case after.Length() > 0:
+			l.resize(e.Start, after)
+		default:
+			l.delete(e.Start)
+		}
+		s.Start = e.End
 	}
-	rest := make([]Entry, 0, 2)
-	if first := (*l)[lo]; first.Start < s.Start {
-		rest = append(rest, Entry{Span{first.Start, s.Start}, first.Label})
-	}
-	if last := (*l)[hi-1]; last.End > s.End {
-		rest = append(rest, Entry{Span{s.End, last.End}, last.Label})
-	}
-	*l = slices.Replace(*l, lo, hi, rest...)
 }
 
 // Forget drops the entries that are over at t.
-func (l *Ledger) Forget(t model.Time) { *l = (*l)[l.firstEndingAfter(t):] }
+func (l *Ledger) Forget(t model.Time) {
+	for e, found := l.firstEndingAfter(math.MinInt64); found && e.End <= t; e, found = l.firstEndingAfter(math.MinInt64) {
+		l.delete(e.Start)
+	}
+}
 
 // Earliest returns the first span of the least length that starts at or after from
 // and lies inside one entry. It is made as long as the entry allows, up to most.
-func (l Ledger) Earliest(from, least, most model.Time) (Span, bool) {
-	for _, entry := range l[l.firstEndingAfter(from):] {
-		if hole := entry.After(from); hole.Length() >= least {
-			return Span{hole.Start, hole.Start + min(most, hole.Length())}, true
-		}
+func (l *Ledger) Earliest(from, least, most model.Time) (Span, bool) {
+	e, found := l.firstEndingAfter(from)
+	if found && e.After(from).Length() < least {
+		e, found = l.firstWithLength(l.root, e.End, least, math.MaxInt64)
 	}
-	return Span{}, false
+	if !found {
+		return Span{}, false
+	}
+	hole := e.After(from)
+	return Span{hole.Start, hole.Start + min(most, hole.Length())}, true
+}
+
+// FirstUpTo returns the first entry that starts at or after from, and is no longer than most.
+func (l *Ledger) FirstUpTo(from, most model.Time) (Entry, bool) {
+	return l.firstWithLength(l.root, from, 0, most)
 }
 
 // Next returns the first instant at or after from that the ledger holds, or the end of time.
-func (l Ledger) Next(from model.Time) model.Time {
-	if i := l.firstEndingAfter(from); i < len(l) {
-		return max(l[i].Start, from)
+func (l *Ledger) Next(from model.Time) model.Time {
+	if e, found := l.firstEndingAfter(from); found {
+		return max(e.Start, from)
 	}
 	return math.MaxInt64
 }
 
 // Back returns the start of the entry that reaches up to t, or t if none does.
-func (l Ledger) Back(t model.Time) model.Time {
-	if i := l.firstEndingAfter(t - 1); i < len(l) {
-		return min(l[i].Start, t)
+func (l *Ledger) Back(t model.Time) model.Time {
+	if e, found := l.firstEndingAfter(t - 1); found {
+		return min(e.Start, t)
 	}
 	return t
 }
 
-// Overlapping returns the entries that share an instant with s. They are valid
-// until the ledger changes.
-func (l Ledger) Overlapping(s Span) []Entry {
-	lo, hi := l.overlap(s)
-	return l[lo:hi]
-}
-
-func (l Ledger) overlap(s Span) (lo, hi int) {
-	lo = l.firstEndingAfter(s.Start)
-	hi = lo
-	for hi < len(l) && l[hi].Start < s.End && s.Length() > 0 {
-		hi++
+// Overlapping yields the entries that share an instant with s, in order. The ledger must not change meanwhile.
+func (l *Ledger) Overlapping(s Span) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		if s.Start < s.End {
+			l.visit(l.root, s, yield)
+		}
 	}
-	return lo, hi
-}
-
-func (l Ledger) firstEndingAfter(t model.Time) int {
-	return sort.Search(len(l), func(i int) bool { return l[i].End > t })
 }

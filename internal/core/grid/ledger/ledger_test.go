@@ -27,7 +27,7 @@ func TestLedgerAgreesWithAnArray(t *testing.T) {
 			instants[at] = label
 		}
 
-		var want Ledger
+		var want []Entry
 		for at, label := range instants {
 			if label != 0 && at > 0 && instants[at-1] == label {
 				want[len(want)-1].End++
@@ -35,8 +35,8 @@ func TestLedgerAgreesWithAnArray(t *testing.T) {
 				want = append(want, Entry{Span{model.Time(at), model.Time(at + 1)}, label})
 			}
 		}
-		if !slices.Equal(l, want) {
-			t.Fatalf("after %v with label %d:\n got %v\nwant %v", s, label, l, want)
+		if got := slices.Collect(l.Overlapping(Always())); !slices.Equal(got, want) {
+			t.Fatalf("after %v with label %d:\n got %v\nwant %v", s, label, got, want)
 		}
 
 		length := model.Time(1 + random.IntN(12))
@@ -47,18 +47,47 @@ func TestLedgerAgreesWithAnArray(t *testing.T) {
 			}
 		}
 		if got, found := l.Earliest(start, length, length); got != first || found != (first.Length() > 0) {
-			t.Fatalf("the earliest %d from %d in %v is %v, not %v", length, start, l, first, got)
+			t.Fatalf("the earliest %d from %d in %v is %v, not %v", length, start, want, first, got)
+		}
+		short := slices.IndexFunc(want, func(e Entry) bool { return e.Start >= start && e.Length() <= length })
+		if got, found := l.FirstUpTo(start, length); found != (short >= 0) || found && got != want[short] {
+			t.Fatalf("the first of up to %d from %d in %v is not %v", length, start, want, got)
 		}
 		probe := Span{start, start + length}
-		if got := l.Overlapping(probe); !slices.Equal(got, slices.DeleteFunc(want, func(e Entry) bool { return !e.Overlaps(probe) })) {
-			t.Fatalf("%v overlaps %v in %v", probe, got, l)
+		if got := slices.Collect(l.Overlapping(probe)); !slices.Equal(got, slices.DeleteFunc(want, func(e Entry) bool { return !e.Overlaps(probe) })) {
+			t.Fatalf("%v overlaps %v in %v", probe, got, want)
 		}
 	}
 }
 
 func TestForgetKeepsWhatIsNotOver(t *testing.T) {
-	l := Ledger{{Span: Span{0, 5}}, {Span: Span{7, 10}}, {Span: Span{12, 20}}}
-	if l.Forget(10); !slices.Equal(l, Ledger{{Span: Span{12, 20}}}) {
-		t.Fatal(l)
+	var l Ledger
+	for _, s := range []Span{{0, 5}, {7, 10}, {12, 20}} {
+		l.Add(s, 0)
+	}
+	l.Forget(10)
+	if got := slices.Collect(l.Overlapping(Always())); !slices.Equal(got, []Entry{{Span: Span{12, 20}}}) {
+		t.Fatal(got)
+	}
+}
+
+// Every operation follows one or two paths down the tree, so its height bounds them all.
+func TestTreeStaysShallow(t *testing.T) {
+	const count, tallest = 1 << 15, 22 // 1.44 times the logarithm, for an AVL tree
+	random := rand.New(rand.NewPCG(2, 2))
+	for name, place := range map[string]func(i int) int{
+		"rising": func(i int) int { return i }, "falling": func(i int) int { return count - i }, "random": func(int) int { return random.IntN(count) },
+	} {
+		var l Ledger
+		for i := range count {
+			start := model.Time(2 * place(i))
+			l.Add(Span{start, start + 1}, 0)
+			if i%3 == 0 {
+				l.Remove(Span{start / 2, start/2 + 2})
+			}
+		}
+		if height := l.nodes[l.root].height; height > tallest {
+			t.Errorf("%s: the height is %d", name, height)
+		}
 	}
 }

@@ -1420,10 +1420,12 @@ type ControlDeviceRequest struct {
 	Target string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// "fail", "restore" or "set".
 	Action string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
-	// With "fail": come back after this long. 0 waits for "restore".
+	// With "fail": come back after this long, and tell the grid so. 0 waits for "restore".
 	ForMs uint32 `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
 	// With "set": the simulator's settings, such as "readout_error".
-	Settings      map[string]float64 `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Settings map[string]float64 `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// With "fail": revoke every window of these devices, however far away, and give none back.
+	ForGood       bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *ControlDeviceRequest) GetSettings() map[string]float64 {
 	return nil
 }
 
+func (x *ControlDeviceRequest) GetForGood() bool {
+	if x != nil {
+		return x.ForGood
+	}
+	return false
+}
+
 type ControlDeviceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1523,10 +1532,13 @@ func (*ControlDeviceResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListReservationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
-	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Job    uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Limit  uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only what ends after from, and starts before until.
+	From          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1592,20 @@ func (x *ListReservationsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListReservationsRequest) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ListReservationsRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
 }
 
 type ListReservationsResponse struct {
@@ -3642,7 +3668,10 @@ func (x *SetMaintenanceRequest) GetEnd() *timestamppb.Timestamp {
 }
 
 type SetMaintenanceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The jobs' windows that overlap the span, and stay. ListReservations has the rest if there are more.
+	Overlapped    []*Reservation `protobuf:"bytes,1,rep,name=overlapped,proto3" json:"overlapped,omitempty"`
+	More          bool           `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3675,6 +3704,20 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
 	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *SetMaintenanceResponse) GetOverlapped() []*Reservation {
+	if x != nil {
+		return x.Overlapped
+	}
+	return nil
+}
+
+func (x *SetMaintenanceResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 var File_reprise_v1_api_proto protoreflect.FileDescriptor
@@ -3771,20 +3814,23 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\fthrough_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vthroughTime\"\x14\n" +
 	"\x12ListDevicesRequest\"C\n" +
 	"\x13ListDevicesResponse\x12,\n" +
-	"\adevices\x18\x01 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\xe6\x01\n" +
+	"\adevices\x18\x01 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\x81\x02\n" +
 	"\x14ControlDeviceRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x15\n" +
 	"\x06for_ms\x18\x03 \x01(\rR\x05forMs\x12J\n" +
-	"\bsettings\x18\x04 \x03(\v2..reprise.v1.ControlDeviceRequest.SettingsEntryR\bsettings\x1a;\n" +
+	"\bsettings\x18\x04 \x03(\v2..reprise.v1.ControlDeviceRequest.SettingsEntryR\bsettings\x12\x19\n" +
+	"\bfor_good\x18\x05 \x01(\bR\aforGood\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x17\n" +
-	"\x15ControlDeviceResponse\"Y\n" +
+	"\x15ControlDeviceResponse\"\xbb\x01\n" +
 	"\x17ListReservationsRequest\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"W\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12.\n" +
+	"\x04from\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"W\n" +
 	"\x18ListReservationsResponse\x12;\n" +
 	"\freservations\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\freservations\"i\n" +
 	"\x11ListFaultsRequest\x12\x14\n" +
@@ -3921,8 +3967,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
-	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\x18\n" +
-	"\x16SetMaintenanceResponse2\xcc\x12\n" +
+	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"e\n" +
+	"\x16SetMaintenanceResponse\x127\n" +
+	"\n" +
+	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
+	"overlapped\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\xcc\x12\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4081,95 +4131,98 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	69, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
 	71, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
 	65, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	72, // 18: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	73, // 19: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	32, // 20: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	42, // 21: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	74, // 22: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	46, // 23: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	47, // 24: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	45, // 25: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	69, // 26: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	50, // 27: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	50, // 28: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	75, // 29: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	75, // 30: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	57, // 31: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	57, // 32: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	75, // 33: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	69, // 34: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	60, // 35: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	69, // 36: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	69, // 37: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	0,  // 38: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 39: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 40: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 41: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 42: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 43: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12, // 44: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15, // 45: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18, // 46: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20, // 47: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	23, // 48: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	25, // 49: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	27, // 50: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	29, // 51: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	31, // 52: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 53: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	36, // 54: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	76, // 55: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	77, // 56: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	78, // 57: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	79, // 58: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	38, // 59: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	40, // 60: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	80, // 61: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	43, // 62: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	48, // 63: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	51, // 64: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	53, // 65: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	55, // 66: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	58, // 67: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	61, // 68: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	63, // 69: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 70: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 71: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 72: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 73: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 74: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 75: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 76: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 77: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 78: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 79: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 80: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 81: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 82: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 83: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 84: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 85: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 86: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	81, // 87: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	82, // 88: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	83, // 89: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	84, // 90: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	39, // 91: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	41, // 92: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	85, // 93: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	44, // 94: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	49, // 95: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	52, // 96: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	54, // 97: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	56, // 98: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	59, // 99: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	62, // 100: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	64, // 101: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	70, // [70:102] is the sub-list for method output_type
-	38, // [38:70] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	69, // 18: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	69, // 19: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	72, // 20: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	73, // 21: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	32, // 22: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	42, // 23: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	74, // 24: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	46, // 25: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	47, // 26: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	45, // 27: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	69, // 28: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	50, // 29: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	50, // 30: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	75, // 31: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	75, // 32: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	57, // 33: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	57, // 34: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	75, // 35: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	69, // 36: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	60, // 37: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	69, // 38: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	69, // 39: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	72, // 40: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	0,  // 41: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,  // 42: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,  // 43: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,  // 44: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,  // 45: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 46: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12, // 47: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15, // 48: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18, // 49: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20, // 50: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	23, // 51: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	25, // 52: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	27, // 53: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	29, // 54: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	31, // 55: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	34, // 56: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	36, // 57: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	76, // 58: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	77, // 59: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	78, // 60: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	79, // 61: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	38, // 62: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	40, // 63: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	80, // 64: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	43, // 65: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	48, // 66: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	51, // 67: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	53, // 68: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	55, // 69: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	58, // 70: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	61, // 71: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	63, // 72: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 73: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 74: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 75: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 76: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 77: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 78: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 79: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 80: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 81: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 82: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 83: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 84: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 85: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 86: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 87: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 88: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 89: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	81, // 90: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	82, // 91: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	83, // 92: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	84, // 93: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	39, // 94: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	41, // 95: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	85, // 96: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	44, // 97: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	49, // 98: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	52, // 99: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	54, // 100: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	56, // 101: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	59, // 102: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	62, // 103: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	64, // 104: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	73, // [73:105] is the sub-list for method output_type
+	41, // [41:73] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }

@@ -105,20 +105,26 @@ const (
 	ReservationEvent_KIND_ENDED       ReservationEvent_Kind = 7
 	// The window has a new, earlier start and end.
 	ReservationEvent_KIND_MOVED ReservationEvent_Kind = 8
+	// The window is offered the earlier start and end given here. A move follows if that time is still free.
+	ReservationEvent_KIND_OFFERED ReservationEvent_Kind = 9
+	// Its holder keeps its place until the device returns, and does not pay for it meanwhile.
+	ReservationEvent_KIND_KEPT ReservationEvent_Kind = 10
 )
 
 // Enum value maps for ReservationEvent_Kind.
 var (
 	ReservationEvent_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_GRANTED",
-		2: "KIND_REFUSED",
-		3: "KIND_WAITING",
-		4: "KIND_REVOKED",
-		5: "KIND_RELEASED",
-		6: "KIND_FORFEITED",
-		7: "KIND_ENDED",
-		8: "KIND_MOVED",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_GRANTED",
+		2:  "KIND_REFUSED",
+		3:  "KIND_WAITING",
+		4:  "KIND_REVOKED",
+		5:  "KIND_RELEASED",
+		6:  "KIND_FORFEITED",
+		7:  "KIND_ENDED",
+		8:  "KIND_MOVED",
+		9:  "KIND_OFFERED",
+		10: "KIND_KEPT",
 	}
 	ReservationEvent_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -130,6 +136,8 @@ var (
 		"KIND_FORFEITED":   6,
 		"KIND_ENDED":       7,
 		"KIND_MOVED":       8,
+		"KIND_OFFERED":     9,
+		"KIND_KEPT":        10,
 	}
 )
 
@@ -1203,8 +1211,10 @@ type ScopeChange struct {
 	Fault uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
 	Job   uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
 	// An heir; otherwise it met the dead device.
-	Heir          bool   `protobuf:"varint,3,opt,name=heir,proto3" json:"heir,omitempty"`
-	Device        string `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`
+	Heir   bool   `protobuf:"varint,3,opt,name=heir,proto3" json:"heir,omitempty"`
+	Device string `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`
+	// Set if the fault has now reached windows of the job or of its group, which makes the job affected.
+	Affected      *Affected `protobuf:"bytes,5,opt,name=affected,proto3" json:"affected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,6 +1275,13 @@ func (x *ScopeChange) GetDevice() string {
 		return x.Device
 	}
 	return ""
+}
+
+func (x *ScopeChange) GetAffected() *Affected {
+	if x != nil {
+		return x.Affected
+	}
+	return nil
 }
 
 type DeviceEvent struct {
@@ -1379,7 +1396,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x03tag\x18\x05 \x01(\x12R\x03tag\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\x12-\n" +
 	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayloadB\x04\n" +
-	"\x02to\"\xcb\x03\n" +
+	"\x02to\"\xec\x03\n" +
 	"\x10ReservationEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.reprise.v1.ReservationEvent.KindR\x04kind\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -1391,7 +1408,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12*\n" +
 	"\x06reason\x18\t \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05fault\x18\n" +
-	" \x01(\x04R\x05fault\"\xab\x01\n" +
+	" \x01(\x04R\x05fault\"\xcc\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_GRANTED\x10\x01\x12\x10\n" +
@@ -1403,7 +1420,10 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"KIND_ENDED\x10\a\x12\x0e\n" +
 	"\n" +
-	"KIND_MOVED\x10\b\"\xca\x01\n" +
+	"KIND_MOVED\x10\b\x12\x10\n" +
+	"\fKIND_OFFERED\x10\t\x12\r\n" +
+	"\tKIND_KEPT\x10\n" +
+	"\"\xca\x01\n" +
 	"\n" +
 	"Escalation\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x14\n" +
@@ -1429,12 +1449,13 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12*\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12+\n" +
 	"\x06result\x18\x04 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12\x14\n" +
-	"\x05fault\x18\x05 \x01(\x04R\x05fault\"a\n" +
+	"\x05fault\x18\x05 \x01(\x04R\x05fault\"\x93\x01\n" +
 	"\vScopeChange\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04heir\x18\x03 \x01(\bR\x04heir\x12\x16\n" +
-	"\x06device\x18\x04 \x01(\tR\x06device\"O\n" +
+	"\x06device\x18\x04 \x01(\tR\x06device\x120\n" +
+	"\baffected\x18\x05 \x01(\v2\x14.reprise.v1.AffectedR\baffected\"O\n" +
 	"\vDeviceEvent\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
@@ -1486,6 +1507,7 @@ var file_reprise_v1_record_proto_goTypes = []any{
 	(Action)(0),                // 17: reprise.v1.Action
 	(Domain)(0),                // 18: reprise.v1.Domain
 	(JobState)(0),              // 19: reprise.v1.JobState
+	(*Affected)(nil),           // 20: reprise.v1.Affected
 }
 var file_reprise_v1_record_proto_depIdxs = []int32{
 	4,  // 0: reprise.v1.Record.delivery:type_name -> reprise.v1.Delivery
@@ -1514,11 +1536,12 @@ var file_reprise_v1_record_proto_depIdxs = []int32{
 	19, // 23: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
 	15, // 24: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
 	16, // 25: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 26: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_record_proto_init() }

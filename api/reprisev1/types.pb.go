@@ -482,9 +482,9 @@ type JobSpec struct {
 	Allow []string `protobuf:"bytes,8,rep,name=allow,proto3" json:"allow,omitempty"`
 	// The services that this job may call.
 	Links []string `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
-	// A terminated job of the same owner, whose voided time this job may borrow.
+	// A terminated job of the same owner, whose place this job takes. That makes it an heir of the fault.
 	Replaces uint64 `protobuf:"varint,10,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// Borrow any voided time, and so accept being listed as an heir of others' faults.
+	// Semantics 1: take time that faults have freed. Since semantics 2, every job does unless no_freed_time is set.
 	SpareTime bool `protobuf:"varint,11,opt,name=spare_time,json=spareTime,proto3" json:"spare_time,omitempty"`
 	// Seeds the processes' random streams. 0 means the job's id.
 	Seed uint64 `protobuf:"varint,12,opt,name=seed,proto3" json:"seed,omitempty"`
@@ -493,7 +493,9 @@ type JobSpec struct {
 	// Fuel per part and logical second, in thousandths of a core. 0 means the default.
 	Millicores uint32 `protobuf:"varint,14,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	// Memory per part. 0 means the default.
-	MemoryMib     uint32 `protobuf:"varint,15,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	MemoryMib uint32 `protobuf:"varint,15,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	// Take no time or quota that a fault has freed, and so never be an heir of others' faults.
+	NoFreedTime   bool `protobuf:"varint,16,opt,name=no_freed_time,json=noFreedTime,proto3" json:"no_freed_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +633,13 @@ func (x *JobSpec) GetMemoryMib() uint32 {
 		return x.MemoryMib
 	}
 	return 0
+}
+
+func (x *JobSpec) GetNoFreedTime() bool {
+	if x != nil {
+		return x.NoFreedTime
+	}
+	return false
 }
 
 type Job struct {
@@ -808,10 +817,12 @@ type Device struct {
 	Provider string `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
 	Domain   Domain `protobuf:"varint,3,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
 	// Qubits or oscillators.
-	Size          uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	Down          bool                   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"`
-	Reservations  uint32                 `protobuf:"varint,6,opt,name=reservations,proto3" json:"reservations,omitempty"`
-	BookedUntil   *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=booked_until,json=bookedUntil,proto3" json:"booked_until,omitempty"`
+	Size         uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Down         bool                   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"`
+	Reservations uint32                 `protobuf:"varint,6,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	BookedUntil  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=booked_until,json=bookedUntil,proto3" json:"booked_until,omitempty"`
+	// When its provider expects it back, if it is down and the provider has said.
+	DownUntil     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=down_until,json=downUntil,proto3" json:"down_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +906,13 @@ func (x *Device) GetBookedUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Device) GetDownUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DownUntil
+	}
+	return nil
+}
+
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -904,9 +922,10 @@ type Reservation struct {
 	Device string                 `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`
 	Start  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	End    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
-	// The time was voided by a fault and lent.
+	// It was placed in time that a fault had freed.
 	Borrowed bool `protobuf:"varint,7,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
-	// "granted", "waiting" (for the device's return), "revoked" or "maintenance".
+	// For a job's window: "granted", "waiting" (to be granted when the device returns) or "revoked" (and perhaps kept for its holder).
+	// For a span that no job holds: "maintenance", "down" (a stated outage) or "freed" (open to all but jobs with no_freed_time).
 	State         string `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1010,7 +1029,7 @@ type Fault struct {
 	Affected []*Affected            `protobuf:"bytes,7,rep,name=affected,proto3" json:"affected,omitempty"`
 	// Jobs that asked for a device while this fault kept it down.
 	Joined []uint64 `protobuf:"varint,8,rep,packed,name=joined,proto3" json:"joined,omitempty"`
-	// Jobs that borrowed time that this fault voided.
+	// Jobs that got time or quota that this fault freed, or replaced a job that it terminated.
 	Heirs []uint64 `protobuf:"varint,9,rep,packed,name=heirs,proto3" json:"heirs,omitempty"`
 	// Where later requests of the jobs above can reach others.
 	ExposedDevices []string `protobuf:"bytes,10,rep,name=exposed_devices,json=exposedDevices,proto3" json:"exposed_devices,omitempty"`
@@ -1212,7 +1231,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x03raw\x18\x01 \x01(\fH\x00R\x03raw\x12\x14\n" +
 	"\x04json\x18\x02 \x01(\tH\x00R\x04jsonB\a\n" +
-	"\x05value\"\xa3\x03\n" +
+	"\x05value\"\xc7\x03\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\targs_json\x18\x02 \x01(\tR\bargsJson\x12\x14\n" +
@@ -1234,7 +1253,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"millicores\x18\x0e \x01(\rR\n" +
 	"millicores\x12\x1d\n" +
 	"\n" +
-	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\"\xb4\x04\n" +
+	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
+	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\"\xb4\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1255,7 +1275,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"request_id\x18\x0e \x01(\tR\trequestId\x12\x16\n" +
 	"\x06faults\x18\x0f \x03(\x04R\x06faults\x12\x1f\n" +
 	"\vwaiting_for\x18\x10 \x01(\tR\n" +
-	"waitingFor\"\xef\x01\n" +
+	"waitingFor\"\xaa\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12*\n" +
@@ -1263,7 +1283,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12\x12\n" +
 	"\x04down\x18\x05 \x01(\bR\x04down\x12\"\n" +
 	"\freservations\x18\x06 \x01(\rR\freservations\x12=\n" +
-	"\fbooked_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vbookedUntil\"\xed\x01\n" +
+	"\fbooked_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vbookedUntil\x129\n" +
+	"\n" +
+	"down_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tdownUntil\"\xed\x01\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
@@ -1390,17 +1412,18 @@ var file_reprise_v1_types_proto_depIdxs = []int32{
 	12, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
 	0,  // 7: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
 	12, // 8: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	12, // 9: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	12, // 10: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	12, // 11: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 12: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	11, // 13: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	4,  // 14: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 9: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	12, // 10: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	12, // 11: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	12, // 12: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	3,  // 13: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	11, // 14: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	4,  // 15: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }

@@ -588,10 +588,14 @@ func (x *AgentStart) GetDevices() []*reprisev1.Device {
 }
 
 type DevicesDown struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Devices       []string               `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
-	Reason        reprisev1.Reason       `protobuf:"varint,2,opt,name=reason,proto3,enum=reprise.v1.Reason" json:"reason,omitempty"`
-	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Devices []string               `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	Reason  reprisev1.Reason       `protobuf:"varint,2,opt,name=reason,proto3,enum=reprise.v1.Reason" json:"reason,omitempty"`
+	Detail  string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// When the provider expects them back, or 0 if it cannot say. Every window that starts before then is revoked at once.
+	Until int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	// Every window is revoked, however far away, and none is given back.
+	ForGood       bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +649,20 @@ func (x *DevicesDown) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *DevicesDown) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *DevicesDown) GetForGood() bool {
+	if x != nil {
+		return x.ForGood
+	}
+	return false
 }
 
 type DevicesUp struct {
@@ -1050,11 +1068,13 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"AgentStart\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12,\n" +
-	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"k\n" +
+	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\x9c\x01\n" +
 	"\vDevicesDown\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"%\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x19\n" +
+	"\bfor_good\x18\x05 \x01(\bR\aforGood\"%\n" +
 	"\tDevicesUp\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\"\xc6\x01\n" +
 	"\n" +

@@ -79,6 +79,10 @@ type Request struct {
 	//	*Request_Idle
 	//	*Request_Ended
 	//	*Request_Borrow
+	//	*Request_Keep
+	//	*Request_Await
+	//	*Request_Advance
+	//	*Request_Together
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,6 +197,42 @@ func (x *Request) GetBorrow() bool {
 	return false
 }
 
+func (x *Request) GetKeep() *ReservationSet {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Keep); ok {
+			return x.Keep
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAwait() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Await); ok {
+			return x.Await
+		}
+	}
+	return 0
+}
+
+func (x *Request) GetAdvance() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Advance); ok {
+			return x.Advance
+		}
+	}
+	return 0
+}
+
+func (x *Request) GetTogether() *Together {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Together); ok {
+			return x.Together
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -203,7 +243,7 @@ type Request_Book struct {
 }
 
 type Request_Claim struct {
-	// Asks for time that a fault voided.
+	// Semantics 1: asks for time that a fault voided. Later, the same as book.
 	Claim *Book `protobuf:"bytes,2,opt,name=claim,proto3,oneof"`
 }
 
@@ -213,7 +253,7 @@ type Request_Release struct {
 }
 
 type Request_Forfeit struct {
-	// Gives up windows because of a fault. They can be lent, and never booked again.
+	// Gives up windows because of a fault. Whoever gets that time is an heir of the fault.
 	Forfeit *ReservationSet `protobuf:"bytes,4,opt,name=forfeit,proto3,oneof"`
 }
 
@@ -230,8 +270,27 @@ type Request_Ended struct {
 }
 
 type Request_Borrow struct {
-	// From now on the cell's movable windows may move into spare time. A claim says so too.
+	// Semantics 1: from now on the cell's movable windows may move into freed time. A claim says so too.
 	Borrow bool `protobuf:"varint,8,opt,name=borrow,proto3,oneof"`
+}
+
+type Request_Keep struct {
+	// Holds the places of windows that wait for their device's return, and refunds them meanwhile.
+	Keep *ReservationSet `protobuf:"bytes,9,opt,name=keep,proto3,oneof"`
+}
+
+type Request_Await struct {
+	// The program is waiting for this window, which may be offered an earlier start.
+	Await uint64 `protobuf:"varint,10,opt,name=await,proto3,oneof"`
+}
+
+type Request_Advance struct {
+	// Accepts an offer: moves this window to the earliest start that is free.
+	Advance uint64 `protobuf:"varint,11,opt,name=advance,proto3,oneof"`
+}
+
+type Request_Together struct {
+	Together *Together `protobuf:"bytes,12,opt,name=together,proto3,oneof"`
 }
 
 func (*Request_Book) isRequest_Kind() {}
@@ -249,6 +308,59 @@ func (*Request_Idle) isRequest_Kind() {}
 func (*Request_Ended) isRequest_Kind() {}
 
 func (*Request_Borrow) isRequest_Kind() {}
+
+func (*Request_Keep) isRequest_Kind() {}
+
+func (*Request_Await) isRequest_Kind() {}
+
+func (*Request_Advance) isRequest_Kind() {}
+
+func (*Request_Together) isRequest_Kind() {}
+
+// Books different devices for the same time, all or none. The first gives the time for all.
+type Together struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Books         []*Book                `protobuf:"bytes,1,rep,name=books,proto3" json:"books,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Together) Reset() {
+	*x = Together{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Together) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Together) ProtoMessage() {}
+
+func (x *Together) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Together.ProtoReflect.Descriptor instead.
+func (*Together) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Together) GetBooks() []*Book {
+	if x != nil {
+		return x.Books
+	}
+	return nil
+}
 
 type Book struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -268,14 +380,17 @@ type Book struct {
 	// The window may be moved earlier, to close a gap.
 	Movable bool `protobuf:"varint,9,opt,name=movable,proto3" json:"movable,omitempty"`
 	// Each result of a free-running device goes to the part that its key names.
-	Spread        bool `protobuf:"varint,10,opt,name=spread,proto3" json:"spread,omitempty"`
+	Spread bool `protobuf:"varint,10,opt,name=spread,proto3" json:"spread,omitempty"`
+	// As after an await request.
+	Awaited       bool    `protobuf:"varint,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Resume        *Resume `protobuf:"bytes,12,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +402,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +415,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Book) GetId() uint64 {
@@ -373,6 +488,83 @@ func (x *Book) GetSpread() bool {
 	return false
 }
 
+func (x *Book) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
+func (x *Book) GetResume() *Resume {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+// A booking that takes the place of an earlier one, which a fault interrupted.
+type Resume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Only what is left of that window will do. Otherwise it is extended or replaced, as the booking asks.
+	RestOnly bool `protobuf:"varint,2,opt,name=rest_only,json=restOnly,proto3" json:"rest_only,omitempty"`
+	// If the booking avoids that window's device: another device is taken if it is free within this time.
+	Patience      int64 `protobuf:"varint,3,opt,name=patience,proto3" json:"patience,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resume) Reset() {
+	*x = Resume{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resume) ProtoMessage() {}
+
+func (x *Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
+func (*Resume) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Resume) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Resume) GetRestOnly() bool {
+	if x != nil {
+		return x.RestOnly
+	}
+	return false
+}
+
+func (x *Resume) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
+}
+
 type ReservationSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -384,7 +576,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +588,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +601,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -438,7 +630,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +642,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +655,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -498,7 +690,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +702,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +715,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -551,7 +743,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +755,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +768,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -603,7 +795,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +807,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +820,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -653,6 +845,9 @@ type Decision struct {
 	//	*Decision_LinkDown
 	//	*Decision_Moved
 	//	*Decision_Shared
+	//	*Decision_Offer
+	//	*Decision_Returned
+	//	*Decision_Survey
 	Kind          isDecision_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -660,7 +855,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +867,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +880,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -794,6 +989,33 @@ func (x *Decision) GetShared() *Shared {
 	return nil
 }
 
+func (x *Decision) GetOffer() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Offer); ok {
+			return x.Offer
+		}
+	}
+	return 0
+}
+
+func (x *Decision) GetReturned() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Returned); ok {
+			return x.Returned
+		}
+	}
+	return 0
+}
+
+func (x *Decision) GetSurvey() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Survey); ok {
+			return x.Survey
+		}
+	}
+	return false
+}
+
 type isDecision_Kind interface {
 	isDecision_Kind()
 }
@@ -846,6 +1068,21 @@ type Decision_Shared struct {
 	Shared *Shared `protobuf:"bytes,11,opt,name=shared,proto3,oneof"`
 }
 
+type Decision_Offer struct {
+	// This window can start earlier. The cell answers with an advance request.
+	Offer uint64 `protobuf:"varint,12,opt,name=offer,proto3,oneof"`
+}
+
+type Decision_Returned struct {
+	// The device of this kept window is back. The cell answers with a booking that resumes it.
+	Returned uint64 `protobuf:"varint,13,opt,name=returned,proto3,oneof"`
+}
+
+type Decision_Survey struct {
+	// The rules have changed, and the grid wants to know which windows are awaited.
+	Survey bool `protobuf:"varint,14,opt,name=survey,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -867,6 +1104,12 @@ func (*Decision_LinkDown) isDecision_Kind() {}
 func (*Decision_Moved) isDecision_Kind() {}
 
 func (*Decision_Shared) isDecision_Kind() {}
+
+func (*Decision_Offer) isDecision_Kind() {}
+
+func (*Decision_Returned) isDecision_Kind() {}
+
+func (*Decision_Survey) isDecision_Kind() {}
 
 type Start struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -890,7 +1133,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1145,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1158,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Start) GetOwner() string {
@@ -998,7 +1241,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1253,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1266,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1052,7 +1295,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1307,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1320,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Link) GetName() string {
@@ -1124,7 +1367,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1379,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1392,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -1213,7 +1456,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1468,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1481,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -1278,7 +1521,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1533,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1546,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -1344,7 +1587,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1599,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1612,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -1388,17 +1631,21 @@ func (x *Refused) GetReason() reprisev1.Reason {
 
 // The request landed on a device that is down. Granted or Refused follows on its return.
 type Waiting struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
-	Fault         uint64                 `protobuf:"varint,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Device string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Fault  uint64                 `protobuf:"varint,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	// For a request that any device of a domain would serve: the others that this fault keeps down.
+	AlsoDown []string `protobuf:"bytes,4,rep,name=also_down,json=alsoDown,proto3" json:"also_down,omitempty"`
+	// A quota has paid for the window, so the cell should ask to keep it.
+	Paid          bool `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1657,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1670,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -1447,6 +1694,20 @@ func (x *Waiting) GetFault() uint64 {
 	return 0
 }
 
+func (x *Waiting) GetAlsoDown() []string {
+	if x != nil {
+		return x.AlsoDown
+	}
+	return nil
+}
+
+func (x *Waiting) GetPaid() bool {
+	if x != nil {
+		return x.Paid
+	}
+	return false
+}
+
 type FaultNotice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Fault   uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
@@ -1456,14 +1717,16 @@ type FaultNotice struct {
 	// This cell's revoked reservations.
 	Revoked []uint64 `protobuf:"varint,5,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// Act on every process, not only on the subtrees of the holders' supervisors.
-	WholeJob      bool `protobuf:"varint,6,opt,name=whole_job,json=wholeJob,proto3" json:"whole_job,omitempty"`
+	WholeJob bool `protobuf:"varint,6,opt,name=whole_job,json=wholeJob,proto3" json:"whole_job,omitempty"`
+	// Those of the revoked reservations that come back with their device, in the same order.
+	Kept          []uint64 `protobuf:"varint,7,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1738,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1751,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -1533,6 +1796,13 @@ func (x *FaultNotice) GetWholeJob() bool {
 	return false
 }
 
+func (x *FaultNotice) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // A window, as its device's agent sees it.
 type Window struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1552,7 +1822,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1834,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1847,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -1656,7 +1926,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1938,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1951,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -1732,7 +2002,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xac\x03\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xd6\x04\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -1741,8 +2011,15 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\bescalate\x18\x05 \x01(\v2\x1c.reprise.journal.v1.EscalateH\x00R\bescalate\x12.\n" +
 	"\x04idle\x18\x06 \x01(\v2\x18.reprise.journal.v1.IdleH\x00R\x04idle\x121\n" +
 	"\x05ended\x18\a \x01(\v2\x19.reprise.journal.v1.EndedH\x00R\x05ended\x12\x18\n" +
-	"\x06borrow\x18\b \x01(\bH\x00R\x06borrowB\x06\n" +
-	"\x04kind\"\x89\x02\n" +
+	"\x06borrow\x18\b \x01(\bH\x00R\x06borrow\x128\n" +
+	"\x04keep\x18\t \x01(\v2\".reprise.journal.v1.ReservationSetH\x00R\x04keep\x12\x16\n" +
+	"\x05await\x18\n" +
+	" \x01(\x04H\x00R\x05await\x12\x1a\n" +
+	"\aadvance\x18\v \x01(\x04H\x00R\aadvance\x12:\n" +
+	"\btogether\x18\f \x01(\v2\x1c.reprise.journal.v1.TogetherH\x00R\btogetherB\x06\n" +
+	"\x04kind\":\n" +
+	"\bTogether\x12.\n" +
+	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd7\x02\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12*\n" +
@@ -1756,7 +2033,13 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\bat_least\x18\b \x01(\x03R\aatLeast\x12\x18\n" +
 	"\amovable\x18\t \x01(\bR\amovable\x12\x16\n" +
 	"\x06spread\x18\n" +
-	" \x01(\bR\x06spread\"4\n" +
+	" \x01(\bR\x06spread\x12\x18\n" +
+	"\aawaited\x18\v \x01(\bR\aawaited\x122\n" +
+	"\x06resume\x18\f \x01(\v2\x1a.reprise.journal.v1.ResumeR\x06resume\"Q\n" +
+	"\x06Resume\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
+	"\trest_only\x18\x02 \x01(\bR\brestOnly\x12\x1a\n" +
+	"\bpatience\x18\x03 \x01(\x03R\bpatience\"4\n" +
 	"\x0eReservationSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\"f\n" +
@@ -1771,7 +2054,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x93\x04\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xe3\x04\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -1784,7 +2067,10 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\tlink_down\x18\t \x01(\x04H\x00R\blinkDown\x121\n" +
 	"\x05moved\x18\n" +
 	" \x01(\v2\x19.reprise.journal.v1.MovedH\x00R\x05moved\x124\n" +
-	"\x06shared\x18\v \x01(\v2\x1a.reprise.journal.v1.SharedH\x00R\x06sharedB\x06\n" +
+	"\x06shared\x18\v \x01(\v2\x1a.reprise.journal.v1.SharedH\x00R\x06shared\x12\x16\n" +
+	"\x05offer\x18\f \x01(\x04H\x00R\x05offer\x12\x1c\n" +
+	"\breturned\x18\r \x01(\x04H\x00R\breturned\x12\x18\n" +
+	"\x06survey\x18\x0e \x01(\bH\x00R\x06surveyB\x06\n" +
 	"\x04kind\"\xfc\x02\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
@@ -1825,18 +2111,21 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\"E\n" +
 	"\aRefused\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"G\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"x\n" +
 	"\aWaiting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\x04R\x05fault\"\xcc\x01\n" +
+	"\x05fault\x18\x03 \x01(\x04R\x05fault\x12\x1b\n" +
+	"\talso_down\x18\x04 \x03(\tR\balsoDown\x12\x12\n" +
+	"\x04paid\x18\x05 \x01(\bR\x04paid\"\xe0\x01\n" +
 	"\vFaultNotice\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12*\n" +
 	"\x06action\x18\x03 \x01(\x0e2\x12.reprise.v1.ActionR\x06action\x12\x18\n" +
 	"\adevices\x18\x04 \x03(\tR\adevices\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x04R\arevoked\x12\x1b\n" +
-	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\"\xae\x01\n" +
+	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\x12\x12\n" +
+	"\x04kept\x18\a \x03(\x04R\x04kept\"\xae\x01\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -1867,73 +2156,79 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
-	(*Book)(nil),              // 2: reprise.journal.v1.Book
-	(*ReservationSet)(nil),    // 3: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 4: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 5: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 6: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 7: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 8: reprise.journal.v1.Decision
-	(*Start)(nil),             // 9: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 10: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 11: reprise.journal.v1.Link
-	(*Granted)(nil),           // 12: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 13: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 14: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 15: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 16: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 17: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 18: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 19: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 20: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 21: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 22: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 23: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 24: reprise.v1.JobSpec
-	(*Program)(nil),           // 25: reprise.journal.v1.Program
-	(reprisev1.Action)(0),     // 26: reprise.v1.Action
+	(*Together)(nil),          // 2: reprise.journal.v1.Together
+	(*Book)(nil),              // 3: reprise.journal.v1.Book
+	(*Resume)(nil),            // 4: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 5: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 6: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 7: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 8: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 9: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 10: reprise.journal.v1.Decision
+	(*Start)(nil),             // 11: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 12: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 13: reprise.journal.v1.Link
+	(*Granted)(nil),           // 14: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 15: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 16: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 17: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 18: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 19: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 20: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 21: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 22: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 23: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 24: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 25: reprise.v1.Payload
+	(*reprisev1.JobSpec)(nil), // 26: reprise.v1.JobSpec
+	(*Program)(nil),           // 27: reprise.journal.v1.Program
+	(reprisev1.Action)(0),     // 28: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	2,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	2,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	3,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	3,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	4,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	5,  // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	6,  // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	20, // 8: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	21, // 9: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	22, // 10: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	23, // 11: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	8,  // 12: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	9,  // 13: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	12, // 14: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	15, // 15: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	16, // 16: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	17, // 17: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	22, // 18: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	13, // 19: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	14, // 20: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	24, // 21: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	25, // 22: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	11, // 23: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	10, // 24: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	20, // 25: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	21, // 26: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	21, // 27: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	26, // 28: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	18, // 29: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	18, // 30: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	3,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	3,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	5,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	5,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	6,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	7,  // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	8,  // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	5,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	2,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	3,  // 10: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	22, // 11: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	4,  // 12: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	23, // 13: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	24, // 14: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	25, // 15: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	10, // 16: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	11, // 17: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	14, // 18: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	17, // 19: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	18, // 20: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	19, // 21: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	24, // 22: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	15, // 23: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	16, // 24: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	26, // 25: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	27, // 26: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	13, // 27: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	12, // 28: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	22, // 29: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	23, // 30: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	23, // 31: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	28, // 32: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	20, // 33: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	20, // 34: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -1951,8 +2246,12 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Idle)(nil),
 		(*Request_Ended)(nil),
 		(*Request_Borrow)(nil),
+		(*Request_Keep)(nil),
+		(*Request_Await)(nil),
+		(*Request_Advance)(nil),
+		(*Request_Together)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[8].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[10].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -1964,6 +2263,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_LinkDown)(nil),
 		(*Decision_Moved)(nil),
 		(*Decision_Shared)(nil),
+		(*Decision_Offer)(nil),
+		(*Decision_Returned)(nil),
+		(*Decision_Survey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1971,7 +2273,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

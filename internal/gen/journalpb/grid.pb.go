@@ -275,9 +275,13 @@ type GridDevice struct {
 	Voided      []int64        `protobuf:"varint,9,rep,packed,name=voided,proto3" json:"voided,omitempty"`
 	Maintenance []*Maintenance `protobuf:"bytes,10,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// When to look for a window to move, and the latest gap that was left idle.
-	LookAt        int64 `protobuf:"varint,11,opt,name=look_at,json=lookAt,proto3" json:"look_at,omitempty"`
-	LeftStart     int64 `protobuf:"varint,12,opt,name=left_start,json=leftStart,proto3" json:"left_start,omitempty"`
-	LeftEnd       int64 `protobuf:"varint,13,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
+	LookAt    int64         `protobuf:"varint,11,opt,name=look_at,json=lookAt,proto3" json:"look_at,omitempty"`
+	LeftStart int64         `protobuf:"varint,12,opt,name=left_start,json=leftStart,proto3" json:"left_start,omitempty"`
+	LeftEnd   int64         `protobuf:"varint,13,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
+	Outages   []*GridOutage `protobuf:"bytes,14,rep,name=outages,proto3" json:"outages,omitempty"`
+	// The start of the window that has been offered an earlier one, and whether its cell has yet to hear.
+	Offered       int64 `protobuf:"varint,15,opt,name=offered,proto3" json:"offered,omitempty"`
+	OfferWithheld bool  `protobuf:"varint,16,opt,name=offer_withheld,json=offerWithheld,proto3" json:"offer_withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +407,114 @@ func (x *GridDevice) GetLeftEnd() int64 {
 	return 0
 }
 
+func (x *GridDevice) GetOutages() []*GridOutage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+func (x *GridDevice) GetOffered() int64 {
+	if x != nil {
+		return x.Offered
+	}
+	return 0
+}
+
+func (x *GridDevice) GetOfferWithheld() bool {
+	if x != nil {
+		return x.OfferWithheld
+	}
+	return false
+}
+
+// How far a fault has come through one device's calendar.
+type GridOutage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fault uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	Until int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// Windows that start before these times have been revoked, and have been given back.
+	Reached  int64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
+	Restored int64 `protobuf:"varint,4,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Every window that it stopped starts before this time.
+	Extent        int64 `protobuf:"varint,5,opt,name=extent,proto3" json:"extent,omitempty"`
+	Over          bool  `protobuf:"varint,6,opt,name=over,proto3" json:"over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridOutage) Reset() {
+	*x = GridOutage{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridOutage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridOutage) ProtoMessage() {}
+
+func (x *GridOutage) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
+func (*GridOutage) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GridOutage) GetFault() uint64 {
+	if x != nil {
+		return x.Fault
+	}
+	return 0
+}
+
+func (x *GridOutage) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *GridOutage) GetReached() int64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *GridOutage) GetRestored() int64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *GridOutage) GetExtent() int64 {
+	if x != nil {
+		return x.Extent
+	}
+	return 0
+}
+
+func (x *GridOutage) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
 type GridJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reprise.v1.Job, kept encoded so that saving need not encode it again.
@@ -426,7 +538,7 @@ type GridJob struct {
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +550,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +563,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -551,16 +663,17 @@ type GridPart struct {
 	Idle  *Idle                  `protobuf:"bytes,2,opt,name=idle,proto3" json:"idle,omitempty"`
 	// Encoded decisions that did not fit into their epoch.
 	Deferred [][]byte `protobuf:"bytes,3,rep,name=deferred,proto3" json:"deferred,omitempty"`
-	// Nine varints for each reservation.
+	// Nine varints for each reservation, and a tenth if its flags say so.
 	Reservations  []byte `protobuf:"bytes,4,opt,name=reservations,proto3" json:"reservations,omitempty"`
 	Borrows       bool   `protobuf:"varint,5,opt,name=borrows,proto3" json:"borrows,omitempty"`
+	Plans         bool   `protobuf:"varint,6,opt,name=plans,proto3" json:"plans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +685,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +698,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -623,6 +736,13 @@ func (x *GridPart) GetBorrows() bool {
 	return false
 }
 
+func (x *GridPart) GetPlans() bool {
+	if x != nil {
+		return x.Plans
+	}
+	return false
+}
+
 type GridFault struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fault         *reprisev1.Fault       `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
@@ -633,7 +753,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +765,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +778,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -688,7 +808,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +820,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +833,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -749,14 +869,18 @@ type GridProject struct {
 	Quota *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
 	Used  int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
 	// When the period that used counts began, or the quota was set.
-	Since         int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Since int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// What faults have refunded in this period and nobody has booked again, oldest first.
+	Refunds []*GridRefund `protobuf:"bytes,4,rep,name=refunds,proto3" json:"refunds,omitempty"`
+	// Their sum.
+	Refunded      int64 `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +892,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +905,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -801,6 +925,80 @@ func (x *GridProject) GetUsed() int64 {
 func (x *GridProject) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *GridProject) GetRefunds() []*GridRefund {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+func (x *GridProject) GetRefunded() int64 {
+	if x != nil {
+		return x.Refunded
+	}
+	return 0
+}
+
+type GridRefund struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amount        int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Fault         uint64                 `protobuf:"varint,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridRefund) Reset() {
+	*x = GridRefund{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridRefund) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridRefund) ProtoMessage() {}
+
+func (x *GridRefund) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
+func (*GridRefund) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GridRefund) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *GridRefund) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *GridRefund) GetFault() uint64 {
+	if x != nil {
+		return x.Fault
 	}
 	return 0
 }
@@ -836,7 +1034,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vapplied_seq\x18\x03 \x01(\x04R\n" +
 	"appliedSeq\x12\x1a\n" +
-	"\bprovider\x18\x04 \x01(\tR\bprovider\"\x84\x03\n" +
+	"\bprovider\x18\x04 \x01(\tR\bprovider\"\xff\x03\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -853,7 +1051,18 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\alook_at\x18\v \x01(\x03R\x06lookAt\x12\x1d\n" +
 	"\n" +
 	"left_start\x18\f \x01(\x03R\tleftStart\x12\x19\n" +
-	"\bleft_end\x18\r \x01(\x03R\aleftEnd\"\xa0\x03\n" +
+	"\bleft_end\x18\r \x01(\x03R\aleftEnd\x128\n" +
+	"\aoutages\x18\x0e \x03(\v2\x1e.reprise.journal.v1.GridOutageR\aoutages\x12\x18\n" +
+	"\aoffered\x18\x0f \x01(\x03R\aoffered\x12%\n" +
+	"\x0eoffer_withheld\x18\x10 \x01(\bR\rofferWithheld\"\x9a\x01\n" +
+	"\n" +
+	"GridOutage\x12\x14\n" +
+	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x18\n" +
+	"\areached\x18\x03 \x01(\x03R\areached\x12\x1a\n" +
+	"\brestored\x18\x04 \x01(\x03R\brestored\x12\x16\n" +
+	"\x06extent\x18\x05 \x01(\x03R\x06extent\x12\x12\n" +
+	"\x04over\x18\x06 \x01(\bR\x04over\"\xa0\x03\n" +
 	"\aGridJob\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.reprise.journal.v1.GridPartR\x05parts\x12\x14\n" +
@@ -868,13 +1077,14 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	" \x03(\x04R\fterminatedBy\x12\x18\n" +
 	"\aprepaid\x18\v \x01(\x03R\aprepaid\x12,\n" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
-	"\x06weight\x18\r \x01(\x03R\x06weight\"\xa8\x01\n" +
+	"\x06weight\x18\r \x01(\x03R\x06weight\"\xbe\x01\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +
 	"\bdeferred\x18\x03 \x03(\fR\bdeferred\x12\"\n" +
 	"\freservations\x18\x04 \x01(\fR\freservations\x12\x18\n" +
-	"\aborrows\x18\x05 \x01(\bR\aborrows\"S\n" +
+	"\aborrows\x18\x05 \x01(\bR\aborrows\x12\x14\n" +
+	"\x05plans\x18\x06 \x01(\bR\x05plans\"S\n" +
 	"\tGridFault\x12'\n" +
 	"\x05fault\x18\x01 \x01(\v2\x11.reprise.v1.FaultR\x05fault\x12\x1d\n" +
 	"\n" +
@@ -883,11 +1093,18 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x125\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tlast_used\x18\x03 \x01(\x03R\blastUsed\x126\n" +
-	"\abrought\x18\x04 \x03(\v2\x1c.reprise.journal.v1.StartRefR\abrought\"h\n" +
+	"\abrought\x18\x04 \x03(\v2\x1c.reprise.journal.v1.StartRefR\abrought\"\xbe\x01\n" +
 	"\vGridProject\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x03R\x05sinceB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
+	"\x05since\x18\x03 \x01(\x03R\x05since\x128\n" +
+	"\arefunds\x18\x04 \x03(\v2\x1e.reprise.journal.v1.GridRefundR\arefunds\x12\x1a\n" +
+	"\brefunded\x18\x05 \x01(\x03R\brefunded\"L\n" +
+	"\n" +
+	"GridRefund\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05fault\x18\x03 \x01(\x04R\x05faultB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
 
 var (
 	file_reprise_journal_v1_grid_proto_rawDescOnce sync.Once
@@ -901,52 +1118,56 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),       // 0: reprise.journal.v1.GridState
 	(*GridAgent)(nil),       // 1: reprise.journal.v1.GridAgent
 	(*GridDevice)(nil),      // 2: reprise.journal.v1.GridDevice
-	(*GridJob)(nil),         // 3: reprise.journal.v1.GridJob
-	(*GridPart)(nil),        // 4: reprise.journal.v1.GridPart
-	(*GridFault)(nil),       // 5: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),     // 6: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),     // 7: reprise.journal.v1.GridProject
-	(*Token)(nil),           // 8: reprise.journal.v1.Token
-	(*Submit)(nil),          // 9: reprise.journal.v1.Submit
-	(reprisev1.Domain)(0),   // 10: reprise.v1.Domain
-	(*Maintenance)(nil),     // 11: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0), // 12: reprise.v1.JobState
-	(reprisev1.Reason)(0),   // 13: reprise.v1.Reason
-	(*Idle)(nil),            // 14: reprise.journal.v1.Idle
-	(*reprisev1.Fault)(nil), // 15: reprise.v1.Fault
-	(*Program)(nil),         // 16: reprise.journal.v1.Program
-	(*StartRef)(nil),        // 17: reprise.journal.v1.StartRef
-	(*Quota)(nil),           // 18: reprise.journal.v1.Quota
+	(*GridOutage)(nil),      // 3: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),         // 4: reprise.journal.v1.GridJob
+	(*GridPart)(nil),        // 5: reprise.journal.v1.GridPart
+	(*GridFault)(nil),       // 6: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),     // 7: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),     // 8: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),      // 9: reprise.journal.v1.GridRefund
+	(*Token)(nil),           // 10: reprise.journal.v1.Token
+	(*Submit)(nil),          // 11: reprise.journal.v1.Submit
+	(reprisev1.Domain)(0),   // 12: reprise.v1.Domain
+	(*Maintenance)(nil),     // 13: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0), // 14: reprise.v1.JobState
+	(reprisev1.Reason)(0),   // 15: reprise.v1.Reason
+	(*Idle)(nil),            // 16: reprise.journal.v1.Idle
+	(*reprisev1.Fault)(nil), // 17: reprise.v1.Fault
+	(*Program)(nil),         // 18: reprise.journal.v1.Program
+	(*StartRef)(nil),        // 19: reprise.journal.v1.StartRef
+	(*Quota)(nil),           // 20: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
 	2,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	3,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	5,  // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	6,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	8,  // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	7,  // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	9,  // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	10, // 8: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	11, // 9: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	4,  // 10: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	12, // 11: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	13, // 12: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	14, // 13: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	15, // 14: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	16, // 15: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	17, // 16: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	18, // 17: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	6,  // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	7,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	10, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	8,  // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	11, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	12, // 8: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	13, // 9: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	3,  // 10: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	5,  // 11: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	14, // 12: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	15, // 13: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	16, // 14: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	17, // 15: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	18, // 16: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	19, // 17: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	20, // 18: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	9,  // 19: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -962,7 +1183,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

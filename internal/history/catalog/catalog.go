@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -16,7 +15,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
@@ -30,13 +31,13 @@ const (
 
 // Catalog is one node's catalog. It is safe for concurrent use.
 type Catalog struct {
-	path string
+	fs   disk.FS
 	src  history.Source
 	live *history.Changes
 	log  *slog.Logger
 
 	mu sync.RWMutex
-	// store is nil while the file is closed.
+	// store is nil while the files are closed.
 	store   *store
 	seal    model.Seal
 	savedAt time.Time
@@ -44,33 +45,34 @@ type Catalog struct {
 	deriving bool
 	// changed is closed and replaced at each seal.
 	changed chan struct{}
-	// abandon ends the use of the present file.
+	// abandon ends the use of the present files.
 	abandon context.CancelCauseFunc
 }
 
-// New returns a catalog that is kept in the file at path. It answers nothing until Run is called.
-func New(path string, src history.Source, live *history.Changes, log *slog.Logger) *Catalog {
-	return &Catalog{path: path, src: src, live: live, log: log, changed: make(chan struct{})}
+// New returns a catalog that is kept in a folder of fs. It answers nothing until Run is called.
+func New(fs disk.FS, src history.Source, live *history.Changes, log *slog.Logger) *Catalog {
+	return &Catalog{fs: fs, src: src, live: live, log: log, changed: make(chan struct{})}
 }
 
 // Run follows the control lane until the context ends, and retries after any failure.
 func (c *Catalog) Run(ctx context.Context) {
 	var reported string
-	for ; ctx.Err() == nil; history.Sleep(ctx, retryAfter) {
+	for rest := time.Duration(0); ctx.Err() == nil; rest = retryAfter {
 		err := c.follow(ctx)
-		if errors.Is(err, errDamaged) {
-			err = errors.Join(err, os.Remove(c.path))
+		if errors.Is(err, runs.ErrDamaged) {
+			err = errors.Join(fmt.Errorf("it is being built again: %w", err), Delete(c.fs))
 		}
 		if ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()
 			c.log.Warn("the catalog has stopped and will be retried; other replicas answer meanwhile", "error", err)
 		}
+		history.Sleep(ctx, rest)
 	}
 }
 
 // follow always returns an error.
 func (c *Catalog) follow(ctx context.Context) error {
-	s, err := openStore(c.path)
+	s, err := openStore(c.fs)
 	if err != nil {
 		return err
 	}
@@ -92,10 +94,10 @@ func (c *Catalog) follow(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.store = nil
-	if err = context.Cause(ctx); errors.Is(err, errDamaged) || c.seal.Epoch == 0 {
-		return errors.Join(err, s.close())
+	if err = context.Cause(ctx); errors.Is(err, runs.ErrDamaged) || c.seal.Epoch == 0 {
+		return errors.Join(err, s.Close())
 	}
-	return errors.Join(err, s.save(c.seal), s.close())
+	return errors.Join(err, s.save(c.seal), s.Close())
 }
 
 // keepUp takes the live grid's changes, or derives those that it no longer holds.
@@ -106,6 +108,9 @@ func (c *Catalog) keepUp(ctx context.Context) error {
 	c.deriving = reached < since
 	err := c.saveIfDue()
 	c.mu.Unlock()
+	if err == nil {
+		err = c.store.Tidy(ctx)
+	}
 	if err != nil || reached >= since {
 		return err
 	}
@@ -114,7 +119,12 @@ func (c *Catalog) keepUp(ctx context.Context) error {
 
 func (c *Catalog) derive(ctx context.Context, from, through model.Epoch) error {
 	if through > 0 {
-		if err := rederive.Grid(ctx, c.src, from, through, c.derived); err != nil {
+		if err := rederive.Grid(ctx, c.src, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
+			if err := c.derived(seal, outcome); err != nil {
+				return err
+			}
+			return c.store.Tidy(ctx)
+		}); err != nil {
 			return err
 		}
 	}
@@ -130,7 +140,7 @@ func (c *Catalog) derived(seal model.Seal, outcome *grid.Outcome) error {
 	defer c.mu.Unlock()
 	// The file may come from a history that this one has replaced, as after an accepted loss.
 	if opened := c.store.opened; seal.Epoch == opened.Epoch && seal.Time != opened.Time {
-		return errDamaged
+		return fmt.Errorf("%w: it describes another history", runs.ErrDamaged)
 	}
 	c.note(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
 	return c.saveIfDue()
@@ -202,8 +212,9 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 
 func (c *Catalog) answer(query *journalpb.Query) (*journalpb.Answer, error) {
 	answer := &journalpb.Answer{Epoch: uint64(c.seal.Epoch)}
-	if err := c.store.view(func(v view) { v.answer(query, answer) }); err != nil {
-		c.abandon(err)
+	v := &view{store: c.store}
+	if v.answer(query, answer); v.err != nil {
+		c.abandon(v.err)
 		return nil, fmt.Errorf("%w: it is rebuilding its catalog", history.ErrBehind)
 	}
 	return answer, nil

@@ -1,14 +1,10 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +17,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
 
@@ -42,13 +40,13 @@ func (l *lane) Tape(ctx context.Context, cell model.CellID, from, _ model.Epoch,
 }
 
 // run starts a catalog whose live grid is far ahead, so that it derives everything.
-func run(t *testing.T, path string, src history.Source) (*Catalog, func()) {
+func run(t *testing.T, path disk.FS, src history.Source) (*Catalog, func()) {
 	live := new(history.Changes)
 	live.Restart(1 << 40)
 	return runBeside(t, path, src, live)
 }
 
-func runBeside(t *testing.T, path string, src history.Source, live *history.Changes) (*Catalog, func()) {
+func runBeside(t *testing.T, path disk.FS, src history.Source, live *history.Changes) (*Catalog, func()) {
 	c := New(path, src, live, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -129,7 +127,7 @@ func wantGridsAnswers(t *testing.T, c *Catalog, j *journaltest.Journal) {
 }
 
 func TestAnswersAsTheGridDoesAcrossRestarts(t *testing.T) {
-	j, path := busyJournal(t), filepath.Join(t.TempDir(), "catalog")
+	j, path := busyJournal(t), disk.NewMem(1)
 	if len(j.Faults) != 30 {
 		t.Fatalf("the journal has %d faults", len(j.Faults))
 	}
@@ -165,7 +163,7 @@ func (c *counted) Tape(ctx context.Context, cell model.CellID, from, through mod
 func TestDerivesOnlyWhatTheLiveGridDoesNotPassOn(t *testing.T) {
 	j, live := busyJournal(t), new(history.Changes)
 	src := &counted{Journal: j}
-	c, _ := runBeside(t, filepath.Join(t.TempDir(), "catalog"), src, live)
+	c, _ := runBeside(t, disk.NewMem(1), src, live)
 	pass := func(from, through model.Epoch) {
 		err := rederive.Grid(t.Context(), j, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
 			live.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
@@ -195,51 +193,75 @@ func TestRemembersWhatTheGridForgets(t *testing.T) {
 	if left := len(j.Grid.Query(query).Jobs); left != 30 {
 		t.Fatalf("the grid still holds %d jobs", left)
 	}
-	c, _ := run(t, filepath.Join(t.TempDir(), "catalog"), &lane{Journal: j, end: j.Epoch()})
+	c, _ := run(t, disk.NewMem(1), &lane{Journal: j, end: j.Epoch()})
 	if got := ask(t, c, query, j.Epoch()).Jobs; !slices.EqualFunc(got, want, func(a, b *reprisev1.Job) bool { return proto.Equal(a, b) }) {
 		t.Fatalf("got %d jobs that differ from the %d wanted", len(got), len(want))
 	}
 }
 
 func TestACatalogOfAnotherHistoryIsBuiltAgain(t *testing.T) {
-	j, path := busyJournal(t), filepath.Join(t.TempDir(), "catalog")
+	j, path := busyJournal(t), disk.NewMem(1)
 	other, err := openStore(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	other.jobs[91] = &reprisev1.Job{Id: 91}
-	if err := errors.Join(other.save(model.Seal{Epoch: 100, Time: 1}), other.close()); err != nil {
+	if err := errors.Join(other.save(model.Seal{Epoch: 100, Time: 1}), other.Close()); err != nil {
 		t.Fatal(err)
 	}
 	c, _ := run(t, path, &lane{Journal: j, end: j.Epoch()})
 	wantGridsAnswers(t, c, j)
 }
 
-func TestADamagedFileIsBuiltAgain(t *testing.T) {
-	j, path := busyJournal(t), filepath.Join(t.TempDir(), "catalog")
-	c, stop := run(t, path, &lane{Journal: j, end: j.Epoch()})
-	ask(t, c, nil, j.Epoch())
-	stop()
-	sound, err := os.ReadFile(path)
+func TestDamagedFilesAreBuiltAgain(t *testing.T) {
+	j, sound := busyJournal(t), disk.NewMem(1)
+	for _, end := range []model.Epoch{80, 90, j.Epoch()} {
+		c, stop := run(t, sound, &lane{Journal: j, end: end})
+		ask(t, c, nil, end)
+		stop()
+	}
+	historytest.EachDamage(t, sound, 8, func(t *testing.T, damaged *disk.Mem) {
+		c, stop := run(t, damaged, &lane{Journal: j, end: j.Epoch()})
+		wantGridsAnswers(t, c, j)
+		stop()
+		table, err := runs.Open(damaged, folder)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if rows, err := table.Rows(runs.Key{Table: jobsTable, ID: 100}, 100); err != nil || len(rows) != 90 {
+			t.Fatalf("the files hold %d jobs: %v", len(rows), err)
+		}
+	})
+}
+
+func TestTheFirstReleasesFileIsNeverBelieved(t *testing.T) {
+	j, fs := busyJournal(t), disk.NewMem(1)
+	if err := disk.WriteFile(fs, "catalog.db", []byte("anything")); err != nil {
+		t.Fatal(err)
+	}
+	c, _ := run(t, fs, &lane{Journal: j, end: j.Epoch()})
+	wantGridsAnswers(t, c, j)
+	if _, err := fs.Open("catalog.db"); err == nil {
+		t.Error("it still takes up space")
+	}
+}
+
+func TestListingsMergeStoredAndUnsavedJobs(t *testing.T) {
+	s, err := openStore(disk.NewMem(1))
 	if err != nil {
 		t.Fatal(err)
 	}
-	noise := make([]byte, len(sound))
-	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
-	pages := 2 * os.Getpagesize()
-	for name, content := range map[string][]byte{
-		"noise":             noise,
-		"cut short":         sound[:pages+100],
-		"all but its heads": slices.Concat(sound[:pages], noise[pages:]),
-		"a changed value":   bytes.ReplaceAll(sound, []byte("user1"), []byte("user2")),
-	} {
-		t.Run(name, func(t *testing.T) {
-			path := filepath.Join(t.TempDir(), "catalog")
-			if err := os.WriteFile(path, content, 0o600); err != nil {
-				t.Fatal(err)
-			}
-			c, _ := run(t, path, &lane{Journal: j, end: j.Epoch()})
-			wantGridsAnswers(t, c, j)
-		})
+	var want []uint64
+	for id := uint64(3 * idsAtOnce); id > 0; id-- {
+		if want = append(want, id); id%7 != 0 {
+			s.jobs[id] = &reprisev1.Job{Id: id}
+		}
+	}
+	if err := s.save(model.Seal{Epoch: 1}); err != nil {
+		t.Fatal(err)
+	}
+	unsaved := slices.DeleteFunc(slices.Clone(want), func(id uint64) bool { return id%7 > 1 })
+	if got := slices.Collect((&view{store: s}).descending(jobsTable, slices.Values(unsaved), 0)); !slices.Equal(got, want) {
+		t.Fatalf("got %v", got)
 	}
 }

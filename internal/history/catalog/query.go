@@ -10,7 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-func (v view) answer(query *journalpb.Query, answer *journalpb.Answer) {
+func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 	viewer := query.GetViewer()
 	switch kind := query.GetKind().(type) {
 	case *journalpb.Query_Job:
@@ -24,14 +24,17 @@ func (v view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 	}
 }
 
-func (v view) listJobs(viewer string, request *reprisev1.ListJobsRequest) (jobs []*reprisev1.Job) {
+func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest) (jobs []*reprisev1.Job) {
 	owner := request.GetOwner()
-	bucket, prefix := jobsBucket, []byte(nil)
+	table := uint64(jobsTable)
 	if reader := cmp.Or(viewer, owner); reader != "" {
-		bucket, prefix = readersBucket, readerPrefix(reader)
+		table = readerTable(reader)
 	}
-	for id := range v.descending(bucket, prefix, maps.Keys(v.jobs), request.GetBefore()) {
+	for id := range v.descending(table, maps.Keys(v.jobs), request.GetBefore()) {
 		job := v.job(id)
+		if job == nil {
+			break // The view has failed.
+		}
 		live := job.State < reprisev1.JobState_JOB_STATE_SUCCEEDED
 		if grid.Visible(job, viewer) && (owner == "" || owner == job.Owner) && (live || !request.GetLiveOnly()) {
 			if jobs = append(jobs, job); len(jobs) == grid.ListLimit(request.GetLimit()) {
@@ -42,12 +45,12 @@ func (v view) listJobs(viewer string, request *reprisev1.ListJobsRequest) (jobs 
 	return jobs
 }
 
-func (v view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {
+func (v *view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {
 	visible := func(id uint64) bool {
 		job := v.job(id)
 		return job != nil && grid.Visible(job, viewer)
 	}
-	ids := v.descending(faultsBucket, nil, maps.Keys(v.faults), request.GetBefore())
+	ids := v.descending(faultsTable, maps.Keys(v.faults), request.GetBefore())
 	if request.GetFault() != 0 {
 		ids = slices.Values([]uint64{request.GetFault()})
 	}

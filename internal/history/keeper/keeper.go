@@ -10,8 +10,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -206,14 +204,12 @@ func (k *Keeper) follow(ctx context.Context, lanes []model.LaneID) {
 func (k *Keeper) discard(r *replica) {
 	err := r.index.Delete()
 	if r.catalog != nil {
-		err = errors.Join(err, os.RemoveAll(k.catalogPath()))
+		err = errors.Join(err, catalog.Delete(k.dir))
 	}
 	if err != nil {
 		k.config.Log.Warn("cannot delete the index of a lane that has moved away", "lane", r.index.Lane, "error", err)
 	}
 }
-
-func (k *Keeper) catalogPath() string { return filepath.Join(k.config.Dir, "catalog.db") }
 
 func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	ctx, stop := context.WithCancel(ctx)
@@ -227,7 +223,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 		return r
 	}
 	if id == model.ControlLane {
-		r.catalog = catalog.New(k.catalogPath(), k.source, k.config.Changes, k.config.Log)
+		r.catalog = catalog.New(k.dir, k.source, k.config.Changes, k.config.Log)
 		r.running.Go(func() { r.catalog.Run(ctx) })
 	}
 	if k.archive != nil {

@@ -213,3 +213,10 @@ func (m *Mem) Stall() (release func()) {
 	m.stall.Lock()
 	return m.stall.Unlock
 }
+
+// Names lists every file.
+func (m *Mem) Names() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.names()
+}

@@ -9,7 +9,7 @@ archive alone must be enough for a new cluster.
 
 "The object exists" does not say that anyone has verified it, and three replicas each reading back every segment would
 triple the traffic. So the uploader reads the object back and then writes a small receipt, and the others check only
-that receipt against their own index. Objects are named after their writer, so a slow second uploader cannot overwrite
+that receipt against their own index, until they [let go](#letting-go). Objects are named after their writer, so a slow second uploader cannot overwrite
 the bytes that a first one has verified. The same comparison refuses an archive that belongs to another cluster.
 
 gocloud's folder driver renames a file into place without syncing it, so reading back would only have tested the page
@@ -61,3 +61,27 @@ index. The pointer now also fixes how many segments of each lane are read, and t
 Ending at the last checkpoint would have needed no derived bytes, but loses up to a whole interval more. Restoring three
 nodes of that run took 34 s on a busy machine, each node deriving its lanes for itself. Its 64,232 blocks were then all listed
 again, each matching its digest.
+
+## Letting go
+
+A replica first read only the receipt and the state before it compacted. A flipped bit among the entries, in the hour between upload and compaction, then outlived all three
+sound copies. No replica can know that its copy is the last, so each now reads the whole object and compares the entries with its log. That is three more reads
+of every byte, which the receipts were meant to save. Damage is mended under a new name. An entry that differs although its checksums hold is only reported, since either side may be the wrong one.
+
+## After an accepted loss
+
+The survivor of a lost majority can be behind the archive. The lanes then went on from its log, used segment numbers again, and were refused as "another cluster" for good.
+Archived jobs vanished from the cluster, and a restore brought back those and none of the new ones.
+
+| Option | Why not, or why |
+|---|---|
+| Append each lane's archived entries to the survivor's log | Lanes are archived to different epochs, so they would not fit together. The archive has no terms, and any that we made up could equal that of another node's uncommitted entry. |
+| Refuse, and name `reprise restore` | A second procedure, a new archive and new folders, in the worst hour of an operator's year. |
+| **Restore in place** | The cut of a restore is already consistent. The first node writes it to the archive, so all build the same bytes, with a term above any earlier one. |
+
+A node must not do that alone: a peer that starts a minute later may hold more than the archive. So it first runs without the override, and goes back only when a majority
+has answered and none reaches the cut. That also keeps two empty nodes from founding a new history while the survivor is still rebuilding.
+
+Forks are separate from this, since a log can pass the cut and still trail one lane's archive, and since the first release left archives in that state.
+We first meant to fork whenever earlier segments match and a later one differs. But a copied cluster folder would then take over the original's archive. So a fork needs a later era of terms, which only an operator can begin.
+A lane forks as soon as one seal differs, without waiting for a segment of its own. The archive is then shorter for up to a minute, in which a restore uses the recovery's cut.

@@ -52,12 +52,24 @@ inputs, and a real run's lanes at 175 to 270 MB/s after stripping. Our first ben
 
 ## The catalog
 
-The grid forgets ended jobs. The catalog stores what changes in bbolt. At first it ran a second grid behind the control lane, so
+The grid forgets ended jobs. The catalog stores what changes. At first it ran a second grid behind the control lane, so
 that a slow disk could not hold up the live one. That doubled the grid's CPU and memory on control replicas, and woke for every 20 ms of the lane. In one
 profile it was even reading the lane from another node, having once found its own replica behind. Now the live grid appends its changes to a bounded list, which the catalog
 takes once a second or when it is asked. The second grid runs only across a gap: after a start, or if the list overflowed. Its test
-asks the grid and the catalog the same 390 questions. bbolt reports a damaged page by panicking, and does not checksum
-values; the catalog adds checksums, and treats either as a reason to start again.
+asks the grid and the catalog the same 390 questions.
+
+It was first kept in bbolt, with a checksum on each value. One flipped bit in a *key* then made job 31 come back as job 30.
+
+| Option | Why not, or why |
+|---|---|
+| bbolt, with the key under the checksum and each value naming its neighbour | Branch pages and the free list stay unchecked. A wrong page number can reach an old copy of a leaf, whose values are sound but stale, or make a cycle, and Go cannot recover from a stack overflow. Not built. |
+| Pebble, which checks every block | As we know it, it ends the process when it cannot write its manifest, and a journal node must outlive a full disk. Not built. |
+| **Sorted runs under a chain of checksums** | About 400 lines. No byte is parsed before it is checked, and it runs on the disk interface, so tests and the simulator can damage it. |
+
+The test flips a bit in every byte of a small table, and demands an error each time. The old file is deleted, not converted: nothing can show that it is whole.
+
+The other derived files were tried the same way, and none gave a wrong answer: lane indexes, the log's indexes and ledgers have checksums, and a telemetry block is
+checked against its journaled digest. The log's index was scanned again after every restart, and is now written back.
 
 ## What history costs a journal node
 

@@ -53,8 +53,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	mesh.Spawn(actor.PortMain, journal.Start)
 
 	history, err := keeper.Start(keeper.Config{
-		Self: o.ID, Dir: filepath.Join(o.DataDir, "history"), Journal: journal, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
-		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal),
+		Self: o.ID, Dir: filepath.Join(o.DataDir, historyFolder), Journal: journal, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
+		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal), Term: journal.Log().Term,
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	})
 	if err != nil {
@@ -88,10 +88,16 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	watcher.Checks(api.Mux(), false)
 
 	ctx, stop := context.WithCancelCause(ctx)
-	var scrubbing sync.WaitGroup
-	defer scrubbing.Wait()
+	var beside sync.WaitGroup
+	defer beside.Wait()
 	defer stop(nil)
-	scrubbing.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
+	beside.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
+	if o.meanwhile != nil {
+		beside.Go(func() {
+			o.meanwhile(ctx, history.Source())
+			stop(nil)
+		})
+	}
 	failed := make(chan error, 1)
 	go func() {
 		failed <- serve(o, credentials, api, o.listenAddress(self.ApiAddress))

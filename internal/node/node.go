@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -42,6 +43,9 @@ type Options struct {
 	// Release names the build.
 	Release string
 	Log     *slog.Logger
+
+	// meanwhile, if set, runs beside a journal node, which stops when it returns.
+	meanwhile func(context.Context, restore.Peers)
 }
 
 // Run runs the node until the context ends or the node fails.
@@ -69,6 +73,13 @@ func Run(ctx context.Context, o Options) error {
 			_, err := os.Stat(o.SlowDiskFile)
 			return err == nil
 		})
+	}
+	if o.AcceptLoss && o.ID.Role() == model.Journal {
+		if err := recoverJournal(ctx, o, credentials, fs); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
 	switch members := o.members(fs); o.ID.Role() {
 	case model.Journal:

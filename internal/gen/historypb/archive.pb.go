@@ -155,7 +155,64 @@ func (x *Frame) GetSection() *Section {
 	return nil
 }
 
-// In the archive of a restored cluster: where its earlier segments are.
+// Says that a lane gave up its segments from some number on, after an accepted loss. They stay
+// where they are, and the segments that take their numbers are named after the fork.
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many segments are kept.
+	Segments uint64 `protobuf:"varint,1,opt,name=segments,proto3" json:"segments,omitempty"`
+	// The era in which the lane went on.
+	Era           uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fork) GetSegments() uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *Fork) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+// In the archive of a restored cluster: where its earlier segments are. It also says where a
+// cluster began again from its own archive, and then names neither an archive nor segments.
 type Origin struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Archive string                 `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
@@ -165,15 +222,17 @@ type Origin struct {
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The new logs follow from these two, so every node must be restored with the same: how many
 	// segments each lane had in the old archive, and the new cluster's topology.
-	Extent        []uint64            `protobuf:"varint,4,rep,packed,name=extent,proto3" json:"extent,omitempty"`
-	Topology      *journalpb.Topology `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
+	Extent   []uint64            `protobuf:"varint,4,rep,packed,name=extent,proto3" json:"extent,omitempty"`
+	Topology *journalpb.Topology `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
+	// How many forks each lane had in the old archive. Later ones are not followed.
+	Forks         []uint32 `protobuf:"varint,6,rep,packed,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +244,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +257,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Origin) GetArchive() string {
@@ -236,6 +295,13 @@ func (x *Origin) GetTopology() *journalpb.Topology {
 	return nil
 }
 
+func (x *Origin) GetForks() []uint32 {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
 var File_reprise_history_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_archive_proto_rawDesc = "" +
@@ -250,13 +316,17 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x05Frame\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x125\n" +
-	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\"\xa6\x01\n" +
+	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\"4\n" +
+	"\x04Fork\x12\x1a\n" +
+	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\"\xbc\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06extent\x18\x04 \x03(\x04R\x06extent\x128\n" +
-	"\btopology\x18\x05 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopologyB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\btopology\x18\x05 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x14\n" +
+	"\x05forks\x18\x06 \x03(\rR\x05forksB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_archive_proto_rawDescOnce sync.Once
@@ -270,19 +340,20 @@ func file_reprise_history_v1_archive_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_archive_proto_rawDescData
 }
 
-var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_history_v1_archive_proto_goTypes = []any{
 	(*Receipt)(nil),            // 0: reprise.history.v1.Receipt
 	(*Frame)(nil),              // 1: reprise.history.v1.Frame
-	(*Origin)(nil),             // 2: reprise.history.v1.Origin
-	(*Section)(nil),            // 3: reprise.history.v1.Section
-	(*journalpb.Topology)(nil), // 4: reprise.journal.v1.Topology
+	(*Fork)(nil),               // 2: reprise.history.v1.Fork
+	(*Origin)(nil),             // 3: reprise.history.v1.Origin
+	(*Section)(nil),            // 4: reprise.history.v1.Section
+	(*journalpb.Topology)(nil), // 5: reprise.journal.v1.Topology
 }
 var file_reprise_history_v1_archive_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
-	3, // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
-	3, // 2: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
-	4, // 3: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
+	4, // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
+	4, // 2: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
+	5, // 3: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -302,7 +373,7 @@ func file_reprise_history_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_archive_proto_rawDesc), len(file_reprise_history_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

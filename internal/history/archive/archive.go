@@ -3,8 +3,9 @@
 //
 // The order is what makes that safe. A segment's object is written, made durable
 // and read back whole; only then is its receipt written; and a replica compacts
-// its log only past segments whose receipts it has read and found to match its
-// own index. Nothing that has a receipt is ever changed or deleted.
+// its log only past segments that it has just read whole and found to match its
+// own. Nothing sound is ever changed or deleted: a history that was given up stays
+// beside the one that replaced it.
 package archive
 
 import (
@@ -46,25 +47,32 @@ const (
 // ErrMissing marks a segment that the archive does not hold.
 var ErrMissing = errors.New("not in the archive")
 
+// errDamaged marks an object that is not as it was written.
+var errDamaged = errors.New("is damaged")
+
 // Archive is an open archive. It is safe for concurrent use.
 type Archive struct {
 	location string
 	// folder is set if the archive is one.
 	folder   string
-	receipts *lru.Cache[segmentID, *historypb.Receipt]
+	receipts *lru.Cache[string, *historypb.Receipt]
 	frames   *lru.Cache[frameID, [][]byte]
+	// If pinned is set, each lane has only as many forks as pins says.
+	pinned bool
+	pins   []uint32
 
 	mu sync.Mutex
 	// bucket is nil until the archive has been reached.
 	bucket *blob.Bucket
 	origin *historypb.Origin
 	parent *Archive
+	forks  map[model.LaneID][]*historypb.Fork
 }
 
 // Open returns the archive in a folder, or at an s3:// URL. It makes no request,
 // so a node starts while its archive is down.
 func Open(location string) (*Archive, error) {
-	a := &Archive{location: location}
+	a := &Archive{location: location, forks: map[model.LaneID][]*historypb.Fork{}}
 	switch {
 	case strings.HasPrefix(location, "s3://"):
 	case location == "" || strings.Contains(location, "://"):
@@ -77,7 +85,7 @@ func Open(location string) (*Archive, error) {
 		a.location = a.folder
 	}
 	// The only error is for a size that is not positive.
-	a.receipts, _ = lru.New[segmentID, *historypb.Receipt](cachedReceipts)
+	a.receipts, _ = lru.New[string, *historypb.Receipt](cachedReceipts)
 	a.frames, _ = lru.New[frameID, [][]byte](cachedFrames)
 	return a, nil
 }
@@ -114,7 +122,7 @@ func (a *Archive) connect(ctx context.Context) error {
 	var parent *Archive
 	origin := new(historypb.Origin)
 	if err = readMessage(ctx, bucket, originKey, origin); err == nil {
-		parent, err = Open(origin.Archive)
+		parent, err = openParent(origin)
 	} else if errors.Is(err, ErrMissing) {
 		origin, err = nil, nil
 	}
@@ -128,6 +136,15 @@ func (a *Archive) connect(ctx context.Context) error {
 	}
 	a.bucket, a.origin, a.parent = bucket, origin, parent
 	return nil
+}
+
+// openParent opens the archive that a cluster was restored from, as it was then.
+func openParent(origin *historypb.Origin) (*Archive, error) {
+	parent, err := Open(origin.Archive)
+	if err == nil {
+		parent.Pin(origin.Forks)
+	}
+	return parent, err
 }
 
 // create makes the archive's folder if it is missing. Readers never do.
@@ -145,15 +162,21 @@ func (a *Archive) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	return fileblob.OpenBucket(a.folder, &fileblob.Options{DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 }
 
-// holder returns the archive that a segment belongs in: this one, or one that the cluster was restored from.
-func (a *Archive) holder(ctx context.Context, id segmentID) (*Archive, error) {
+// place returns the archive that a segment belongs in, which is this one or one that the
+// cluster was restored from, and what the names of its objects there begin with.
+func (a *Archive) place(ctx context.Context, id segmentID) (holder *Archive, stem string, err error) {
 	if err := a.connect(ctx); err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if inherited := a.origin.GetSegments(); int(id.lane) < len(inherited) && id.number < inherited[id.lane] {
-		return a.parent.holder(ctx, id)
+		return a.parent.place(ctx, id)
 	}
-	return a, nil
+	forks, err := a.forksOf(ctx, id.lane, false)
+	stem = fmt.Sprintf("lane-%d/%012d.", id.lane, id.number)
+	if fork, _ := forkHolding(forks, id.number); fork > 0 {
+		stem += fmt.Sprintf("fork-%d.", fork)
+	}
+	return a, stem, err
 }
 
 // Origin says what the archive's cluster was restored from, or is nil. It makes the archive's folder if need be.
@@ -180,7 +203,7 @@ func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error
 		if err := a.createMessage(ctx, originKey, origin, stored); err != nil {
 			return err
 		}
-		parent, err := Open(stored.Archive)
+		parent, err := openParent(stored)
 		if err != nil {
 			return err
 		}
@@ -223,16 +246,20 @@ func readMessage(ctx context.Context, bucket *blob.Bucket, key string, into prot
 }
 
 func damaged(key string) error {
-	return fmt.Errorf("the archive's object %s is damaged; restore it from a backup", key)
+	return fmt.Errorf("the archive's object %s %w; restore it from a backup", key, errDamaged)
 }
 
 // createMessage writes a small object unless it exists, and reads back whichever is there.
 func (a *Archive) createMessage(ctx context.Context, key string, msg, stored proto.Message) error {
+	return a.putMessage(ctx, key, msg, stored, false)
+}
+
+func (a *Archive) putMessage(ctx context.Context, key string, msg, stored proto.Message, replace bool) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	data := model.Marshal(msg)
 	data = binary.LittleEndian.AppendUint32(data, index.Checksum(data))
-	if err := a.createWhole(ctx, key, data); err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition {
+	if err := a.createWhole(ctx, key, data, replace); err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition {
 		return err
 	}
 	if err := a.sync(key); err != nil {
@@ -242,13 +269,13 @@ func (a *Archive) createMessage(ctx context.Context, key string, msg, stored pro
 }
 
 // createWhole syncs an object in a folder before it gets its name. Fileblob only renames, so a
-// power cut could leave an empty object, which would count as damaged and could never be replaced.
-func (a *Archive) createWhole(ctx context.Context, key string, data []byte) error {
+// power cut could leave an empty object, which would count as damaged.
+func (a *Archive) createWhole(ctx context.Context, key string, data []byte, replace bool) error {
 	ctx, discard := context.WithCancel(ctx)
 	defer discard()
 	var temporary *os.File
 	object, err := a.bucket.NewWriter(ctx, key, &blob.WriterOptions{
-		ContentType: contentType, IfNotExist: true, MaxConcurrency: 1,
+		ContentType: contentType, IfNotExist: !replace, MaxConcurrency: 1,
 		BeforeWrite: func(as func(any) bool) error {
 			as(&temporary)
 			return nil

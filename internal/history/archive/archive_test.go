@@ -35,6 +35,7 @@ type replica struct {
 	journal *historytest.Journal
 	script  *historytest.Script
 	disk    *disk.Mem
+	stop    func()
 }
 
 type replicaOptions struct {
@@ -42,6 +43,8 @@ type replicaOptions struct {
 	keepLocal time.Duration
 	// compacted is the index through which the log is gone from the start.
 	compacted uint64
+	// era is that of every entry.
+	era uint64
 }
 
 func startReplica(t *testing.T, location string, script *historytest.Script, o replicaOptions) *replica {
@@ -64,6 +67,7 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 		Await: func(context.Context, model.Epoch) (history.Head, error) {
 			return history.Head{Divergences: historytest.Divergences}, nil
 		},
+		Term: func(model.LaneID, uint64) (uint64, error) { return o.era << 32, nil },
 		Compact: func(index uint64, state []byte) {
 			books := ledger.New(script.Lane)
 			for i, entry := range script.Entries[:index] {
@@ -81,11 +85,12 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 	var running sync.WaitGroup
 	running.Go(func() { lane.Run(ctx) })
 	running.Go(func() { r.Run(ctx) })
-	t.Cleanup(func() {
+	r.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
 		kept.Close()
 	})
+	t.Cleanup(r.stop)
 	return r
 }
 

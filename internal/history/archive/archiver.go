@@ -37,7 +37,9 @@ type Archiver struct {
 	// Await returns the cluster's head once hashes are saved through an epoch.
 	Await func(context.Context, model.Epoch) (history.Head, error)
 	// Compact asks the log to let go of its entries through index, given the saved ledger there.
-	Compact   func(index uint64, state []byte)
+	Compact func(index uint64, state []byte)
+	// Term returns the Raft term of an entry in the log.
+	Term      func(lane model.LaneID, index uint64) (uint64, error)
 	KeepLocal time.Duration
 
 	// archived and released count the segments that are known to be in the
@@ -45,6 +47,11 @@ type Archiver struct {
 	archived, released uint64
 	// noted is archived when epoch was last set.
 	noted uint64
+	// The segments before checked have been compared with the log since checkedAt.
+	checked   uint64
+	checkedAt time.Time
+	// settledEra is one in which the archive is known to hold nothing that the lane gave up.
+	settledEra uint64
 
 	mu      sync.Mutex
 	problem error
@@ -113,6 +120,9 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 			return false, err
 		}
 	}
+	if err := a.leaveAbandoned(ctx); err != nil && !errors.Is(err, errDamaged) {
+		return false, err
+	}
 	if busy = a.archived < lane.Closed(); busy {
 		if err = a.archive(ctx, a.archived); err == nil {
 			a.archived++
@@ -152,14 +162,17 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 		}
 	}
 	for turn := a.turnAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
-		if err := a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) {
+		if err = a.Archive.confirm(ctx, segment); errors.Is(err, errForeign) {
+			a.settledEra = 0
+		}
+		if !errors.Is(err, ErrMissing) && !errors.Is(err, errDamaged) {
 			return err
 		}
 		if time.Now().After(turn) || ctx.Err() != nil {
 			break
 		}
 	}
-	if err := a.Archive.upload(ctx, a.Self, a.Index, segment, head.Divergences); err != nil {
+	if err := a.upload(ctx, segment, head, err); err != nil {
 		return err
 	}
 	return a.Archive.confirm(ctx, segment)
@@ -175,43 +188,7 @@ func (a *Archiver) turnAt(segment *historypb.Summary) time.Time {
 			rank = (at + int(segment.Lane)) % len(replicas)
 		}
 	}
-	closed := time.Unix(0, min(segment.End.Time, time.Now().UnixNano()))
-	return closed.Add(time.Duration(rank) * turnLength)
-}
-
-// compact lets go of the archived segments that are old enough, and that no shard needs to recover.
-func (a *Archiver) compact(ctx context.Context) error {
-	lane := a.Index
-	keep := a.KeepLocal
-	if free, err := lane.FS.Free(); err == nil && free < lowDiskBytes {
-		keep = 0
-	}
-	// All lanes go by the same age, since they share the log's files.
-	horizon, needed := lane.Status().Position.Time-keep.Nanoseconds(), lane.ResumeIndex()
-	var last *historypb.Summary
-	for number := a.released; number < min(a.archived, lane.Closed()); number++ {
-		segment, err := lane.Summary(number)
-		if err != nil {
-			return err
-		}
-		if segment.End.Time > horizon || segment.End.Index >= needed {
-			break
-		}
-		// The receipt was read a while ago, and this is the last chance to notice its loss.
-		if err := a.Archive.confirm(ctx, segment); err != nil {
-			if errors.Is(err, ErrMissing) {
-				a.archived = number
-			}
-			return err
-		}
-		last = segment
-	}
-	if last == nil {
-		return nil
-	}
-	state, err := a.Archive.State(ctx, lane.Lane, last.Number)
-	if err == nil {
-		a.Compact(last.End.Index, state)
-	}
-	return err
+	// This keeps the monotonic reading, so a clock that steps back does not prolong the wait.
+	now := time.Now()
+	return now.Add(min(0, time.Unix(0, segment.End.Time).Sub(now)) + time.Duration(rank)*turnLength)
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/klauspost/compress/zstd"
+	"gocloud.dev/gcerrors"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -21,12 +22,12 @@ type segmentID struct {
 	number uint64
 }
 
-func (id segmentID) key(suffix string) string {
-	return fmt.Sprintf("lane-%d/%012d.%s", id.lane, id.number, suffix)
-}
+// receiptSuffix follows a segment's stem in the name of its receipt.
+const receiptSuffix = "receipt"
 
 type frameID struct {
-	segmentID
+	holder     *Archive
+	object     string
 	firstIndex uint64
 }
 
@@ -34,29 +35,47 @@ var _ index.Archive = (*Archive)(nil)
 
 // receipt returns a segment's receipt, and the archive that holds it.
 func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt, *Archive, error) {
-	holder, err := a.holder(ctx, id)
+	holder, stem, err := a.place(ctx, id)
 	if err != nil {
 		return nil, nil, err
 	}
-	receipt, cached := holder.receipts.Get(id)
+	receipt, cached := holder.receipts.Get(stem)
 	if !cached {
 		receipt = new(historypb.Receipt)
-		if err := readMessage(ctx, holder.bucket, id.key("receipt"), receipt); err != nil {
+		if err := readMessage(ctx, holder.bucket, stem+receiptSuffix, receipt); err != nil {
 			return nil, nil, fmt.Errorf("archive %s: %w", holder.location, err)
 		}
-		holder.receipts.Add(id, receipt)
+		holder.receipts.Add(stem, receipt)
 	}
 	return receipt, holder, nil
+}
+
+// refresh drops what is remembered of a segment, since its lane may have forked, or its object been mended.
+func (a *Archive) refresh(ctx context.Context, id segmentID) error {
+	if _, err := a.forksOf(ctx, id.lane, true); err != nil {
+		return err
+	}
+	holder, stem, err := a.place(ctx, id)
+	if err == nil {
+		holder.receipts.Remove(stem)
+	}
+	return err
 }
 
 func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	reader, err := a.bucket.NewRangeReader(ctx, key, int64(offset), int64(size), reading)
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return nil, a.noteDamage(key)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("archive %s: %w", a.location, err)
 	}
 	defer reader.Close()
+	if uint64(reader.Size()) < offset+size {
+		return nil, a.noteDamage(key)
+	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(reader, data); err != nil {
 		return nil, fmt.Errorf("archive %s, object %s: %w", a.location, key, err)
@@ -67,13 +86,25 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 func (a *Archive) readSection(ctx context.Context, key string, section *historypb.Section) ([]byte, error) {
 	data, err := a.readRange(ctx, key, section.GetOffset(), section.GetSize())
 	if err == nil && index.Checksum(data) != section.GetChecksum() {
-		return nil, damaged(key)
+		return nil, a.noteDamage(key)
 	}
 	return data, err
 }
 
+// noteDamage makes the next read look for a receipt that names a mended object.
+func (a *Archive) noteDamage(key string) error {
+	a.receipts.Purge()
+	return damaged(key)
+}
+
 // ReadIndex implements index.Archive.
 func (a *Archive) ReadIndex(ctx context.Context, lane model.LaneID, segment, offset, size uint64) ([]byte, error) {
+	// A replica that takes its summaries from here has not seen the lane fork.
+	if offset == 0 {
+		if err := a.refresh(ctx, segmentID{lane, segment}); err != nil {
+			return nil, err
+		}
+	}
 	receipt, holder, err := a.receipt(ctx, segmentID{lane, segment})
 	if err != nil {
 		return nil, err
@@ -93,12 +124,12 @@ func (a *Archive) ReadEntries(ctx context.Context, lane model.LaneID, segment, l
 	}
 	if at := sort.Search(len(receipt.Frames), func(i int) bool { return receipt.Frames[i].FirstIndex > lo }); at > 0 {
 		frame := receipt.Frames[at-1]
-		entries, cached := a.frames.Get(frameID{id, frame.FirstIndex})
+		entries, cached := a.frames.Get(frameID{holder, receipt.Object, frame.FirstIndex})
 		if !cached {
 			if entries, err = holder.readFrame(ctx, receipt.Object, frame.Section); err != nil {
 				return nil, err
 			}
-			a.frames.Add(frameID{id, frame.FirstIndex}, entries)
+			a.frames.Add(frameID{holder, receipt.Object, frame.FirstIndex}, entries)
 		}
 		if first, end := lo-frame.FirstIndex, min(hi-frame.FirstIndex, uint64(len(entries))); first < end {
 			return entries[first:end:end], nil
@@ -148,7 +179,7 @@ func (a *Archive) Summary(ctx context.Context, lane model.LaneID, segment uint64
 // Last describes a lane's latest segment, or returns nil if it has none. Segments
 // are archived in order, so it needs only a few requests.
 func (a *Archive) Last(ctx context.Context, lane model.LaneID) (*historypb.Summary, error) {
-	var failure error
+	_, failure := a.forksOf(ctx, lane, true)
 	missing := func(number int) bool {
 		_, _, err := a.receipt(ctx, segmentID{lane, uint64(number)})
 		if err != nil && !errors.Is(err, ErrMissing) {
@@ -183,7 +214,7 @@ func (a *Archive) Extent(ctx context.Context) ([]uint64, error) {
 		return nil, err
 	}
 	if control == nil {
-		return nil, fmt.Errorf("archive %s holds no journal; check its location", a.location)
+		return nil, fmt.Errorf("archive %s %w; check its location", a.location, ErrEmpty)
 	}
 	topology, err := a.Topology(ctx, control.Number)
 	if err != nil {

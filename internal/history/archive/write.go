@@ -28,18 +28,22 @@ const (
 	uploadTimeout = 15 * time.Minute
 )
 
+var errForeign = errors.New("holds another cluster's journal")
+
 // confirm checks that the archive durably holds this very segment. The error for
 // one that it lacks matches ErrMissing.
 func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error {
 	id := segmentID{model.LaneID(segment.Lane), segment.Number}
-	a.receipts.Remove(id)
+	if err := a.refresh(ctx, id); err != nil {
+		return err
+	}
 	archived, err := a.Summary(ctx, id.lane, id.number)
 	if err != nil {
 		return err
 	}
 	if !proto.Equal(archived, segment) {
-		return fmt.Errorf("archive %s holds another cluster's journal (segment %d of lane %d differs); give each cluster its own archive",
-			a.location, id.number, id.lane)
+		return fmt.Errorf("archive %s %w (segment %d of lane %d differs); give each cluster its own archive",
+			a.location, errForeign, id.number, id.lane)
 	}
 	receipt, holder, err := a.receipt(ctx, id)
 	if err == nil {
@@ -49,15 +53,27 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 	if err != nil || holder != a {
 		return err
 	}
-	return a.sync(id.key("receipt"))
+	_, stem, err := a.place(ctx, id)
+	if err != nil {
+		return err
+	}
+	return a.sync(stem + receiptSuffix)
 }
 
 // upload archives a closed segment. Each node names its objects after itself, so
-// two that upload at once cannot spoil what the other has verified.
-func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, divergences []*journalpb.Divergence) error {
+// two that upload at once cannot spoil what the other has verified. One that
+// mends a segment takes a new name, and replaces the receipt.
+func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, divergences []*journalpb.Divergence, mending bool) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	id := segmentID{lane.Lane, segment.Number}
+	holder, stem, err := a.place(ctx, id)
+	if err != nil {
+		return err
+	}
+	if holder != a {
+		return fmt.Errorf("archive %s has lost segment %d of lane %d, and is only read; restore it from a backup", holder.location, id.number, id.lane)
+	}
 	books, err := a.ledgerBefore(ctx, id)
 	if err != nil {
 		return err
@@ -70,7 +86,10 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	if err != nil {
 		return err
 	}
-	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: id.key(node.String())}
+	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: stem + node.String()}
+	if mending {
+		receipt.Object += fmt.Sprint("-", time.Now().UnixNano())
+	}
 	object, err := a.bucket.NewWriter(ctx, receipt.Object, &blob.WriterOptions{ContentType: contentType, MaxConcurrency: 2})
 	if err != nil {
 		return err
@@ -105,7 +124,7 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	if err := a.verify(ctx, receipt); err != nil {
 		return err
 	}
-	return a.createMessage(ctx, id.key("receipt"), receipt, new(historypb.Receipt))
+	return a.putMessage(ctx, stem+receiptSuffix, receipt, new(historypb.Receipt), mending)
 }
 
 func (a *Archive) ledgerBefore(ctx context.Context, id segmentID) (*ledger.Ledger, error) {

@@ -191,8 +191,10 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 		c.mu.Unlock()
 		c.mu.RLock()
 		if c.store != nil && c.seal.Epoch >= max(atLeast, 1) {
-			defer c.mu.RUnlock()
-			return c.answer(query)
+			if answer, sound := c.answer(query); sound {
+				c.mu.RUnlock()
+				return answer, nil
+			}
 		}
 		changed, sealed := c.changed, c.seal.Time
 		c.mu.RUnlock()
@@ -210,12 +212,12 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 	}
 }
 
-func (c *Catalog) answer(query *journalpb.Query) (*journalpb.Answer, error) {
+// answer has the catalog built again if it meets damage.
+func (c *Catalog) answer(query *journalpb.Query) (_ *journalpb.Answer, sound bool) {
 	answer := &journalpb.Answer{Epoch: uint64(c.seal.Epoch)}
 	v := &view{store: c.store}
 	if v.answer(query, answer); v.err != nil {
 		c.abandon(v.err)
-		return nil, fmt.Errorf("%w: it is rebuilding its catalog", history.ErrBehind)
 	}
-	return answer, nil
+	return answer, v.err == nil
 }

@@ -42,6 +42,15 @@ func TimeOf(epoch model.Epoch) model.Time { return model.Time(time.Hour) + model
 // NewScript writes the epochs from after+1 through last, and verifies them all.
 // Inputs have bodies of up to bodyBytes.
 func NewScript(seed uint64, lane model.LaneID, after, last model.Epoch, bodyBytes int) *Script {
+	return newScript(seed, lane, after, 0, last, bodyBytes)
+}
+
+// NewForkedScript is the same as NewScript through the epoch shared, and then has other inputs, as after an accepted loss.
+func NewForkedScript(seed uint64, lane model.LaneID, shared, last model.Epoch, bodyBytes int) *Script {
+	return newScript(seed, lane, 0, shared+1, last, bodyBytes)
+}
+
+func newScript(seed uint64, lane model.LaneID, after, forkAt, last model.Epoch, bodyBytes int) *Script {
 	s := &Script{
 		Lane: lane, Inputs: map[model.Epoch][]model.Input{}, verified: after,
 		random: rand.New(rand.NewPCG(seed, uint64(lane))), bodyBytes: bodyBytes,
@@ -51,6 +60,9 @@ func NewScript(seed uint64, lane model.LaneID, after, last model.Epoch, bodyByte
 	}
 	s.endEntry()
 	for epoch := after + 1; epoch <= last+1; epoch++ {
+		if epoch == forkAt {
+			s.random = rand.New(rand.NewPCG(^seed, uint64(lane)))
+		}
 		s.writeEpoch(epoch)
 	}
 	s.verify(last)

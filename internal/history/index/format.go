@@ -135,8 +135,8 @@ func mayHold(ranges []uint64, job model.JobID) bool {
 	return exact || at%2 == 1
 }
 
-// intact checks every byte of an index file.
-func intact(file []byte, summary *historypb.Summary) bool {
+// Intact checks every byte of an index file.
+func Intact(file []byte, summary *historypb.Summary) bool {
 	sound := func(s *historypb.Section) bool {
 		return s.GetOffset()+s.GetSize() <= uint64(len(file)) && Checksum(file[s.GetOffset():][:s.GetSize()]) == s.GetChecksum()
 	}

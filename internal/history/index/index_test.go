@@ -215,6 +215,21 @@ func TestDamageIsRepairedAndNeverShown(t *testing.T) {
 	}
 }
 
+func TestDamageAnywhereInAStoppedIndexIsRepaired(t *testing.T) {
+	script, sound := historytest.NewScript(1, 1, 0, 60, 40), disk.NewMem(1)
+	_, journal, stop := indexed(t, script, sound)
+	stop()
+	historytest.EachDamage(t, sound, 40, func(t *testing.T, damaged *disk.Mem) {
+		index, _ := run(t, 1, journal, damaged)
+		script.Check(t, index, 1, 60, script.Cell(10))
+		historytest.Eventually(t, "whole files", func() bool {
+			_, first := index.File(0)
+			_, second := index.File(1)
+			return first == nil && second == nil
+		})
+	})
+}
+
 func TestFullDiskOnlyDelaysTheIndex(t *testing.T) {
 	script, fs, journal := historytest.NewScript(1, 1, 0, lastEpoch, 40), disk.NewMem(1), newJournal()
 	fs.SetCapacity(20 << 10)

@@ -44,7 +44,7 @@ func (l *Lane) File(number uint64) ([]byte, error) {
 		return nil, err
 	}
 	file, err := disk.ReadFile(l.FS, l.fileName(number))
-	if err != nil || !intact(file, summary) {
+	if err != nil || !Intact(file, summary) {
 		return nil, l.repair(number, errDamaged)
 	}
 	return file, nil

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/catalog"
@@ -47,7 +48,9 @@ type Config struct {
 	Archive string
 	// KeepLocal is how long the log keeps what is archived. 0 means archive.DefaultKeepLocal.
 	KeepLocal time.Duration
-	Log       *slog.Logger
+	// Term returns the Raft term of an entry in the log. It is needed only with an archive.
+	Term func(lane model.LaneID, index uint64) (uint64, error)
+	Log  *slog.Logger
 }
 
 // Keeper is the history of one journal node.
@@ -80,9 +83,10 @@ type replica struct {
 }
 
 // Start begins following the node's lanes.
-func Start(config Config) (*Keeper, error) { return start(config, 0) }
+func Start(config Config) (*Keeper, error) { return start(config, nil) }
 
-func start(config Config, end model.Epoch) (*Keeper, error) {
+// start reads the archive by itself if at is set, and as it was then.
+func start(config Config, at *historypb.Origin) (*Keeper, error) {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
@@ -96,6 +100,9 @@ func start(config Config, end model.Epoch) (*Keeper, error) {
 		if kept, err = archive.Open(config.Archive); err != nil {
 			return nil, err
 		}
+		if at != nil {
+			kept.Pin(at.Forks)
+		}
 	}
 	dir, err := disk.OpenDir(config.Dir)
 	if err != nil {
@@ -103,7 +110,7 @@ func start(config Config, end model.Epoch) (*Keeper, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	k := &Keeper{
-		config: config, end: end, dir: dir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
+		config: config, end: model.Epoch(at.GetEpoch()), dir: dir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
 		caches:   caches{mesh: config.Mesh, silent: map[actor.Addr]time.Time{}},
 		replicas: map[model.LaneID]*replica{},
 	}
@@ -228,7 +235,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	}
 	if k.archive != nil {
 		r.archiver = &archive.Archiver{
-			Archive: k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await,
+			Archive: k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term,
 			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal),
 			Compact: func(index uint64, state []byte) {
 				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Compact{Index: index, State: state})

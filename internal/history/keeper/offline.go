@@ -3,7 +3,6 @@ package keeper
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -23,8 +22,9 @@ type Archived struct {
 	End model.Epoch
 	// Topology is the latest in the archive.
 	Topology *journalpb.Topology
-	// Extent counts the segments of each lane that are read.
+	// Extent and Forks count the segments and the forks of each lane that are read.
 	Extent []uint64
+	Forks  []uint32
 }
 
 // OpenArchive reads an archive, and never writes to it. dir is a folder for the indexes.
@@ -32,48 +32,24 @@ func OpenArchive(ctx context.Context, location, dir string) (*Archived, error) {
 	return OpenArchiveAt(ctx, location, dir, nil)
 }
 
-// OpenArchiveAt is OpenArchive for the archive as it was when it had that
-// extent, or if that is nil, as it is now.
-func OpenArchiveAt(ctx context.Context, location, dir string, extent []uint64) (*Archived, error) {
-	kept, err := archive.Open(location)
+// OpenArchiveAt is OpenArchive for the archive as it was when it had the
+// origin's extent and forks, or if that is nil, as it is now.
+func OpenArchiveAt(ctx context.Context, location, dir string, at *historypb.Origin) (*Archived, error) {
+	kept, at, err := archive.OpenAt(ctx, location, at)
 	if err != nil {
 		return nil, err
 	}
 	defer kept.Close()
-	if extent == nil {
-		if extent, err = kept.Extent(ctx); err != nil {
-			return nil, err
-		}
-	}
-	topology, err := kept.Topology(ctx, extent[model.ControlLane]-1)
+	cut, err := kept.CutAt(ctx, at.Extent)
 	if err != nil {
 		return nil, err
 	}
-	var end uint64
-	journal := new(emptyJournal)
-	for lane, config := range topology.GetLanes() {
-		var last *historypb.Summary
-		if lane < len(extent) && extent[lane] > 0 {
-			if last, err = kept.Summary(ctx, model.LaneID(lane), extent[lane]-1); err != nil {
-				return nil, err
-			}
-		}
-		at := last.GetEnd()
-		// An epoch is known to be whole only once the next has begun.
-		whole := min(at.GetVerifiedEpoch(), max(at.GetEpoch(), 1)-1)
-		if model.LaneID(lane) == model.ControlLane {
-			end = at.GetChainedEpoch()
-		}
-		end, journal.ends = min(end, max(whole, config.AfterEpoch)), append(journal.ends, at.GetIndex())
-	}
-	if end == 0 {
-		return nil, fmt.Errorf("archive %s holds no verified epoch yet", kept.Location())
-	}
+	end, topology, journal := uint64(cut.Epoch), cut.Topology, &emptyJournal{ends: cut.Ends}
 	// Without nodes, no read can stray to the cluster that wrote the archive.
 	journal.topology = proto.CloneOf(topology)
 	journal.topology.Nodes = nil
 	journal.topology.Lanes = slices.DeleteFunc(journal.topology.Lanes, func(l *journalpb.LaneConfig) bool { return l.AfterEpoch >= end })
-	k, err := start(Config{Dir: dir, Journal: journal, Archive: location}, model.Epoch(end))
+	k, err := start(Config{Dir: dir, Journal: journal, Archive: location}, &historypb.Origin{Epoch: end, Forks: at.Forks})
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +59,7 @@ func OpenArchiveAt(ctx context.Context, location, dir string, extent []uint64) (
 			return nil, errors.Join(err, k.Close())
 		}
 	}
-	return &Archived{Keeper: k, End: model.Epoch(end), Topology: topology, Extent: extent}, nil
+	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, Extent: at.Extent, Forks: at.Forks}, nil
 }
 
 // Index returns the index of a lane that began before End.

@@ -88,6 +88,9 @@ func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historyp
 	if k.end != 0 {
 		status.Position.ChainedEpoch = min(status.Position.ChainedEpoch, uint64(k.end))
 	}
+	if status.Committed, err = k.config.Journal.Await(ctx, lane.Lane, 0); err != nil {
+		return nil, err
+	}
 	if own := k.config.Journal.Topology(); own.GetVersion() >= status.Topology.GetVersion() {
 		status.Topology = own
 	}

@@ -89,7 +89,10 @@ func ForgetLedger(fs disk.FS, lane model.LaneID) {
 	}
 }
 
-func ledgerFile(lane model.LaneID) string { return fmt.Sprintf("ledgers/lane-%d", lane) }
+// LedgersFolder, in a node's data folder, holds the saved ledgers.
+const LedgersFolder = "ledgers"
+
+func ledgerFile(lane model.LaneID) string { return fmt.Sprintf("%s/lane-%d", LedgersFolder, lane) }
 
 // loadLedger returns the newest ledger that the log can carry on from. The
 // saved file is only a shortcut, so one that is damaged is passed over, and one that does not fit is deleted.

@@ -1,8 +1,11 @@
 package lane
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -28,4 +31,24 @@ func TestALedgerAheadOfTheLogIsNotKeptForTheNextStart(t *testing.T) {
 	if _, err := disk.ReadFile(fs, ledgerFile(1)); err == nil {
 		t.Fatal("the ledger is still there")
 	}
+}
+
+func TestALedgerWithAnyFlippedBitIsPassedOver(t *testing.T) {
+	fs, saved := disk.NewMem(1), ledger.New(1)
+	saved.Inputs = 7
+	log, err := wal.Open(fs, wal.Options{})
+	if err = errors.Join(err, disk.WriteChecked(fs, ledgerFile(1), saved.Save())); err != nil {
+		t.Fatal(err)
+	}
+	load := func(fs disk.FS) *ledger.Ledger {
+		return (&Lane{Config: Config{ID: 1, Log: log, Disk: fs}, env: actortest.NewEnv(actor.Addr{})}).loadLedger()
+	}
+	if load(fs).Inputs != 7 {
+		t.Fatal("a sound ledger is not used")
+	}
+	historytest.EachDamage(t, fs, 1000, func(t *testing.T, damaged *disk.Mem) {
+		if got := load(damaged); !bytes.Equal(got.Save(), ledger.New(1).Save()) {
+			t.Fatalf("it starts from %+v", got)
+		}
+	})
 }

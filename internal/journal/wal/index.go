@@ -59,8 +59,16 @@ func findSlots(index *journalpb.SegmentIndex, id model.LaneID, lo, hi uint64, ma
 	return found
 }
 
+// saveIndex writes an index file. Readers can do without it, so it is worth neither a sync nor a failure.
+func (l *Log) saveIndex(segment uint64, index *journalpb.SegmentIndex) {
+	data := record{kind: kindIndex, body: model.Marshal(index)}.appendTo(nil, place{segment: segment})
+	if file, err := createFile(l.fs, fileName(indexPattern, segment), data); err == nil {
+		_ = file.Close()
+	}
+}
+
 // loadIndex returns the index of a segment that has been left. The index file
-// is only a cache: without it, the segment is scanned.
+// is only a cache: without it, the segment is scanned, and the file written again.
 func (l *Log) loadIndex(segment uint64) *journalpb.SegmentIndex {
 	if index, ok := l.indexes.Get(segment); ok {
 		return index
@@ -78,6 +86,7 @@ func (l *Log) loadIndex(segment uint64) *journalpb.SegmentIndex {
 				addSlot(index, r, offset)
 			}
 		}
+		l.saveIndex(segment, index)
 	}
 	l.indexes.Add(segment, index)
 	return index

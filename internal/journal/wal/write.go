@@ -162,11 +162,7 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	if countSlots(l.slots) > 0 {
-		index := record{kind: kindIndex, body: model.Marshal(l.slots)}.appendTo(nil, place{segment: l.segment})
-		// Readers can do without the index file, so it is worth neither a sync nor a failure.
-		if file, err := createFile(l.fs, fileName(indexPattern, l.segment), index); err == nil {
-			_ = file.Close()
-		}
+		l.saveIndex(l.segment, l.slots)
 		l.indexes.Add(l.segment, l.slots)
 	}
 	l.mu.Lock()

@@ -104,6 +104,10 @@ func (r *run) exercise(ctx context.Context) error {
 		trials.Secrets(r.recorder, r.cluster.Cluster, append(secrets, r.cluster.api.Config().Token))
 	}
 	r.stage.Load.Close()
+	if r.LoseMajority && r.Cluster == "" {
+		r.say("losing a majority")
+		trials.LostMajority(ctx, r.recorder, r.cluster.Resolve("lost-majority"), r.Binary)
+	}
 	t.Complete = ctx.Err() == nil
 	r.checkSize()
 	return ctx.Err()

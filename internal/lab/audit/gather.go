@@ -14,6 +14,7 @@ import (
 	remote "github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
+	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
@@ -47,6 +48,12 @@ func (r *run) gather(ctx context.Context) error {
 		return fmt.Errorf("reading the logs: %w", err)
 	}
 	r.recorder.Edit(func(t *trace.Trace) { t.LastEpoch, t.Log = last, log })
+
+	var catalogs []trials.Catalog
+	for _, direct := range r.cluster.direct {
+		catalogs = append(catalogs, remote.Dial(direct.HTTP(), slices.Concat(direct.Endpoints(), r.cluster.api.Endpoints())))
+	}
+	trials.Catalogs(ctx, r.recorder, r.cluster.api, catalogs)
 
 	source := r.source()
 	if err := findInputs(ctx, source, t); err != nil {

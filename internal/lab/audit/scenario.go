@@ -21,6 +21,8 @@ type Scenario struct {
 	Hostile []trials.Program
 	// Flood, if set, is how many messages each session of a greedy researcher then sends at once.
 	Flood int
+	// LoseMajority adds a second, small cluster, which loses two of its three journal nodes for good.
+	LoseMajority bool
 	// Revoked and Records are what the largest fault must reach, for the run to be of its stated size.
 	Revoked, Records int
 	// MemoryMiB is the most that any node may hold.
@@ -36,7 +38,7 @@ func Scenarios() []Scenario {
 	telemetry.Bulk = 2_000_000
 	return []Scenario{
 		{
-			Name: "nodes", Size: ordinary, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,
+			Name: "nodes", Size: ordinary, LoseMajority: true, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,
 			Faults: slices.DeleteFunc(faults.All(), faults.NeedsMounts),
 		},
 		{

@@ -24,6 +24,7 @@ func (w *world) check() {
 	w.checkReplay(past)
 	w.checkContainment(past)
 	w.checkTelemetry(past)
+	w.checkCatalog(past)
 	w.result.Coverage.Jobs = len(w.client.jobs)
 	w.result.Coverage.Divergences = len(past.head.Divergences)
 }

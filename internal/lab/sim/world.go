@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
@@ -59,6 +60,8 @@ type world struct {
 	tamper []func(from, to actor.Addr, msg any) bool
 	// misread, if set, stands for a bug between the journal and its readers.
 	misread func(*past)
+	// misfile, if set, stands for damage that the catalog does not notice.
+	misfile func(disk.FS, *past)
 
 	result Result
 }

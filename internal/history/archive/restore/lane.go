@@ -14,11 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
-const (
-	// term is that of every restored entry. The new cluster's first leader has a later one.
-	term       = 1
-	batchBytes = 8 << 20
-)
+const batchBytes = 8 << 20
 
 // lanePlan says which of a lane's old entries go into its new log.
 type lanePlan struct {
@@ -63,11 +59,11 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 			return err
 		}
 		voters := slices.Sorted(slices.Values(r.topology.Lanes[id].Founders))
-		batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: term, Members: &journalpb.Members{Voters: voters}, Data: state}
+		batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: r.term, Members: &journalpb.Members{Voters: voters}, Data: state}
 	}
 	add := func(entry []byte) {
 		last++
-		batch.Entries, size = append(batch.Entries, wal.Entry{Index: last, Term: term, Data: entry}), size+len(entry)
+		batch.Entries, size = append(batch.Entries, wal.Entry{Index: last, Term: r.term, Data: entry}), size+len(entry)
 	}
 	carrier := r.carriers.For(id, model.Grid)
 	err := plan.index.EachEntry(ctx, plan.base+1, plan.last+1, func(at uint64, old []byte) error {
@@ -104,7 +100,7 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 	if id == model.ControlLane {
 		add((&model.Input{Kind: model.KindTopology, Body: model.Marshal(r.topology)}).Append(nil))
 	}
-	batch.State = &wal.State{Term: term, Commit: last}
+	batch.State = &wal.State{Term: r.term, Commit: last}
 	return log.Seed(batch)
 }
 

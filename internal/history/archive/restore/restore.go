@@ -26,7 +26,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
-	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -83,13 +82,13 @@ func Node(ctx context.Context, o Options) (End, error) {
 	if err != nil {
 		return End{}, err
 	}
-	old, err := keeper.OpenArchiveAt(ctx, o.From, filepath.Join(work, "history"), begun.GetExtent())
+	old, err := keeper.OpenArchiveAt(ctx, o.From, filepath.Join(work, "history"), begun)
 	if err != nil {
 		return End{}, err
 	}
 	defer old.Close()
 
-	r := &restorer{Options: o, old: old, carriers: rederive.NewCarriers(old.Source())}
+	r := &restorer{Options: o, term: 1, old: old, carriers: rederive.NewCarriers(old.Source())}
 	if err := r.plan(ctx, own); err != nil {
 		return End{}, err
 	}
@@ -97,32 +96,25 @@ func Node(ctx context.Context, o Options) (End, error) {
 	if err == nil {
 		err = r.writeLog(ctx, work)
 	}
-	if err == nil {
-		err = server.SaveTopology(dir, r.topology)
-	}
 	if err != nil {
 		return End{}, err
 	}
-	// A node that replicates none of the old lanes has no log.
-	if err := os.Rename(filepath.Join(work, wal.Dir), filepath.Join(o.Dir, wal.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return End{}, err
-	}
-	return end, dir.SyncDir(".")
+	return end, r.install(dir, o.Dir, work)
 }
 
 // Lanes returns how many data lanes the cluster that wrote an archive had.
 func Lanes(ctx context.Context, location string) (int, error) {
-	old, err := archive.Open(location)
+	old, at, err := archive.OpenAt(ctx, location, nil)
 	if err != nil {
 		return 0, err
 	}
-	defer old.Close()
-	extent, err := old.Extent(ctx)
-	return len(extent) - 1, err
+	return len(at.Extent) - 1, old.Close()
 }
 
 type restorer struct {
 	Options
+	// term is that of every restored entry. The first leader has a later one.
+	term     uint64
 	old      *keeper.Archived
 	carriers *rederive.Carriers
 	// topology follows the old cluster's last one.
@@ -138,25 +130,43 @@ func (r *restorer) plan(ctx context.Context, own *archive.Archive) error {
 	if len(r.Topology.GetLanes()) < len(previous.Lanes) {
 		return fmt.Errorf("the archived cluster has %d data lanes; configure the new one with at least as many", len(previous.Lanes)-1)
 	}
-	r.topology = proto.CloneOf(r.Topology)
-	r.topology.Version, r.topology.Semantics = max(previous.Version, r.Topology.Version)+1, previous.Semantics
-	origin := &historypb.Origin{Archive: r.old.Archive().Location(), Epoch: uint64(end), Extent: r.old.Extent, Topology: r.topology}
-	for lane, config := range r.topology.Lanes {
-		if config.AfterEpoch = uint64(end) + 1; lane < len(previous.Lanes) {
-			config.AfterEpoch = min(config.AfterEpoch, previous.Lanes[lane].AfterEpoch)
-		}
-		if config.AfterEpoch < uint64(end) {
-			plan, err := planLane(ctx, r.old.Index(model.LaneID(lane)), end)
-			if err != nil {
-				return err
-			}
-			r.lanes, origin.Segments = append(r.lanes, plan), append(origin.Segments, plan.inherited)
-		}
+	r.topology = following(r.Topology, previous, end)
+	if err := r.planLanes(ctx); err != nil {
+		return err
+	}
+	origin := &historypb.Origin{Archive: r.old.Archive().Location(), Epoch: uint64(end), Extent: r.old.Extent, Forks: r.old.Forks, Topology: r.topology}
+	for _, plan := range r.lanes {
+		origin.Segments = append(origin.Segments, plan.inherited)
 	}
 	if own.Location() == origin.Archive {
 		return errors.New("the restored cluster cannot write to the archive that it is restored from; give it a new one")
 	}
 	return own.SetOrigin(ctx, origin)
+}
+
+// following returns a topology with the nodes and lanes of wanted, which follows the previous one after an epoch.
+func following(wanted, previous *journalpb.Topology, end model.Epoch) *journalpb.Topology {
+	next := proto.CloneOf(wanted)
+	next.Version, next.Semantics = max(previous.Version, wanted.Version)+1, previous.Semantics
+	for lane, config := range next.Lanes {
+		if config.AfterEpoch = uint64(end) + 1; lane < len(previous.Lanes) {
+			config.AfterEpoch = min(config.AfterEpoch, previous.Lanes[lane].AfterEpoch)
+		}
+	}
+	return next
+}
+
+func (r *restorer) planLanes(ctx context.Context) error {
+	for lane, config := range r.topology.Lanes {
+		if config.AfterEpoch < uint64(r.old.End) {
+			plan, err := planLane(ctx, r.old.Index(model.LaneID(lane)), r.old.End)
+			if err != nil {
+				return err
+			}
+			r.lanes = append(r.lanes, plan)
+		}
+	}
+	return nil
 }
 
 func (r *restorer) describeEnd(ctx context.Context) (End, error) {

@@ -1,0 +1,145 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// ErrEmpty marks an archive that holds no epoch whole.
+var ErrEmpty = errors.New("holds no verified epoch")
+
+// Cut is the end of the history that an archive holds by itself.
+type Cut struct {
+	// Epoch is the last for which the archive has every input and the hash.
+	Epoch model.Epoch
+	// Topology is the latest in the archive.
+	Topology *journalpb.Topology
+	// Ends holds each lane's last archived entry.
+	Ends []uint64
+}
+
+// CutAt returns the cut of the archive as it was when it had so many segments of each lane.
+func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
+	topology, err := a.Topology(ctx, extent[model.ControlLane]-1)
+	if err != nil {
+		return Cut{}, err
+	}
+	cut := Cut{Topology: topology}
+	for lane, config := range topology.GetLanes() {
+		var last *historypb.Summary
+		if lane < len(extent) && extent[lane] > 0 {
+			if last, err = a.Summary(ctx, model.LaneID(lane), extent[lane]-1); err != nil {
+				return Cut{}, err
+			}
+		}
+		at := last.GetEnd()
+		// An epoch is known to be whole only once the next has begun.
+		whole := min(at.GetVerifiedEpoch(), max(at.GetEpoch(), 1)-1)
+		if model.LaneID(lane) == model.ControlLane {
+			cut.Epoch = model.Epoch(at.GetChainedEpoch())
+		}
+		cut.Epoch, cut.Ends = min(cut.Epoch, model.Epoch(max(whole, config.AfterEpoch))), append(cut.Ends, at.GetIndex())
+	}
+	if cut.Epoch == 0 {
+		return Cut{}, fmt.Errorf("archive %s %w yet", a.location, ErrEmpty)
+	}
+	return cut, nil
+}
+
+// OpenAt opens an archive as it was when it had the origin's extent and forks.
+// For nil, it returns what a restore would begin from now.
+func OpenAt(ctx context.Context, location string, at *historypb.Origin) (*Archive, *historypb.Origin, error) {
+	a, err := Open(location)
+	if err != nil {
+		return nil, nil, err
+	}
+	if at == nil {
+		if at, err = a.latest(ctx); err != nil {
+			return nil, nil, errors.Join(err, a.Close())
+		}
+	}
+	a.Pin(at.Forks)
+	return a, at, nil
+}
+
+// latest says what a restore would begin from now. It sets only the epoch, the extent and the forks.
+func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
+	_, recovered, err := a.Recovery(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest := new(historypb.Origin)
+	if latest.Extent, err = a.Extent(ctx); err == nil {
+		var cut Cut
+		cut, err = a.CutAt(ctx, latest.Extent)
+		latest.Epoch = uint64(cut.Epoch)
+	}
+	// After a recovery each lane forks before the segment that was cut, and takes a while to archive its own.
+	if recovered.GetEpoch() > latest.Epoch && (err == nil || errors.Is(err, ErrEmpty)) {
+		return &historypb.Origin{Epoch: recovered.Epoch, Extent: recovered.Extent, Forks: recovered.Forks}, nil
+	}
+	for lane := 0; lane < len(latest.Extent) && err == nil; lane++ {
+		var forks []*historypb.Fork
+		forks, err = a.forksOf(ctx, model.LaneID(lane), false)
+		latest.Forks = append(latest.Forks, uint32(len(forks)))
+	}
+	return latest, err
+}
+
+// EntryAfter returns the entry at which a lane's epoch after the cut begins, or 0 if the lane is younger.
+// The archive must have been opened at that origin.
+func (a *Archive) EntryAfter(ctx context.Context, at *historypb.Origin, lane model.LaneID) (uint64, error) {
+	if int(lane) >= len(at.Extent) || at.Extent[lane] == 0 {
+		return 0, nil
+	}
+	segment, err := a.find(ctx, lane, at.Extent[lane], (*historypb.Position).GetEpoch, at.Epoch+1)
+	if err != nil {
+		return 0, err
+	}
+	_, entries, err := a.seals(ctx, segment)
+	if later := segment.End.Epoch - (at.Epoch + 1); err == nil && later < uint64(len(entries)) {
+		return entries[uint64(len(entries))-1-later], nil
+	}
+	return 0, err
+}
+
+// Continues reports whether the archive's history goes on from a log that ends before its cut.
+func (a *Archive) Continues(ctx context.Context, at *historypb.Origin, lane model.LaneID, log Log) (bool, error) {
+	segment, err := a.find(ctx, lane, at.Extent[lane], (*historypb.Position).GetIndex, log.Last)
+	if err != nil {
+		return false, err
+	}
+	differs, err := a.contradicts(ctx, segment, log)
+	return !differs, err
+}
+
+func recoveryKey(number uint64) string { return fmt.Sprintf("recovery-%d", number) }
+
+// Recovery returns how often the cluster has gone back to its own archive, and to where it last did.
+func (a *Archive) Recovery(ctx context.Context) (count uint64, last *historypb.Origin, err error) {
+	if err := a.connect(ctx); err != nil {
+		return 0, nil, err
+	}
+	for {
+		next := new(historypb.Origin)
+		if err := readMessage(ctx, a.bucket, recoveryKey(count+1), next); errors.Is(err, ErrMissing) {
+			return count, last, nil
+		} else if err != nil {
+			return 0, nil, fmt.Errorf("archive %s: %w", a.location, err)
+		}
+		count, last = count+1, next
+	}
+}
+
+// AddRecovery fixes where the recovery with that number begins, unless another node already has.
+func (a *Archive) AddRecovery(ctx context.Context, number uint64, at *historypb.Origin) error {
+	if err := a.connect(ctx); err != nil {
+		return err
+	}
+	return a.createMessage(ctx, recoveryKey(number), at, new(historypb.Origin))
+}

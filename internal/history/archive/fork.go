@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+)
+
+// EraOf returns the era of a Raft term. Only an operator who accepts a loss begins a later
+// one, so only a lane in a later era may give up segments that the archive holds.
+func EraOf(term uint64) uint64 { return term >> 32 }
+
+func forkKey(lane model.LaneID, number int) string {
+	return fmt.Sprintf("lane-%d/fork-%d", lane, number)
+}
+
+// Pin makes the archive read as it did when each lane had that many forks. Nothing else may be using it.
+func (a *Archive) Pin(forks []uint32) {
+	a.pinned, a.pins = true, forks
+	clear(a.forks)
+}
+
+// forksOf returns a lane's forks, oldest first. Unless fresh is set, it may miss those made since it was last asked.
+func (a *Archive) forksOf(ctx context.Context, lane model.LaneID, fresh bool) ([]*historypb.Fork, error) {
+	a.mu.Lock()
+	forks, known := a.forks[lane]
+	a.mu.Unlock()
+	if known && !fresh {
+		return forks, nil
+	}
+	if err := a.connect(ctx); err != nil {
+		return nil, err
+	}
+	for !a.pinned || int(lane) < len(a.pins) && len(forks) < int(a.pins[lane]) {
+		next := new(historypb.Fork)
+		if err := readMessage(ctx, a.bucket, forkKey(lane, len(forks)+1), next); !a.pinned && errors.Is(err, ErrMissing) {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("archive %s: %w", a.location, err)
+		}
+		forks = append(slices.Clip(forks), next)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(forks) >= len(a.forks[lane]) {
+		a.forks[lane] = forks
+	}
+	return forks, nil
+}
+
+// forkHolding returns the number of the fork that a segment belongs to, or 0, and that fork's era.
+func forkHolding(forks []*historypb.Fork, segment uint64) (number int, era uint64) {
+	for i, fork := range slices.Backward(forks) {
+		if fork.Segments <= segment {
+			return i + 1, fork.Era
+		}
+	}
+	return 0, 0
+}
+
+// Log is the part of a replica's log that can be held against the archive.
+type Log struct {
+	// First and Last are its oldest and its latest committed entry.
+	First, Last uint64
+	Entry       func(index uint64) ([]byte, error)
+}
+
+// seals returns the packed seals or markers of an archived segment, and their entries.
+func (a *Archive) seals(ctx context.Context, segment *historypb.Summary) ([][]byte, []uint64, error) {
+	receipt, holder, err := a.receipt(ctx, segmentID{model.LaneID(segment.Lane), segment.Number})
+	if err != nil {
+		return nil, nil, err
+	}
+	data, err := holder.readSection(ctx, receipt.Object, segment.Timeline)
+	var t historypb.Timeline
+	if err == nil {
+		err = proto.Unmarshal(data, &t)
+	}
+	return t.Seals, t.SealEntries, err
+}
+
+// contradicts reports whether a log lacks the latest of a segment's seals that it should have. A seal's time tells histories apart.
+func (a *Archive) contradicts(ctx context.Context, segment *historypb.Summary, log Log) (bool, error) {
+	seals, entries, err := a.seals(ctx, segment)
+	reached, _ := slices.BinarySearch(entries, log.Last+1)
+	if err != nil || reached == 0 || entries[reached-1] < log.First {
+		return false, err
+	}
+	entry, err := log.Entry(entries[reached-1])
+	return err == nil && !bytes.HasPrefix(entry, seals[reached-1]), err
+}
+
+// find returns the first of a lane's count segments that ends with reach at want or beyond, or else the last.
+func (a *Archive) find(ctx context.Context, lane model.LaneID, count uint64, reach func(*historypb.Position) uint64, want uint64) (*historypb.Summary, error) {
+	var failure error
+	number := sort.Search(int(count)-1, func(number int) bool {
+		segment, err := a.Summary(ctx, lane, uint64(number))
+		failure = errors.Join(failure, err)
+		return err != nil || reach(segment.End) >= want
+	})
+	if failure != nil {
+		return nil, failure
+	}
+	return a.Summary(ctx, lane, uint64(number))
+}
+
+// leaveAbandoned forks the lane's archive if its next segment is of a history that an accepted loss gave up.
+// That does not wait for a segment to put in its place, since a restore would meanwhile return the wrong history.
+func (a *Archiver) leaveAbandoned(ctx context.Context) error {
+	lane := a.Index
+	reached := lane.Status().Position.Index
+	era := a.eraAt(reached)
+	if era <= a.settledEra {
+		return nil
+	}
+	forks, err := a.Archive.forksOf(ctx, lane.Lane, true)
+	if err != nil {
+		return err
+	}
+	archived, err := a.Archive.Summary(ctx, lane.Lane, a.archived)
+	if errors.Is(err, ErrMissing) || len(forks) > 0 && forks[len(forks)-1].Era >= era {
+		a.settledEra = era
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if abandoned, err := a.abandons(ctx, archived, reached); !abandoned {
+		return err
+	}
+	lane.Log.Warn("the archive holds a history that was given up; going on beside it", "lane", lane.Lane, "from_segment", a.archived)
+	return a.Archive.createMessage(ctx, forkKey(lane.Lane, len(forks)+1), &historypb.Fork{Segments: a.archived, Era: era}, new(historypb.Fork))
+}
+
+// abandons reports whether the lane shares its history with an archived segment's up to that segment, but not through it.
+func (a *Archiver) abandons(ctx context.Context, archived *historypb.Summary, reached uint64) (bool, error) {
+	lane := a.Index
+	own, err := lane.Summary(archived.Number)
+	if err != nil || !proto.Equal(own.Start, archived.Start) || proto.Equal(own, archived) {
+		return false, err
+	}
+	log := Log{First: lane.Journal.First(lane.Lane), Last: reached, Entry: func(index uint64) (entry []byte, err error) {
+		err = lane.EachEntry(ctx, index, index+1, func(_ uint64, found []byte) error {
+			entry = found
+			return nil
+		})
+		return entry, err
+	}}
+	if archived.Number == 0 {
+		// All clusters begin at the same position, so only the first seal shows whose archive it is.
+		_, entries, err := a.Archive.seals(ctx, archived)
+		if err != nil || entries[0] > reached {
+			return false, err
+		}
+		if foreign, err := a.Archive.contradicts(ctx, archived, Log{Last: entries[0], Entry: log.Entry}); err != nil || foreign {
+			return false, err
+		}
+	}
+	if closed := own.Timeline != nil; closed || own.End.Index > archived.End.Index {
+		return true, nil
+	}
+	return a.Archive.contradicts(ctx, archived, log)
+}
+
+// eraAt returns the era of an entry that the log holds, or else 0.
+func (a *Archiver) eraAt(index uint64) uint64 {
+	term, _ := a.Term(a.Index.Lane, index)
+	return EraOf(term)
+}

@@ -1,0 +1,145 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
+)
+
+const (
+	// releasedAtOnce bounds the segments that are checked before any is let go, so that a full disk soon has room.
+	releasedAtOnce = 8
+	// checkLasts is how long a checked segment waits for the log to let it go, before it is checked again.
+	checkLasts = time.Minute
+)
+
+// compact lets go of the archived segments that are old enough, and that no shard needs to recover.
+func (a *Archiver) compact(ctx context.Context) error {
+	lane := a.Index
+	keep := a.KeepLocal
+	if free, err := lane.FS.Free(); err == nil && free < lowDiskBytes {
+		keep = 0
+	}
+	if a.checked <= a.released || time.Since(a.checkedAt) > checkLasts {
+		a.checked, a.checkedAt = a.released, time.Now()
+	}
+	// All lanes go by the same age, since they share the log's files.
+	horizon, needed := lane.Status().Position.Time-keep.Nanoseconds(), lane.ResumeIndex()
+	var (
+		last    *historypb.Summary
+		failure error
+	)
+	for number := a.released; number < min(a.archived, lane.Closed(), a.released+releasedAtOnce); number++ {
+		segment, err := lane.Summary(number)
+		if err != nil {
+			return err
+		}
+		if segment.End.Time > horizon || segment.End.Index >= needed {
+			break
+		}
+		if number >= a.checked {
+			if failure = a.secure(ctx, segment); failure != nil {
+				break
+			}
+			a.checked = number + 1
+		}
+		last = segment
+	}
+	if last == nil {
+		return failure
+	}
+	state, err := a.Archive.State(ctx, lane.Lane, last.Number)
+	if err == nil {
+		a.Compact(last.End.Index, state)
+	}
+	return errors.Join(err, failure)
+}
+
+// secure makes sure that the archive can stand in for the log. It was written a while
+// ago, and any replica's copy may be the last, so this is the last chance to mend it.
+func (a *Archiver) secure(ctx context.Context, segment *historypb.Summary) error {
+	head, err := a.Await(ctx, model.Epoch(segment.End.Epoch))
+	if err != nil {
+		return err
+	}
+	err = a.Archive.compare(ctx, a.Index, segment, head.Divergences)
+	if errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
+		if err = a.upload(ctx, segment, head, err); err == nil {
+			err = a.Archive.compare(ctx, a.Index, segment, head.Divergences)
+		}
+	}
+	return err
+}
+
+// compare reads every byte of an archived segment, and holds its index and its entries against the replica's own.
+func (a *Archive) compare(ctx context.Context, lane *index.Lane, segment *historypb.Summary, divergences []*journalpb.Divergence) error {
+	if err := a.confirm(ctx, segment); err != nil {
+		return err
+	}
+	receipt, holder, err := a.receipt(ctx, segmentID{lane.Lane, segment.Number})
+	if err != nil {
+		return err
+	}
+	indexFile, err := holder.readRange(ctx, receipt.Object, 0, segment.Cells.GetOffset()+segment.Cells.GetSize())
+	if err != nil {
+		return err
+	}
+	if !index.Intact(indexFile, segment) {
+		return damaged(receipt.Object)
+	}
+	differs := func(index uint64) error {
+		return fmt.Errorf("entry %d in the archive's object %s is not the one in the log; keep the journal nodes' disks, and delete that object's receipt to have it written again",
+			index, receipt.Object)
+	}
+	next := segment.Start.Index + 1
+	var stripped []byte
+	for _, frame := range receipt.Frames {
+		entries, err := holder.readFrame(ctx, receipt.Object, frame.Section)
+		if err != nil {
+			return err
+		}
+		first := next
+		if next += uint64(len(entries)); frame.FirstIndex != first || next > segment.End.Index+1 {
+			return differs(first)
+		}
+		err = lane.EachEntry(ctx, first, next, func(index uint64, own []byte) error {
+			if archived := entries[index-first]; !bytes.Equal(archived, own) {
+				if stripped = strip(stripped[:0], own, divergences); lane.Lane == model.ControlLane || !bytes.Equal(archived, stripped) {
+					return differs(index)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if next <= segment.End.Index {
+		return differs(next)
+	}
+	return nil
+}
+
+// upload writes a segment that the archive lacks, or holds damaged, as the cause says.
+func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head history.Head, cause error) error {
+	forks, err := a.Archive.forksOf(ctx, a.Index.Lane, false)
+	if err != nil {
+		return err
+	}
+	if _, era := forkHolding(forks, segment.Number); a.eraAt(segment.End.Index) < era {
+		return errors.New("this node holds a history that the cluster gave up; keep a copy of its folder, and start it with an empty one")
+	}
+	mending := errors.Is(cause, errDamaged)
+	if mending {
+		a.Index.Log.Warn("writing a damaged segment to the archive again; check its store", "lane", a.Index.Lane, "segment", segment.Number)
+	}
+	return a.Archive.upload(ctx, a.Self, a.Index, segment, head.Divergences, mending)
+}

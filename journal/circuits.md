@@ -67,7 +67,26 @@ with that error forced, which gives the same distribution. Circuits that measure
 (`go test ./internal/device/quantum -bench Sample`.) Splitting the shot count binomially at each branch would help
 dynamic circuits too, but yields shots in groups, not in an order that can be streamed.
 
+## Other tools' circuits
+
+Braket's and Quantinuum's gates are always in scope, like Qiskit's. A test compares each with its matrix: Braket's from its default
+simulator, phase included, and Quantinuum's from pytket's `hqslib1.inc`, its tests and PECOS, which fix them only up to a global phase. Reading those showed three traps:
+
+- `hqslib1.inc` reuses Qiskit's names, but its `cu3` lacks a phase on the control and its `c3sqrtx` is the inverse. Treating the
+  include as a no-op would have given wrong answers, so those two are refused under it.
+- `gpi`, `ms` and `zz` take radians at Braket, and turns at IonQ. A circuit that declares one `opaque` is not Braket's, and is refused.
+- Quantinuum's `a = b ^ c` is exclusive or, where version 2 otherwise means a power. Its assignments are refused by name.
+
+Unknown pragmas are refused, not ignored: Braket's `unitary` and `noise` change the result.
+
+A `def` is expanded in place, which keeps the one flat list. Its operations come before those of the expression that calls it, so a
+call after `&&` would run when it should not, and is refused. One that emits nothing and returns a constant can give a gate's argument.
+
 ## Limits
+
+17,000 gates on 22 qubits were refused only after 61 s of simulating the first 16,384. Refusing by the length of the list would
+also refuse circuits whose long branches are never taken. So each operation knows the least work that remains after it, and a run
+stops when what it has spent plus that passes the limit. An endless `while` loop still runs until the limit.
 
 Limiting the operations emitted is not enough: 60 gates that each call the last one twice, around an empty body,
 emit nothing for ever. So expansion is charged by the step. Our first prices were wrong: nested empty `for` loops

@@ -95,6 +95,9 @@ type compiler struct {
 	// Gates are looked up in the gate being expanded, the circuit, then the library.
 	callees, gates, library map[string]*gate
 	loop                    *loop // the innermost one
+	subroutines             map[string]*subroutine
+	frames                  []*frame // the calls being expanded, outermost first
+	calls                   int      // those, and the calls whose arguments are being compiled
 
 	declaredQubits int
 	active         map[int]int // declared qubit to simulated qubit
@@ -105,7 +108,7 @@ func newCompiler(program *Program, inputs map[string]float64) *compiler {
 	globals := &scope{symbols: map[string]symbol{}}
 	return &compiler{
 		program: program, inputs: inputs, globals: globals, scope: globals,
-		gates: map[string]*gate{}, active: map[int]int{}, stopped: func() error { return nil },
+		gates: map[string]*gate{}, subroutines: map[string]*subroutine{}, active: map[int]int{}, stopped: func() error { return nil },
 	}
 }
 
@@ -187,6 +190,10 @@ func (c *compiler) statement(line int, node any) error {
 		return c.define(line, s.name, target)
 	case gateDefinition:
 		return c.defineGate(line, s)
+	case subroutine:
+		return c.defineSubroutine(line, s)
+	case subroutineExit:
+		return c.leaveSubroutine(line, s.result)
 	case gateCall:
 		return c.callGate(line, s)
 	case assignment:

@@ -76,9 +76,13 @@ func (c *compiler) selector(line int, s selector) error {
 		if len(choice.labels) == 0 {
 			return errorAt(line, "a case needs at least one value")
 		}
+		before := len(c.ops)
 		matches, err := c.formula(anyEqual(s.subject, choice.labels), false)
 		if err != nil {
 			return err
+		}
+		if len(c.ops) > before {
+			return errorAt(line, "a subroutine call in a switch's value is not supported: assign its result first")
 		}
 		exit, err := c.guarded(line, matches, choice.body, true)
 		if err != nil {
@@ -110,6 +114,7 @@ func (c *compiler) iteration(body []statement, symbols map[string]symbol) (break
 }
 
 func (c *compiler) whileLoop(line int, s whileLoop) error {
+	top := len(c.ops) // The condition may call a subroutine.
 	condition, err := c.formula(s.condition, false)
 	if err != nil {
 		return err
@@ -126,7 +131,7 @@ func (c *compiler) whileLoop(line int, s whileLoop) error {
 	if err != nil {
 		return err
 	}
-	c.ops[again].Jump = test
+	c.ops[again].Jump = top
 	c.land(append(breaks, test)...)
 	return nil
 }

@@ -1,11 +1,11 @@
-// Package qasm compiles OpenQASM 2 and 3, as Qiskit exports them, into a flat
+// Package qasm compiles OpenQASM 2 and 3, as Qiskit, Braket and Quantinuum's tools export them, into a flat
 // list of operations that a simulator can run.
 //
 // [Parse] checks the syntax. [Program.Bind] fills in the inputs, expands gate
-// definitions and modifiers, unrolls for loops and turns the remaining control
+// definitions, subroutines and modifiers, unrolls for loops and turns the remaining control
 // flow into jumps. Both refuse what they do not support with an [Error] that
 // names the line, and both do bounded work on any input. Nothing here reads a
-// file: the two standard includes are built in.
+// file: the standard includes are built in.
 //
 // Where the OpenQASM specification and Qiskit disagree (the global phase of U,
 // division in gate arguments), this package follows Qiskit.

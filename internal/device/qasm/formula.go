@@ -68,9 +68,15 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	case exprUnary:
 		return c.transform(e, realMaths, func(v value) (value, error) { return unaryOperation(e.text, v) })
 	case exprCall:
+		if s := c.subroutines[e.text]; s != nil {
+			return c.callForValue(e, s)
+		}
 		function, known := functions[e.text]
 		if !known {
 			return formula{}, errorAt(e.line, "function %q is not supported", e.text)
+		}
+		if len(e.args) != 1 {
+			return formula{}, errorAt(e.line, "function %q takes 1 argument, not %d", e.text, len(e.args))
 		}
 		return c.transform(e, true, func(v value) (value, error) { return floatValue(function(v.asFloat())), nil })
 	case exprCast:
@@ -94,8 +100,11 @@ func (c *compiler) read(e *expr) (formula, error) {
 	case s.kind == typeQubit:
 		return formula{}, errorAt(e.line, "a qubit has no value: measure it first")
 	}
-	compute := func(memory Memory) (value, error) { return load(memory, s.cells, s.kind) }
-	return formula{compute: compute, cost: len(s.cells)}, nil
+	return loadFormula(s), nil
+}
+
+func loadFormula(s symbol) formula {
+	return formula{cost: len(s.cells), compute: func(memory Memory) (value, error) { return load(memory, s.cells, s.kind) }}
 }
 
 // isStoredBit reports whether x[i] is a fixed place in Memory, like c[3]. Its
@@ -134,13 +143,19 @@ func (c *compiler) combine(e *expr, realMaths bool) (formula, error) {
 
 // operate compiles an operation on the expression's two arguments.
 func (c *compiler) operate(e *expr, realMaths bool, operation func(a, b value) (value, error)) (formula, error) {
+	start := len(c.ops)
 	left, err := c.formula(e.args[0], realMaths)
 	if err != nil {
 		return formula{}, err
 	}
+	middle := len(c.ops)
 	right, err := c.formula(e.args[1], realMaths)
 	if err != nil {
 		return formula{}, err
+	}
+	// A subroutine's operations come before the whole expression's, and its result lasts only until the next call.
+	if len(c.ops) > middle && (middle > start || e.text == "&&" || e.text == "||") {
+		return formula{}, errorAt(e.line, "a subroutine call after another in one expression, or after && or ||, is not supported: assign its result first")
 	}
 	known := left.constant != nil && right.constant != nil
 	return c.fold(e.line, known, formula{cost: left.cost + right.cost + 1, compute: func(memory Memory) (value, error) {

@@ -15,9 +15,19 @@ type gate struct {
 	definition gateDefinition
 	callees    map[string]*gate
 	depth      int
+	// usesParams is false for a defined gate whose body ignores its arguments.
+	usesParams bool
+}
+
+func (g *gate) hasShapeOf(d gateDefinition) bool {
+	return g != nil && g.params == len(d.params) && g.qubits == len(d.qubits)
 }
 
 func (c *compiler) lookUpGate(line int, name string) (*gate, error) {
+	// The file's cu3 lacks a phase on its control, and its c3sqrtx is the inverse of Qiskit's.
+	if own := c.callees[name] != nil || c.gates[name] != nil; !own && c.program.quantinuum && (name == "cu3" || name == "c3sqrtx") {
+		return nil, errorAt(line, "gate %q is not supported with hqslib1.inc, which defines it differently from qelib1.inc: define it in the circuit", name)
+	}
 	for _, gates := range []map[string]*gate{c.callees, c.gates, c.library} {
 		if g := gates[name]; g != nil {
 			return g, nil
@@ -30,21 +40,29 @@ func (c *compiler) defineGate(line int, d gateDefinition) error {
 	switch {
 	case c.scope != c.globals:
 		return errorAt(line, "gates must be defined at the top level")
-	case c.gates[d.name] != nil:
+	case c.gates[d.name] != nil || c.subroutines[d.name] != nil:
 		return errorAt(line, "gate %q is already defined", d.name)
-	case d.opaque && c.library[d.name] != nil:
+	case d.opaque && c.library[d.name].hasShapeOf(d) && !slices.Contains(ionQNames, d.name):
+		return nil
+	case d.opaque && renamedDelay.MatchString(d.name) && c.library["delay"].hasShapeOf(d):
+		c.gates[d.name] = c.library["delay"]
 		return nil
 	}
 	g := &gate{params: len(d.params), qubits: len(d.qubits), definition: d, callees: map[string]*gate{}}
 	for _, s := range d.body {
 		switch node := s.node.(type) {
 		case reset, idle: // Qiskit's version 2 export of initialize resets inside a gate
+			g.usesParams = true
 		case gateCall:
+			if c.subroutines[node.name] != nil {
+				return errorAt(s.line, "a gate definition can only call other gates")
+			}
 			callee, err := c.lookUpGate(s.line, node.name)
 			if err != nil {
 				return err
 			}
 			g.callees[node.name], g.depth = callee, max(g.depth, callee.depth+1+len(node.modifiers))
+			g.usesParams = g.usesParams || node.mentions(d.params)
 		default:
 			return errorAt(s.line, "a gate definition can only call other gates")
 		}
@@ -58,14 +76,22 @@ func (c *compiler) defineGate(line int, d gateDefinition) error {
 
 // callGate applies a gate once, or once for each qubit of its register operands.
 func (c *compiler) callGate(line int, call gateCall) error {
+	if s := c.subroutines[call.name]; s != nil && c.callees[call.name] == nil {
+		if len(call.operands)+len(call.modifiers) > 0 {
+			return errorAt(line, "subroutine %q takes no modifiers, and takes its qubits in the parentheses", call.name)
+		}
+		_, err := c.call(line, s, call.args)
+		return err
+	}
 	g, err := c.lookUpGate(line, call.name)
 	if err != nil {
 		return err
 	}
-	if len(call.args) != g.params {
+	// Qiskit exports a large mcx with calls that leave out the arguments which a definition ignores.
+	if omitted := len(call.args) == 0 && g.definition.body != nil && !g.usesParams; len(call.args) != g.params && !omitted {
 		return errorAt(line, "gate %q takes %d arguments, not %d", call.name, g.params, len(call.args))
 	}
-	args := make([]float64, len(call.args))
+	args := make([]float64, g.params)
 	for i, arg := range call.args {
 		if args[i], err = c.real(arg); err != nil {
 			return err

@@ -37,7 +37,7 @@ var numberPattern = regexp.MustCompile(
 
 // longSymbols lists symbols before their prefixes.
 var longSymbols = []string{
-	"<<=", ">>=", "**=",
+	"#pragma", "<<=", ">>=", "**=",
 	"->", "==", "!=", "<=", ">=", "<<", ">>", "&&", "||", "**", "++",
 	"+=", "-=", "*=", "/=", "%=", "&=", "|=", "^=",
 }
@@ -98,8 +98,7 @@ func (l *lexer) skipBlanks() error {
 		l.skip(len(l.rest) - len(strings.TrimLeftFunc(l.rest, unicode.IsSpace)))
 		switch {
 		case strings.HasPrefix(l.rest, "//") || l.atAnnotation():
-			comment, _, _ := strings.Cut(l.rest, "\n")
-			l.skip(len(comment))
+			l.restOfLine()
 		case strings.HasPrefix(l.rest, "/*"):
 			comment, _, closed := strings.Cut(l.rest[2:], "*/")
 			if !closed {
@@ -117,6 +116,13 @@ func (l *lexer) atAnnotation() bool {
 	after, found := strings.CutPrefix(l.rest, "@")
 	first, _ := utf8.DecodeRuneInString(after)
 	return found && l.lastLine < l.line && startsName(first)
+}
+
+// restOfLine skips to the end of the line, and returns what it passed.
+func (l *lexer) restOfLine() string {
+	text, _, _ := strings.Cut(l.rest, "\n")
+	l.skip(len(text))
+	return text
 }
 
 func (l *lexer) skip(length int) {

@@ -10,7 +10,14 @@ import (
 //go:embed library.inc
 var librarySource string
 
-// library holds all of Qiskit's standard gates. They are always in scope,
+// foreignNames gives the names that Braket, and then Quantinuum, have for gates of Qiskit's.
+var foreignNames = map[string]string{
+	"i": "id", "si": "sdg", "ti": "tdg", "v": "sx", "vi": "sxdg", "cv": "csx", "cnot": "cx", "ccnot": "ccx",
+	"phaseshift": "p", "cphaseshift": "cp", "xx": "rxx", "yy": "ryy", "zz": "rzz", "prx": "r",
+	"U1q": "r", "Rz": "rz", "RZZ": "rzz",
+}
+
+// library holds Qiskit's, Braket's and Quantinuum's standard gates. They are always in scope,
 // because Qiskit's exports use many that neither include file defines; a
 // circuit's own definition of the same name takes precedence.
 var library = sync.OnceValue(func() map[string]*gate {
@@ -22,6 +29,9 @@ var library = sync.OnceValue(func() map[string]*gate {
 	}
 	if err != nil {
 		panic(fmt.Sprintf("qasm: the built-in library is broken: %v", err))
+	}
+	for synonym, name := range foreignNames {
+		c.gates[synonym] = c.gates[name]
 	}
 	return c.gates
 })

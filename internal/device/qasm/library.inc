@@ -16,3 +16,17 @@ gate xx_minus_yy(t, beta) a, b { cx a, b; negctrl @ r(t, beta) b, a; cx a, b; }
 gate rccx a, b, c { cz a, c; ctrl(2) @ z a, b, c; ctrl @ cy a, b, c; }
 gate rc3x a, b, c, d { ctrl(2) @ rz(-pi) a, b, d; ctrl(3) @ rx(-pi) a, b, c, d; }
 gate rcccx a, b, c, d { rc3x a, b, c, d; }
+
+// Amazon Braket's gates that are not Qiskit's under another name. Its angles are in radians.
+gate cphaseshift00(t) a, b { negctrl(2) @ gphase(t) a, b; }
+gate cphaseshift01(t) a, b { negctrl @ p(t) a, b; }
+gate cphaseshift10(t) a, b { negctrl @ p(t) b, a; }
+gate pswap(t) a, b { cx a, b; p(t) b; cx b, a; cx a, b; }
+gate xy(t) a, b { xx_plus_yy(-t, 0) a, b; }
+gate gpi(phi) a { U(pi, phi, pi - phi) a; }
+gate gpi2(phi) a { r(pi/2, phi) a; }
+gate ms(alpha, beta, t) a, b { cx a, b; negctrl @ r(t, alpha + beta) b, a; ctrl @ r(t, alpha - beta) b, a; cx a, b; }
+
+// Quantinuum's, from hqslib1.inc.
+gate ZZ a, b { rzz(pi/2) a, b; }
+gate Rxxyyzz(alpha, beta, gamma) a, b { rxx(alpha) a, b; ryy(beta) a, b; rzz(gamma) a, b; }

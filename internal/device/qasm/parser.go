@@ -15,6 +15,8 @@ type Program struct {
 	// assigned holds the names that some statement writes to. Every other
 	// variable keeps its initial value, so it can be a gate argument.
 	assigned map[string]bool
+	// quantinuum says that it includes hqslib1.inc.
+	quantinuum bool
 }
 
 // Parse reads OpenQASM 2 or 3. Text with no version line is version 3.
@@ -144,6 +146,9 @@ func (p *parser) version() {
 
 func (p *parser) appendStatement(statements []statement) []statement {
 	defer p.enter()()
+	if p.skipPragmas() && (p.done() || p.at("}")) {
+		return statements
+	}
 	line := p.token.line
 	if node := p.statement(); node != nil {
 		return append(statements, statement{line, node})
@@ -159,7 +164,7 @@ func (p *parser) statement() any {
 		p.include()
 		return nil
 	case "qreg", "creg":
-		return p.oldDeclaration()
+		return p.terminated(p.oldDeclaration())
 	case "gate", "opaque":
 		return p.gateDefinition()
 	case "measure":
@@ -174,6 +179,9 @@ func (p *parser) statement() any {
 		return p.conditional()
 	}
 	if p.version2 {
+		if p.startsAssignment() {
+			p.fail("classical assignments, which Quantinuum adds to OpenQASM 2, are not supported: write them in OpenQASM 3")
+		}
 		return p.gateCall()
 	}
 	return p.statement3()
@@ -211,7 +219,14 @@ func (p *parser) statement3() any {
 		return p.declaration(word)
 	case "qubit", "bit", "bool", "int", "uint", "float", "angle", "duration", "stretch":
 		return p.declaration("")
-	case "def", "extern", "return", "defcal", "defcalgrammar", "cal", "array", "complex", "pragma", "end":
+	case "def":
+		return p.subroutine()
+	case "return":
+		if p.advance(); p.accept(";") {
+			return subroutineExit{}
+		}
+		return p.terminated(subroutineExit{p.source()})
+	case "extern", "defcal", "defcalgrammar", "cal", "array", "complex", "end":
 		p.fail("%q is not supported", word)
 		return nil
 	}
@@ -226,24 +241,14 @@ func (p *parser) terminated(node any) any {
 	return node
 }
 
-func (p *parser) include() {
-	p.advance()
-	file := strings.Trim(p.token.text, `"'`)
-	if p.token.kind != tokenString || file != "stdgates.inc" && file != "qelib1.inc" {
-		p.fail("cannot include %v: only stdgates.inc and qelib1.inc are built in, so paste the definitions into the circuit", p.token)
-	}
-	p.advance()
-	p.expect(";")
-}
-
-func (p *parser) oldDeclaration() any {
+func (p *parser) oldDeclaration() declaration {
 	d := declaration{typ: typeSpec{name: "bit"}}
 	if p.advance().text == "qreg" {
 		d.typ.name = "qubit"
 	}
 	d.name = p.name()
 	d.typ.size = p.size()
-	return p.terminated(d)
+	return d
 }
 
 func (p *parser) declaration(qualifier string) any {
@@ -278,11 +283,38 @@ func (p *parser) skipDuration() {
 	}
 }
 
+// skipPast drops a duration, in which brackets may nest and durationof may hold whole statements.
 func (p *parser) skipPast(closer string) {
-	for !p.done() && !p.at(closer, ";") {
-		p.advance()
+	for depth := 0; !p.done() && (depth > 0 || !p.at(closer, ";")); p.advance() {
+		if p.at("(", "[", "{") {
+			depth++
+		} else if p.at(")", "]", "}") {
+			depth--
+		}
 	}
 	p.expect(closer)
+}
+
+func (p *parser) subroutine() any {
+	p.advance()
+	s := subroutine{name: p.name(), params: parenthesised(p, p.parameter)}
+	if p.accept("->") {
+		s.returns = &typeSpec{p.name(), p.size()}
+	}
+	s.body = p.braced()
+	return s
+}
+
+func (p *parser) parameter() declaration {
+	switch p.token.text {
+	case "qreg", "creg":
+		return p.oldDeclaration()
+	case "readonly", "mutable", "array":
+		p.fail(`"array" is not supported`)
+	case "duration", "stretch", "complex":
+		p.fail("a parameter of type %v is not supported", p.token)
+	}
+	return declaration{typ: typeSpec{p.name(), p.size()}, name: p.name()}
 }
 
 func (p *parser) gateDefinition() any {

@@ -120,13 +120,15 @@ func (p *parser) primary() *expr {
 		e := p.node(exprCast, "", p.condition(), typ.size)
 		e.cast = typ
 		return e
+	case !p.version2 && p.at("durationof"):
+		p.fail("durationof is supported only in durations and delays: the simulated devices have no notion of time")
 	case p.token.kind != tokenName:
 		p.fail("expected an expression, found %v", p.token)
 	}
 	e := p.node(exprName, p.token.text)
 	p.advance()
 	if p.at("(") {
-		return p.node(exprCall, e.text, p.condition())
+		return p.node(exprCall, e.text, parenthesised(p, p.expression)...)
 	}
 	return e
 }

@@ -24,13 +24,12 @@ func checkRefused(t *testing.T, source string, line int, want string) {
 
 func TestMistakesAreRefusedWithTheirLine(t *testing.T) {
 	for statement, want := range map[string]string{
-		`include "mine.inc";`:                    "only stdgates.inc and qelib1.inc",
+		`include "mine.inc";`:                    "only stdgates.inc, qelib1.inc and hqslib1.inc",
 		`include "../stdgates.inc";`:             "cannot include",
-		"def f(qubit a) { x a; }":                `"def" is not supported`,
 		"defcal x $0 { }":                        `"defcal" is not supported`,
 		"array[int, 2] a;":                       `"array" is not supported`,
 		"input complex z;":                       `type "complex" is not supported`,
-		"#pragma noise":                          "unexpected character '#'",
+		"#pragma noise":                          `pragma "noise" is not supported`,
 		"h q[0]":                                 `expected ";", found the end`,
 		"/* never closed":                        "comment is not closed",
 		`c = "01`:                                "string is not closed",
@@ -67,6 +66,41 @@ func TestMistakesAreRefusedWithTheirLine(t *testing.T) {
 	checkRefused(t, "OPENQASM 4.0;", 1, "use 2 or 3")
 	checkRefused(t, "// nothing\n", 1, "empty")
 	checkRefused(t, "\ufeffOPENQASM 2.0;\r\n/* a\r\nb */\r\nfrob;\r\n", 4, "not defined")
+}
+
+func TestUnsupportedFeaturesAreNamed(t *testing.T) {
+	const flip = "def f(qubit a) -> bit { h a; return measure a; } "
+	for statement, want := range map[string]string{
+		"#pragma braket noise bit_flip(0.1) q[0]":           `"braket noise"`,
+		"#pragma braket result probability all":             `"braket result"`,
+		"pragma braket unitary([[0, 1], [1, 0]]) q[0]":      `"braket unitary"`,
+		"#pragma braket verbatim box { x q; }":              "is not supported",
+		"float t = durationof({ x q; }) / 1ns;":             "durationof is supported only",
+		"opaque delay_1(t) a, b; delay_1(1) q[0], q[1];":    "is opaque",
+		"opaque v(t) a; v(1) q[0];":                         "is opaque",
+		"gate g(t) a { pow(2 * t) @ x a; } g q;":            "takes 1 arguments, not 0",
+		`include "hqslib1.inc"; cu3(1, 2, 3) q[0], q[1];`:   "defines it differently",
+		"def f(qubit a) { f(a); } f(q[0]);":                 "recursion",
+		"def f() -> int[f()] { return 1; } f();":            "nest over the limit of 64",
+		"opaque gpi(t) a; gpi(0.5) q;":                      "is opaque",
+		"def f(readonly array[int, 2] a) { }":               `"array"`,
+		"def f(qubit a) { c[0] = measure a; } f(q[0]);":     `cannot see the variable "c"`,
+		"def f() { break; } for int i in [0:1] f();":        "outside any loop",
+		"def f() { } c = f();":                              "returns no value",
+		"def f() { return 1; } f();":                        "returns no value",
+		"return;":                                           "outside any subroutine",
+		"rx(sin()) q;":                                      "takes 1 argument",
+		flip + "f(q);":                                      "takes 1 qubits, not 3",
+		flip + "f();":                                       "takes 1 arguments, not 0",
+		flip + "gate g a { f(a); }":                         "can only call other gates",
+		flip + "rx(f(q[0])) q;":                             "known before the circuit runs",
+		flip + "c[0] = f(q[0]) ^ f(q[1]);":                  "assign its result first",
+		flip + "if (c[0] && f(q[1])) x q;":                  "assign its result first",
+		flip + "switch (f(q[0])) { case 0 { } case 1 { } }": "assign its result first",
+	} {
+		checkRefused(t, prelude+statement+"\n", 3, want)
+	}
+	checkRefused(t, "OPENQASM 2.0;\rinclude \"hqslib1.inc\";\r// note\rcreg a[2]; a = a ^ 1;", 4, "classical assignments")
 }
 
 // doubling defines gates of which the last expands to 2^n copies of body.
@@ -152,6 +186,7 @@ func FuzzCompile(f *testing.F) {
 	f.Add(prelude + `int[4] n = -3; let a = q[0:1] ++ q[{2}]; for int i in [2:-1:0] { n += c[i] << 1; if (n > 2 || !c) break; }`)
 	f.Add(prelude + `negctrl(2) @ pow(0.5) @ inv @ h q[0], q[1], q[2]; while (c != "101") { c = measure q; continue; }`)
 	f.Add(prelude + `float f; f = 1.5 * uint[2](c); switch (c) { case 0, 1 { gphase(pi); } default { box[1ns] { reset $1; } } }`)
+	f.Add(prelude + `def f(qubit a, int n) -> bit { if (n > 1) return measure a; return 0; } while (!f(q[0], c)) { c[0] = f($1, 2); }`)
 	f.Fuzz(func(t *testing.T, source string) {
 		program, err := qasm.Parse(source)
 		if err != nil {

@@ -36,6 +36,9 @@ func (c *compiler) define(line int, name string, s symbol) error {
 func (c *compiler) lookUp(line int, name string) (symbol, error) {
 	for s := c.scope; s != nil; s = s.parent {
 		if found, ok := s.symbols[name]; ok {
+			if s == c.globals && len(c.frames) > 0 && found.kind != typeQubit && found.constant == nil {
+				return symbol{}, errorAt(line, "a subroutine cannot see the variable %q: pass it as an argument", name)
+			}
 			return found, nil
 		}
 		c.steps++
@@ -107,6 +110,11 @@ func (c *compiler) declare(line int, d declaration) error {
 	if err != nil {
 		return err
 	}
+	return c.declareValue(line, d, kind, width, initial)
+}
+
+// declareValue makes a constant if it can, and otherwise a variable.
+func (c *compiler) declareValue(line int, d declaration, kind typeKind, width int, initial *formula) error {
 	isOutput := d.typ.name == "bit" && c.scope == c.globals && d.qualifier != "input" && d.qualifier != "const"
 	unchanging := !c.program.assigned[d.name] && (d.typ.name != "bit" || d.qualifier == "input")
 	switch {

@@ -1,5 +1,7 @@
 package qasm
 
+import "slices"
+
 type exprKind uint8
 
 const (
@@ -7,7 +9,7 @@ const (
 	exprName                    // text
 	exprUnary                   // text args[0]
 	exprBinary                  // args[0] text args[1]
-	exprCall                    // text(args[0])
+	exprCall                    // text(args...)
 	exprCast                    // cast(args[0])
 	exprIndex                   // args[0][args[1]]
 	exprRange                   // args[0]:args[1]:args[2] as start, step, end; any may be nil
@@ -24,6 +26,12 @@ type expr struct {
 	literal *value
 	cast    *typeSpec
 	args    []*expr
+}
+
+// mentions reports whether any of the names is in the expression, which may be nil.
+func (e *expr) mentions(names []string) bool {
+	return e != nil && (e.kind == exprName && slices.Contains(names, e.text) ||
+		slices.ContainsFunc(e.args, func(arg *expr) bool { return arg.mentions(names) }))
 }
 
 // typeSpec is a type as written, such as uint[8]. size is nil if it has none.
@@ -55,6 +63,15 @@ type (
 		body           []statement
 		opaque         bool
 	}
+	subroutine struct {
+		name    string
+		params  []declaration
+		returns *typeSpec
+		body    []statement
+	}
+	// subroutineExit is a return; its result may be nil.
+	subroutineExit struct{ result *expr }
+	// gateCall also covers a call of a subroutine, which has no operands.
 	gateCall struct {
 		modifiers      []modifier
 		name           string
@@ -86,6 +103,12 @@ type (
 		otherwise []statement
 	}
 )
+
+func (call gateCall) mentions(names []string) bool {
+	in := func(e *expr) bool { return e.mentions(names) }
+	return slices.ContainsFunc(call.args, in) || slices.ContainsFunc(call.operands, in) ||
+		slices.ContainsFunc(call.modifiers, func(m modifier) bool { return in(m.arg) })
+}
 
 type modifier struct {
 	name string

@@ -40,7 +40,7 @@ func Exact(ctx context.Context, circuit *qasm.Circuit) (map[string]float64, erro
 	p := newPlan(circuit)
 	e := explorer{
 		plan:    p,
-		meter:   meter{ctx: ctx, stateSize: 1 << circuit.Qubits},
+		meter:   meter{ctx: ctx},
 		waiting: map[int][]branch{0: {{1, newState(circuit.Qubits), make(qasm.Memory, circuit.Bits)}}},
 		live:    1,
 		table:   map[string]float64{},
@@ -80,7 +80,7 @@ func (e *explorer) step(pc int, b branch) error {
 		return e.tabulate(b)
 	}
 	op, next := &e.body[pc], pc+1
-	err := e.meter.charge(op)
+	err := e.meter.charge(&e.plan, pc)
 	if err != nil {
 		return err
 	}

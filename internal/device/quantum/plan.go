@@ -28,6 +28,9 @@ const (
 type plan struct {
 	*qasm.Circuit
 	body, final []qasm.Op
+	// ahead[i] is the least work that a run must still do on reaching body[i].
+	ahead []int64
+	loops bool
 }
 
 // newPlan moves to the end each measurement that nothing later depends on.
@@ -57,7 +60,31 @@ func newPlan(circuit *qasm.Circuit) plan {
 	slices.Reverse(p.final)
 	slices.Reverse(p.body)
 	p.body = slices.Concat(circuit.Ops[:straight], p.body)
+	p.measureAhead()
 	return p
+}
+
+// measureAhead takes the cheaper side of every branch, and counts nothing beyond the end of a loop's body.
+func (p *plan) measureAhead() {
+	p.ahead = make([]int64, len(p.body)+1)
+	for i := len(p.body) - 1; i >= 0; i-- {
+		op, rest := &p.body[i], p.ahead[i+1]
+		switch {
+		case op.Kind != qasm.OpClassical || op.Jump == qasm.None:
+		case op.Jump <= i:
+			rest, p.loops = 0, true
+		default:
+			rest = min(rest, p.ahead[op.Jump])
+		}
+		p.ahead[i] = p.work(op.Cost) + rest
+	}
+}
+
+// work is the price of an operation with that classical cost.
+func (p *plan) work(cost int) int64 {
+	// A node of a classical expression takes about as long as this many amplitudes.
+	const workPerNode = 64
+	return int64(max(1<<p.Qubits, minOpWork, cost*workPerNode))
 }
 
 // qubitsOf returns the mask of qubits that a quantum operation touches.
@@ -73,18 +100,21 @@ func qubitsOf(op *qasm.Op) uint32 {
 
 // meter counts work against MaxWork, and notices the end of a context.
 type meter struct {
-	ctx       context.Context
-	stateSize int
-	spent     int64
+	ctx   context.Context
+	spent int64
 }
 
-func (m *meter) charge(op *qasm.Op) error {
-	// A node of a classical expression takes about as long as this many amplitudes.
-	const workPerNode = 64
-	if m.spent += int64(max(m.stateSize, minOpWork, op.Cost*workPerNode)); m.spent > MaxWork {
+// charge pays for one operation of the body. It refuses as soon as the run is bound to pass the limit.
+func (m *meter) charge(p *plan, pc int) error {
+	op := &p.body[pc]
+	if m.spent+p.ahead[pc] > MaxWork {
+		advice := fmt.Sprintf("it needs at least %d, so use fewer gates or qubits", (m.spent+p.ahead[pc]-1)/p.work(0)+1)
+		if p.loops && p.ahead[pc] <= MaxWork {
+			advice = "look for a loop that never ends"
+		}
 		return &qasm.Error{Line: op.Line, Message: fmt.Sprintf(
-			"the run is over the limit of %d operations for a circuit this wide: look for a loop that never ends",
-			MaxWork/int64(max(m.stateSize, minOpWork)))}
+			"the run is over the limit of %d operations for a circuit of %d qubits: %s", MaxWork/p.work(0), p.Qubits, advice)}
 	}
+	m.spent += p.work(op.Cost)
 	return m.ctx.Err()
 }

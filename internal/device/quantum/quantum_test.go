@@ -119,6 +119,10 @@ func TestRunsEnd(t *testing.T) {
 		source, want string
 	}{
 		{t.Context(), "qubit q;\nwhile (true) h q;", "line 2: the run is over the limit of 4194304 operations"},
+		// This is refused before any gate runs, which would notice the cancellation.
+		{cancelled, "qubit[20] q; x q;\nfor int i in [1:70000] cz q[0], q[1];", "limit of 65536 operations for a circuit of 20 qubits: it needs at least 70020"},
+		{t.Context(), "qubit[20] q; bit c; x q; for int i in [1:40000] { if (c) h q[0]; h q[1]; }", "it needs at least 80020"},
+		{t.Context(), "qubit[20] q; bit c; c = 1;\nif (c) for int i in [1:4000] x q;", "line 2: the run is over the limit of 65536"},
 		{t.Context(), "bit c;\nint n = 1 / c;", "line 2: division by zero"},
 		{cancelled, "qubit q; while (true) h q;", "context canceled"},
 	} {

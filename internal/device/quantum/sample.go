@@ -136,10 +136,10 @@ func (s *sampler) shot(ctx context.Context) error {
 // before it do not, and those after it fail at random.
 func (s *sampler) run(ctx context.Context, firstFailure int) error {
 	s.state.restart()
-	meter := meter{ctx: ctx, stateSize: len(s.state)}
+	meter := meter{ctx: ctx}
 	for pc := 0; pc < len(s.body); {
 		op, next := &s.body[pc], pc+1
-		err := meter.charge(op)
+		err := meter.charge(&s.plan, pc)
 		if err != nil {
 			return err
 		}

@@ -2,10 +2,14 @@ package operator
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -27,6 +31,9 @@ type Cluster struct {
 	API *client.Client
 	// Waiting, if set, is told again and again what is being waited for.
 	Waiting func(reason string)
+
+	// outlastsSilence makes a cluster that does not answer one more thing to wait for.
+	outlastsSilence bool
 }
 
 // Status returns the state of every lane and node.
@@ -40,6 +47,9 @@ func (c Cluster) until(ctx context.Context, step func() (pending string, err err
 		pending, err := step()
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("stopped waiting: %s", last)
+		}
+		if cause := silence(err); cause != nil && c.outlastsSilence {
+			pending, err = "no journal node answers: "+cause.Error(), nil
 		}
 		if err != nil || pending == "" {
 			return err
@@ -81,9 +91,19 @@ func (c Cluster) await(ctx context.Context, objections func(*reprisev1.GetCluste
 	})
 }
 
-// AwaitHealthy waits until the cluster has no problems.
+// AwaitHealthy waits until the cluster answers, and has no problems.
 func (c Cluster) AwaitHealthy(ctx context.Context) error {
+	c.outlastsSilence = true
 	return c.await(ctx, (*reprisev1.GetClusterResponse).GetProblems)
+}
+
+// silence returns the error of a call that no node answered, or nil. A node that is not trusted has answered.
+func silence(err error) error {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if cause, ok := errors.AsType[*connect.Error](err); ok && cause.Code() == connect.CodeUnavailable && !untrusted {
+		return cause
+	}
+	return nil
 }
 
 // AwaitMayStop waits until the cluster can carry on without a node, and take it back.

@@ -89,6 +89,7 @@ def main(args):
         above = energy(device, theta + QUARTER_TURN, GRADIENT_SHOTS)
         below = energy(device, theta - QUARTER_TURN, GRADIENT_SHOTS)
         gradient = (above - below) / 2
+        emit("energy", energy(device, theta, GRADIENT_SHOTS))
         theta -= LEARNING_RATE * gradient
         emit("gradient", gradient)
         emit("theta", theta)

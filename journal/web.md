@@ -61,4 +61,19 @@ uPlot draws the plots.
 Two faults were planted to check the tests. With strings inserted as markup and Trusted Types off, the hostile-text test failed, and
 `script-src` still blocked the handler. With the viewer dropped from grid queries, both access tests failed.
 
-The test of a divergent verdict uses a stand-in answer, as a healthy cluster cannot be asked for one. Only Chromium has been tried.
+A real divergence is tested by replacing a message in a stopped node's files with another of the same length and CRC, which
+the log cannot notice and replay must. Only Chromium has been tried.
+
+## Never still without saying so
+
+To keep the keyboard's focus, views stopped refreshing while it was inside them. A click leaves the focus there too, so the
+calendar and the records froze for good, and showed revoked windows as granted. Selected text froze every panel likewise. Now a
+refresh hands the focus to the successor of the link or button, and only selected text pauses a panel: its own, under a label.
+Comparing old and new trees would keep more, but the rows' handlers close over their data.
+
+## Plotting a burst
+
+Logical time stands still within an epoch, so a loop's 40 values share one column. "Ends at" showed that column's mean, −1.613 for a
+run that ended at −1.8547. A series now carries its last number, and a second summary by order of emission: 240 buckets, joined in
+pairs whenever they fill, so it needs no second pass. Sending the raw numbers was rejected unbuilt, as it needs a cut-off. The second summary is
+dropped once the numbers reach half of the columns of time. Its cost on a large job was not measured.

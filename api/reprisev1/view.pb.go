@@ -481,6 +481,7 @@ type Timeline struct {
 	Records uint64   `protobuf:"varint,7,opt,name=records,proto3" json:"records,omitempty"`
 	Tracks  []*Track `protobuf:"bytes,8,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// Their state is that of the last event read: "granted", "waiting", "ended", "released", "revoked" or "forfeited".
+	// It is "unread" if later events may lie in a part of the job, before the span, that was not read.
 	Windows []*Reservation `protobuf:"bytes,9,rep,name=windows,proto3" json:"windows,omitempty"`
 	Series  []*Series      `protobuf:"bytes,10,rep,name=series,proto3" json:"series,omitempty"`
 	// There are more windows, or more names of numeric telemetry, than are listed.
@@ -734,7 +735,15 @@ type Series struct {
 	Max     []float64              `protobuf:"fixed64,5,rep,packed,name=max,proto3" json:"max,omitempty"`
 	Count   uint64                 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
 	// How many of them are infinite or not a number.
-	NotFinite     uint64 `protobuf:"varint,7,opt,name=not_finite,json=notFinite,proto3" json:"not_finite,omitempty"`
+	NotFinite uint64 `protobuf:"varint,7,opt,name=not_finite,json=notFinite,proto3" json:"not_finite,omitempty"`
+	// The span's last number, finite or not.
+	Last *float64 `protobuf:"fixed64,8,opt,name=last,proto3,oneof" json:"last,omitempty"`
+	// How many numbers each mean is of.
+	Counts []uint64 `protobuf:"varint,9,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// Set if the numbers crowd into few columns of time. It has the same lists, but each of its
+	// columns is `stride` numbers in the order in which they were emitted.
+	InOrder       *Series `protobuf:"bytes,10,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	Stride        uint64  `protobuf:"varint,11,opt,name=stride,proto3" json:"stride,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +827,34 @@ func (x *Series) GetNotFinite() uint64 {
 	return 0
 }
 
+func (x *Series) GetLast() float64 {
+	if x != nil && x.Last != nil {
+		return *x.Last
+	}
+	return 0
+}
+
+func (x *Series) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Series) GetInOrder() *Series {
+	if x != nil {
+		return x.InOrder
+	}
+	return nil
+}
+
+func (x *Series) GetStride() uint64 {
+	if x != nil {
+		return x.Stride
+	}
+	return 0
+}
+
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -830,7 +867,9 @@ type ListEventsRequest struct {
 	// The previous response's "next".
 	Start *Place `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	// 100 by default, 1,000 at most.
-	Limit         uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the reservations and escalations that name this fault.
+	Fault         uint64 `protobuf:"varint,8,opt,name=fault,proto3" json:"fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +949,13 @@ func (x *ListEventsRequest) GetStart() *Place {
 func (x *ListEventsRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListEventsRequest) GetFault() uint64 {
+	if x != nil {
+		return x.Fault
 	}
 	return 0
 }
@@ -1038,7 +1084,7 @@ const file_reprise_v1_view_proto_rawDesc = "" +
 	" \x03(\rR\vescalationsB\t\n" +
 	"\a_domainB\n" +
 	"\n" +
-	"\b_process\"\xa3\x01\n" +
+	"\b_process\"\xa4\x02\n" +
 	"\x06Series\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acolumns\x18\x02 \x03(\rR\acolumns\x12\x10\n" +
@@ -1047,7 +1093,13 @@ const file_reprise_v1_view_proto_rawDesc = "" +
 	"\x03max\x18\x05 \x03(\x01R\x03max\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\x04R\x05count\x12\x1d\n" +
 	"\n" +
-	"not_finite\x18\a \x01(\x04R\tnotFinite\"\x81\x02\n" +
+	"not_finite\x18\a \x01(\x04R\tnotFinite\x12\x17\n" +
+	"\x04last\x18\b \x01(\x01H\x00R\x04last\x88\x01\x01\x12\x16\n" +
+	"\x06counts\x18\t \x03(\x04R\x06counts\x12-\n" +
+	"\bin_order\x18\n" +
+	" \x01(\v2\x12.reprise.v1.SeriesR\ainOrder\x12\x16\n" +
+	"\x06stride\x18\v \x01(\x04R\x06strideB\a\n" +
+	"\x05_last\"\x97\x02\n" +
 	"\x11ListEventsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1055,7 +1107,8 @@ const file_reprise_v1_view_proto_rawDesc = "" +
 	"\x05kinds\x18\x04 \x03(\tR\x05kinds\x12\x1d\n" +
 	"\aprocess\x18\x05 \x01(\x04H\x00R\aprocess\x88\x01\x01\x12'\n" +
 	"\x05start\x18\x06 \x01(\v2\x11.reprise.v1.PlaceR\x05start\x12\x14\n" +
-	"\x05limit\x18\a \x01(\rR\x05limitB\n" +
+	"\x05limit\x18\a \x01(\rR\x05limit\x12\x14\n" +
+	"\x05fault\x18\b \x01(\x04R\x05faultB\n" +
 	"\n" +
 	"\b_process\"f\n" +
 	"\x12ListEventsResponse\x12)\n" +
@@ -1124,24 +1177,25 @@ var file_reprise_v1_view_proto_depIdxs = []int32{
 	17, // 16: reprise.v1.Track.domain:type_name -> reprise.v1.Domain
 	14, // 17: reprise.v1.Track.start:type_name -> google.protobuf.Timestamp
 	14, // 18: reprise.v1.Track.end:type_name -> google.protobuf.Timestamp
-	14, // 19: reprise.v1.ListEventsRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 20: reprise.v1.ListEventsRequest.to:type_name -> google.protobuf.Timestamp
-	18, // 21: reprise.v1.ListEventsRequest.start:type_name -> reprise.v1.Place
-	19, // 22: reprise.v1.ListEventsResponse.events:type_name -> reprise.v1.Event
-	18, // 23: reprise.v1.ListEventsResponse.next:type_name -> reprise.v1.Place
-	0,  // 24: reprise.v1.ViewService.SearchJobs:input_type -> reprise.v1.SearchJobsRequest
-	2,  // 25: reprise.v1.ViewService.GetCalendar:input_type -> reprise.v1.GetCalendarRequest
-	5,  // 26: reprise.v1.ViewService.GetTimeline:input_type -> reprise.v1.GetTimelineRequest
-	10, // 27: reprise.v1.ViewService.ListEvents:input_type -> reprise.v1.ListEventsRequest
-	1,  // 28: reprise.v1.ViewService.SearchJobs:output_type -> reprise.v1.SearchJobsResponse
-	3,  // 29: reprise.v1.ViewService.GetCalendar:output_type -> reprise.v1.GetCalendarResponse
-	6,  // 30: reprise.v1.ViewService.GetTimeline:output_type -> reprise.v1.GetTimelineResponse
-	11, // 31: reprise.v1.ViewService.ListEvents:output_type -> reprise.v1.ListEventsResponse
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 19: reprise.v1.Series.in_order:type_name -> reprise.v1.Series
+	14, // 20: reprise.v1.ListEventsRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 21: reprise.v1.ListEventsRequest.to:type_name -> google.protobuf.Timestamp
+	18, // 22: reprise.v1.ListEventsRequest.start:type_name -> reprise.v1.Place
+	19, // 23: reprise.v1.ListEventsResponse.events:type_name -> reprise.v1.Event
+	18, // 24: reprise.v1.ListEventsResponse.next:type_name -> reprise.v1.Place
+	0,  // 25: reprise.v1.ViewService.SearchJobs:input_type -> reprise.v1.SearchJobsRequest
+	2,  // 26: reprise.v1.ViewService.GetCalendar:input_type -> reprise.v1.GetCalendarRequest
+	5,  // 27: reprise.v1.ViewService.GetTimeline:input_type -> reprise.v1.GetTimelineRequest
+	10, // 28: reprise.v1.ViewService.ListEvents:input_type -> reprise.v1.ListEventsRequest
+	1,  // 29: reprise.v1.ViewService.SearchJobs:output_type -> reprise.v1.SearchJobsResponse
+	3,  // 30: reprise.v1.ViewService.GetCalendar:output_type -> reprise.v1.GetCalendarResponse
+	6,  // 31: reprise.v1.ViewService.GetTimeline:output_type -> reprise.v1.GetTimelineResponse
+	11, // 32: reprise.v1.ViewService.ListEvents:output_type -> reprise.v1.ListEventsResponse
+	29, // [29:33] is the sub-list for method output_type
+	25, // [25:29] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_view_proto_init() }
@@ -1153,6 +1207,7 @@ func file_reprise_v1_view_proto_init() {
 	file_reprise_v1_types_proto_init()
 	file_reprise_v1_view_proto_msgTypes[5].OneofWrappers = []any{}
 	file_reprise_v1_view_proto_msgTypes[8].OneofWrappers = []any{}
+	file_reprise_v1_view_proto_msgTypes[9].OneofWrappers = []any{}
 	file_reprise_v1_view_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -48,7 +48,7 @@ func examplesAnswer(u user) {
 
 	exported := u.json("export", "2", "--out", "vqe.jsonl")
 	// The job also emits a row each time that it outlasts its window, as it does on a slow machine.
-	rows := 41
+	rows := 61
 	for line := range strings.Lines(u.read("vqe.jsonl")) {
 		if row := u.lastLine(line); row.text("name") == "retry" {
 			row.is("value", "window_ended")

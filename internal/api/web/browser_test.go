@@ -54,8 +54,7 @@ func TestFollowingAJobThroughAnOutage(t *testing.T) {
 	b.click(".names button", "alpha/q0")
 	b.sees("dialog tr", fmt.Sprintf("10 min 0 sjob %dgranted", job.Id))
 
-	_, err := client.Call(t.Context(), c.Client, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: "alpha", Action: "fail"})
-	must(t, err)
+	control(t, c, "alpha", "fail")
 	b.click("dialog a", "job")
 	b.click(".marker a", "provider outage")
 	b.sees(".ladder li", "3Devices down", "2Windows revoked", "1Jobs told", "0Jobs ended")
@@ -68,11 +67,12 @@ func TestFollowingAJobThroughAnOutage(t *testing.T) {
 	b.click("td a", "Provider outage")
 	b.click("button", "Replay without it")
 	b.sees(".verdict.good", "Contained")
+	b.sees("tr", "Test 1Every other input", "Test 2Messages between jobs", "In the replay without it")
+	b.shoot("without")
 
 	b.visit(fmt.Sprint("jobs/", job.Id))
 	b.sees(".title", "running")
-	_, err = client.Call(t.Context(), c.Client, client.API.Finish, &reprisev1.FinishRequest{Job: job.Id})
-	must(t, err)
+	finishLive(t, c.Client, job)
 	b.sees(".facts", `{"answer":42}`)
 	b.click("button.primary", "Replay")
 	b.sees(".verdict.good", "Replay is identical")
@@ -199,8 +199,8 @@ def main(args):
 	}
 }
 
-// A cluster cannot be made to diverge on request, so the answer here is a stand-in.
-func TestADivergenceIsShown(t *testing.T) {
+// The answer here is a stand-in, which can be held halfway.
+func TestAReplayShowsItsProgress(t *testing.T) {
 	c := startCluster(t)
 	job := finish(t, c.Client, "", "def main(args): return 1")
 	const procedure = reprisev1connect.RepriseServiceReplayJobProcedure

@@ -3,15 +3,20 @@ package web_test
 import (
 	"context"
 	"encoding/json"
+	"flag"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -23,6 +28,8 @@ import (
 
 // patience only bounds a test that is going to fail.
 const patience = 30 * time.Second
+
+var screenshots = flag.String("screenshots", "", "a folder in which to save pictures of the page")
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -57,6 +64,20 @@ func finish(t *testing.T, api *client.Client, name, source string) *reprisev1.Jo
 	job, err := api.Wait(t.Context(), submit(t, api, name, source).Id)
 	must(t, err)
 	return job
+}
+
+func control(t *testing.T, c *nodetest.Cluster, target, action string) {
+	t.Helper()
+	_, err := client.Call(t.Context(), c.Client, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: target, Action: action})
+	must(t, err)
+}
+
+// latestFault returns the route of the newest fault.
+func latestFault(t *testing.T, c *nodetest.Cluster) string {
+	t.Helper()
+	listed, err := client.Call(t.Context(), c.Client, client.API.ListFaults, &reprisev1.ListFaultsRequest{Limit: 1})
+	must(t, err)
+	return fmt.Sprint("faults/", listed.Faults[0].Id)
 }
 
 // startProxy serves the page as `reprise web` does. The handler may be wrapped.
@@ -114,6 +135,71 @@ func openBrowser(t *testing.T, url string) browser {
 	return b
 }
 
+// browse opens a view as the operator.
+func browse(t *testing.T, c *nodetest.Cluster, route string) browser {
+	proxy, _ := startProxy(t, c.Client)
+	return openBrowser(t, proxy.Link()+"&to="+route)
+}
+
+func (b browser) newTab(url string) browser {
+	ctx, stop := chromedp.NewContext(b.ctx)
+	b.t.Cleanup(stop)
+	tab := browser{b.t, ctx}
+	tab.do(chromedp.Navigate(url))
+	return tab
+}
+
+// front shows a tab, since a hidden one asks for nothing.
+func (b browser) front() {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, page.BringToFront, cdp.Empty{})
+	must(b.t, err)
+}
+
+// arrivesAt waits out a change of origin, during which scripts fail.
+func (b browser) arrivesAt(address string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+		at, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("location.href"))
+		if strings.HasPrefix(at, address) {
+			return
+		} else if time.Now().After(deadline) {
+			b.t.Fatalf("got to %s, error %v", at, err)
+		}
+	}
+}
+
+func (b browser) middleOf(selector string) (x, y float64) {
+	b.t.Helper()
+	element := "document.querySelector(" + quote(selector) + ")"
+	b.until(element)
+	at := evaluate[[]float64](b, `(e => (e.scrollIntoView({block: "nearest"}), (r => [r.x + r.width / 2, r.y + r.height / 2])(e.getBoundingClientRect())))(`+element+")")
+	return at[0], at[1]
+}
+
+// hover rests the pointer on an element.
+func (b browser) hover(selector string) {
+	b.t.Helper()
+	x, y := b.middleOf(selector)
+	b.do(chromedp.MouseEvent("mouseMoved", x-1, y), chromedp.MouseEvent("mouseMoved", x, y))
+}
+
+// press clicks with the mouse, which unlike click moves the focus.
+func (b browser) press(selector string) {
+	b.t.Helper()
+	b.do(chromedp.MouseClickXY(b.middleOf(selector)))
+}
+
+// shoot saves a picture, if they were asked for.
+func (b browser) shoot(name string) {
+	b.t.Helper()
+	if *screenshots != "" {
+		picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+		must(b.t, err)
+		must(b.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o600))
+	}
+}
+
 func (b browser) do(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	must(b.t, chromedp.Do(b.ctx, actions...))
@@ -134,7 +220,7 @@ func evaluate[T any](b browser, script string) T {
 // until waits for a script to be true.
 func (b browser) until(script string) {
 	b.t.Helper()
-	for deadline := time.Now().Add(patience); !evaluate[bool](b, "Boolean("+script+")"); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); !evaluate[bool](b, "Boolean(("+script+"))"); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			b.t.Fatalf("never true: %s\nThe page says:\n%s", script, b.text("body"))
 		}

@@ -12,6 +12,12 @@ export class ApiError extends Error {
   }
 }
 
+const brokenOff = () => new ApiError({ code: "unavailable", message: "The answer broke off." });
+
+/** Whether a call that failed so may succeed when the cluster is back. */
+export const passing = (/** @type {unknown} */ error) =>
+  error instanceof ApiError && ["unavailable", "deadline_exceeded", "canceled", "aborted"].includes(error.code ?? "");
+
 /** Journal nodes serve only HTTPS, so plain HTTP is `reprise web`. */
 export const proxied = location.protocol === "http:";
 
@@ -55,7 +61,8 @@ async function post(path, headers, body, signal) {
  */
 export async function call(method, request, signal) {
   const headers = { "Content-Type": "application/json" };
-  return (await post(`reprise.v1.${method}`, headers, JSON.stringify(request), signal)).json();
+  const response = await post(`reprise.v1.${method}`, headers, JSON.stringify(request), signal);
+  return response.json().catch((error) => Promise.reject(signal?.aborted ? error : brokenOff()));
 }
 
 /**
@@ -78,8 +85,9 @@ export async function stream(method, request, signal, onResponse) {
 
   async function take(/** @type {number} */ count) {
     while (unread.length < count) {
-      const { value } = await reader.read();
-      if (!value) throw new ApiError({ code: "unavailable", message: "The answer broke off. Try again." });
+      const { value } = await reader.read().catch(() => ({ value: undefined }));
+      signal.throwIfAborted();
+      if (!value) throw brokenOff();
       const joined = new Uint8Array(unread.length + value.length);
       joined.set(unread);
       joined.set(value, unread.length);

@@ -1,9 +1,9 @@
 // Signs in, and shows the view that the address names.
 
-import { ApiError, call, proxied, redeem, signedIn, signIn, signOut } from "./api.js";
+import { ApiError, call, passing, proxied, redeem, signedIn, signIn, signOut } from "./api.js";
 import { showCalendar } from "./calendar.js";
 import { showCluster } from "./cluster.js";
-import { button, drawer, empty, fill, h, link, pill, report, table } from "./dom.js";
+import { button, drawer, empty, fill, h, link, pill, table, worker } from "./dom.js";
 import { showFault, showFaults } from "./faults.js";
 import { sentence } from "./format.js";
 import { showJob } from "./job.js";
@@ -21,6 +21,10 @@ const sections = new Map([
   ["cluster", [showCluster]],
 ]);
 
+/** Holds the page that a signed-out tab was asked for, since the link that signs in may open in another. */
+const WANTED = "reprise-wanted";
+const ID = /^\d{0,19}$/;
+
 let visit = new AbortController();
 
 function leave() {
@@ -32,20 +36,26 @@ function leave() {
 async function route() {
   if (location.hash.startsWith("#key=") || !header.hasChildNodes()) return enter();
   leave();
-  const [path, query] = location.hash.replace(/^#\/?/, "").split(/\?(.*)/);
+  const [path, search] = location.hash.replace(/^#\/?/, "").split(/\?(.*)/);
   const [section, id = ""] = (path || "jobs").split("/");
   for (const a of header.querySelectorAll("a"))
     a.ariaCurrent = a.closest("nav") && a.hash === `#/${section}` ? "page" : null;
-  const show = /^\d*$/.test(id) && sections.get(section)?.[id ? 1 : 0];
-  fill(main);
+  const query = new URLSearchParams(search);
+  const numbers = [id, ...["before", "process", "fault"].map((name) => query.get(name) ?? "")];
+  const show = numbers.every((text) => ID.test(text)) && sections.get(section)?.[id ? 1 : 0];
   main.focus({ preventScroll: true });
   scrollTo(0, 0);
-  if (!show) return fill(main, empty("There is no such page. ", link("jobs", "See the jobs.")));
-  try {
-    await show({ main, id, query: new URLSearchParams(query), signal: visit.signal });
-  } catch (error) {
-    report(main, error);
-  }
+  const page = h("div");
+  fill(main, page);
+  if (!show) return fill(page, empty("There is no such page. ", link("jobs", "See the jobs.")));
+  await worker(page, visit.signal)((signal) => show({ main: page, id, query, signal }));
+}
+
+const pageWanted = () => location.hash.replace(/^#\/?/, "");
+
+/** Follows a link that `reprise web` printed, perhaps on another port, to the page that was asked for here. */
+function follow(/** @type {string} */ printed) {
+  location.assign(`${printed.split("&")[0]}&${new URLSearchParams({ to: pageWanted() })}`);
 }
 
 function showSignIn(problem = "") {
@@ -54,17 +64,30 @@ function showSignIn(problem = "") {
   fill(header);
   document.title = "Sign in · Reprise";
   const token = h("input", { type: "password", required: true, autocomplete: "off", pattern: "[ -~]+" });
+  if (proxied) {
+    localStorage.setItem(WANTED, pageWanted());
+    Object.assign(token, { type: "text", pattern: String.raw`\s*http://(127\.0\.0\.1|localhost):\d+/#key=\S+\s*` });
+  }
   const form = h(
     "form",
     "card sign-in",
     h("h1", "", brand()),
     problem && h("p", { className: "error", role: "alert" }, problem),
     proxied
-      ? h("p", "", "Open the latest link that ", h("code", "", "reprise web"), " printed. Each link works once.")
-      : [h("label", "", "The token in your client configuration", token), h("button", "primary", "Sign in")],
+      ? h(
+          "label",
+          "",
+          "Open the latest link that your ",
+          h("code", "", "reprise web"),
+          " printed, or paste it here. Each link works once.",
+          token,
+        )
+      : h("label", "", "The token in your client configuration", token),
+    h("button", "primary", "Sign in"),
   );
   form.onsubmit = (event) => {
     event.preventDefault();
+    if (proxied) return follow(token.value.trim());
     signIn(token.value.trim());
     enter();
   };
@@ -72,22 +95,39 @@ function showSignIn(problem = "") {
   token.focus();
 }
 
-async function enter() {
-  /** @type {api.WhoAmIResponse} */
-  let me = {};
+/** Names the user in the header, trying until the cluster answers. @param {HTMLElement} label */
+async function identify(label) {
   try {
-    const secret = /^#key=(\w+)$/.exec(location.hash)?.[1];
-    if (location.hash.startsWith("#key=")) history.replaceState(null, "", "#/jobs");
-    // Opening a used link again does not end the session that it began.
-    if (secret) await redeem(secret).catch((error) => signedIn() || Promise.reject(error));
-    if (!signedIn()) return showSignIn();
-    me = await call("RepriseService/WhoAmI", {});
+    const me = await call("RepriseService/WhoAmI", {});
+    document.body.classList.toggle("operator", me.operator ?? false);
+    fill(label, me.user, me.operator && me.user !== "operator" && pill("operator", ""));
   } catch (error) {
-    if (!(error instanceof ApiError)) throw error;
     // Without a majority nobody can be named, but the cluster's status can still be read.
-    if (error.code !== "unavailable" || !signedIn()) return showSignIn(error.message);
+    if (!passing(error)) throw error;
+    setTimeout(() => label.isConnected && identify(label).catch(turnAway), 2000);
   }
-  document.body.classList.toggle("operator", me.operator ?? false);
+}
+
+function turnAway(/** @type {unknown} */ error) {
+  if (!(error instanceof ApiError)) throw error;
+  showSignIn(error.message);
+}
+
+async function enter() {
+  const user = h("span", "user");
+  try {
+    if (location.hash.startsWith("#key=")) {
+      const given = new URLSearchParams(location.hash.slice(1));
+      history.replaceState(null, "", `#/${given.get("to") || localStorage.getItem(WANTED) || "jobs"}`);
+      // Opening a used link again does not end the session that it began.
+      await redeem(given.get("key")?.replace(/\W/g, "") ?? "").catch((error) => signedIn() || Promise.reject(error));
+    }
+    if (!signedIn()) return showSignIn();
+    localStorage.removeItem(WANTED);
+    await identify(user);
+  } catch (error) {
+    return turnAway(error);
+  }
   fill(
     header,
     brand(),
@@ -96,7 +136,7 @@ async function enter() {
       "",
       [...sections.keys()].map((name) => link(name, sentence(name))),
     ),
-    h("span", "user", me.user, me.operator && me.user !== "operator" && pill("operator", "")),
+    user,
     button("Keys", showKeys, "quiet"),
     button("Sign out", () => showSignIn(), "quiet"),
   );
@@ -137,4 +177,8 @@ addEventListener("keydown", (event) => {
 });
 addEventListener("signedout", (event) => showSignIn(/** @type {CustomEvent<string>} */ (event).detail));
 addEventListener("hashchange", route);
+// Another tab may sign this one in.
+addEventListener("storage", () => signedIn() && main.querySelector(".sign-in") && enter());
+// The list of jobs restores its own position, once it has loaded.
+history.scrollRestoration = "manual";
 enter();

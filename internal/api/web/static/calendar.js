@@ -23,6 +23,7 @@ import { lanes } from "./lanes.js";
 
 const PAGE = 100;
 const LISTED = 500;
+const REFRESH = 3000;
 const LEAST_SPAN = 10_000;
 const states = new Map(Object.entries({ g: "granted", b: "borrowed", w: "waiting", r: "revoked", m: "maintenance" }));
 const tones = new Map(Object.entries({ borrowed: "loan", waiting: "warn", revoked: "bad", maintenance: "text" }));
@@ -37,8 +38,10 @@ function windowsOf({ starts = [], ends = [], jobs = [], states: letters = "" }, 
   }));
 }
 
-/** @param {api.Device} device @param {ReturnType<typeof windowsOf>} windows */
-function listWindows(device, windows) {
+/** @param {api.DeviceCalendar} calendar @param {number} now */
+function listWindows(calendar, now) {
+  const { device = {} } = calendar;
+  const windows = windowsOf(calendar, now);
   const rows = windows
     .slice(0, LISTED)
     .map(({ from, to, job, state }) => [
@@ -47,8 +50,7 @@ function listWindows(device, windows) {
       job ? link(`jobs/${job}`, `job ${job}`) : state !== "maintenance" && muted("another's"),
       pill(state, state === "borrowed" ? "busy" : (tones.get(state) ?? "")),
     ]);
-  fill(
-    drawer(device.name ?? "").body,
+  return [
     h(
       "p",
       "muted",
@@ -56,14 +58,33 @@ function listWindows(device, windows) {
     ),
     rows.length ? table(["Start", ">Length", "Holder", "State"], rows) : empty("Nothing is booked."),
     windows.length > LISTED && empty(`These are the first ${LISTED} of ${count(windows.length)}.`),
-  );
+  ];
+}
+
+/** Opens a device's list of windows, and keeps it current. */
+function openDevice(/** @type {string} */ name) {
+  const { body, signal } = drawer(name);
+  worker(
+    body,
+    signal,
+  )(async (signal) => {
+    // Names are listed in order, but a hundred others may still contain this one and come before it.
+    for (let offset = 0; ; offset += PAGE) {
+      const { devices = [], total = 0, now } = await call("ViewService/GetCalendar", { text: name, offset }, signal);
+      const found = devices.find(({ device }) => device?.name === name);
+      if (!found && offset + PAGE < total) continue;
+      fill(body, ...(found ? listWindows(found, millis(now)) : [empty("This device is no longer listed.")]));
+      return REFRESH;
+    }
+  });
 }
 
 /** @param {api.DeviceCalendar} calendar @param {number} now @returns {import("./lanes.js").Row} */
 function deviceRow(calendar, now) {
   const { device = {} } = calendar;
   const windows = windowsOf(calendar, now);
-  const label = button("", () => listWindows(device, windows), "plain");
+  const label = button("", () => openDevice(device.name ?? ""), "plain");
+  label.value = device.name ?? "";
   label.append(
     h("i", `swatch ${word(device.domain)}`),
     h("bdi", "clip", device.name),
@@ -74,7 +95,14 @@ function deviceRow(calendar, now) {
     paint(brush) {
       if (device.down) brush(now, Infinity, "bad", 0.9, 0.08);
       for (const { from, to, job, state } of windows) {
-        brush(from, to, tones.get(state) ?? (job ? word(device.domain) : "muted"), 0.66, job ? 0.85 : 0.4);
+        brush(
+          from,
+          to,
+          tones.get(state) ?? (job ? word(device.domain) : "muted"),
+          0.66,
+          job || state === "maintenance" ? 0.85 : 0.4,
+          job && `job ${job}`,
+        );
       }
     },
     at(near) {
@@ -121,9 +149,7 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
 
   function turn(/** @type {number} */ to) {
     offset = to;
-    start(async (signal, again) => {
-      // Drawing again would take the focus from a device's name.
-      if (again && document.activeElement?.closest(".names, dialog, .tools button")) return 3000;
+    start(async (signal) => {
       const calendar = await call("ViewService/GetCalendar", { text: query.get("text") ?? "", offset }, signal);
       const { devices = [], total = 0, cut } = calendar;
       const now = millis(calendar.now);
@@ -147,7 +173,7 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
         offset + PAGE < total && button("Next", () => turn(offset + PAGE)),
       );
       fill(problem, total === 0 && empty("No device matches."));
-      return 3000;
+      return REFRESH;
     });
   }
 
@@ -186,5 +212,6 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
   )(async (signal) => {
     const answer = await call("RepriseService/ListUsage", {}, signal);
     fill(usage, answer.usage && quotas(answer.usage));
+    return REFRESH;
   });
 }

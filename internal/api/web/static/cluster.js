@@ -1,7 +1,7 @@
 // The cluster's health: problems, lanes and, for operators, nodes.
 
 import { call } from "./api.js";
-import { card, facts, fill, h, heading, muted, pill, table, worker } from "./dom.js";
+import { card, facts, fill, h, heading, link, muted, pill, table, worker } from "./dom.js";
 import { bytes, count, duration, millis, number, plural } from "./format.js";
 
 /** @param {api.LaneStatus} lane @param {api.LaneStatus | undefined} before @param {number} seconds */
@@ -20,7 +20,10 @@ function laneRow(lane, before, seconds) {
     h("span", "links", replicas),
     [quarantined > 0 && pill(`${quarantined} quarantined`, "bad"), count(shards.length)],
     (shards.reduce((sum, shard) => sum + number(shard.millicores), 0) / 1000).toFixed(2),
-    before?.leader && lane.leader && count(Math.round((number(lane.inputs) - number(before.inputs)) / seconds)),
+    lane.leader &&
+      before?.leader === lane.leader &&
+      number(lane.inputs) >= number(before.inputs) &&
+      count(Math.round((number(lane.inputs) - number(before.inputs)) / seconds)),
     bytes(lane.bytes),
     count(lane.verifiedEpoch),
     count(lane.checkpointEpoch),
@@ -47,6 +50,18 @@ function nodeRow(/** @type {api.NodeStatus} */ node) {
   ];
 }
 
+/** Says which providers have devices down. */
+function outages(/** @type {api.Device[]} */ devices) {
+  return [...new Set(devices.filter((device) => device.down).map(({ provider = "" }) => provider))].map((text) => {
+    const all = devices.filter(({ provider }) => provider === text);
+    const down = all.filter((device) => device.down).length;
+    return [
+      link(`calendar?${new URLSearchParams({ text })}`, text),
+      ` has ${down} of ${plural(all.length, "device")} down`,
+    ];
+  });
+}
+
 export async function showCluster(/** @type {import("./dom.js").Visit} */ { main, signal }) {
   const body = h("div");
   fill(main, heading("Cluster"), body);
@@ -58,13 +73,20 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
     signal,
   )(async (signal) => {
     const withNodes = document.body.classList.contains("operator");
+    // Without a majority the devices cannot be listed, and the lanes must still be shown.
+    const listed = call("RepriseService/ListDevices", {}, AbortSignal.any([signal, AbortSignal.timeout(2000)])).then(
+      ({ devices = [] }) => outages(devices),
+      () => ["The state of the devices cannot be read."],
+    );
     const {
-      problems = [],
+      problems: ofNodes = [],
       lanes = [],
       nodes = [],
       ...cluster
     } = await call("RepriseService/GetCluster", { withNodes }, signal);
-    const seconds = (performance.now() - asked) / 1000;
+    const answered = performance.now();
+    const seconds = (answered - asked) / 1000;
+    const problems = [...ofNodes, ...(await listed)];
     const health = problems.length
       ? h(
           "div",
@@ -107,13 +129,19 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
           null,
           table(
             laneHeadings,
-            lanes.map((lane, i) => laneRow(lane, before[i], seconds)),
+            lanes.map((lane) =>
+              laneRow(
+                lane,
+                before.find((old) => old.lane === lane.lane),
+                seconds,
+              ),
+            ),
           ),
         ),
         nodes.length > 0 && card("Nodes", null, table(nodeHeadings, nodes.map(nodeRow))),
       ),
     );
-    [before, asked] = [lanes, performance.now()];
+    [before, asked] = [lanes, answered];
     return 2000;
   });
 }

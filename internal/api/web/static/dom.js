@@ -1,6 +1,6 @@
 // Builds elements. Every string becomes a text node, and nothing here parses markup.
 
-import { ApiError } from "./api.js";
+import { ApiError, passing } from "./api.js";
 import { word } from "./format.js";
 
 /** @typedef {Node | string | number | false | undefined | null} Leaf */
@@ -25,12 +25,26 @@ export function h(tag, properties = "", ...children) {
   return element;
 }
 
-/** Replaces an element's content. A link that had the focus passes it to its successor. */
-export function fill(/** @type {Element} */ target, /** @type {Child[]} */ ...children) {
+/** What a link or a button has in common with the one that replaces it. */
+const identity = (/** @type {Element} */ control) =>
+  control.getAttribute("href") ?? control.getAttribute("value") ?? control.textContent;
+
+/** Returns a function that gives the focus back to what has it now within an element, or to its successor. */
+function noteFocus(/** @type {Element} */ within) {
   const focused = document.activeElement;
-  const href = focused instanceof HTMLAnchorElement && target.contains(focused) && focused.href;
+  if (!focused?.matches("a, button") || !within.contains(focused)) return () => {};
+  const controls = () => /** @type {HTMLElement[]} */ ([...within.querySelectorAll(focused.localName)]);
+  const alike = () => controls().filter((control) => identity(control) === identity(focused));
+  const place = alike().findIndex((control) => control === focused);
+  return () => alike()[place]?.focus({ preventScroll: true });
+}
+
+/** Replaces an element's content, keeping the focus and how far its table is scrolled. */
+export function fill(/** @type {Element} */ target, /** @type {Child[]} */ ...children) {
+  const [refocus, left] = [noteFocus(target), target.querySelector(".scroll")?.scrollLeft];
   target.replaceChildren(...nodes(children));
-  if (href) [...target.querySelectorAll("a")].find((a) => a.href === href)?.focus({ preventScroll: true });
+  if (left) target.querySelector(".scroll")?.scrollTo(left, 0);
+  refocus();
 }
 
 /** @param {string} route @param {Child[]} children */
@@ -124,7 +138,7 @@ export function choice(label, options, value, onChoice) {
 
 /** Keeps a view's state in its address, without adding to the history. */
 export function remember(/** @type {URLSearchParams} */ query) {
-  history.replaceState(null, "", `${location.hash.split("?")[0]}?${query}`);
+  history.replaceState(null, "", `${location.hash.split("?")[0] || "#/"}?${query}`);
 }
 
 /** Shows a failure in an element, unless the work was abandoned. */
@@ -135,29 +149,49 @@ export function report(/** @type {Element} */ target, /** @type {unknown} */ err
   fill(target, h("p", { className: "error", role: "alert" }, error instanceof Error ? error.message : String(error)));
 }
 
+const RETRY_PAUSE = 2000;
+
+/** How long to wait before repeating work that began then. Slow work is repeated less often. */
+export const restAfter = (/** @type {number} */ began) => Math.min(10_000, 2000 + 20 * (performance.now() - began));
+
+function holdsSelection(/** @type {Element} */ element) {
+  const selection = getSelection();
+  return selection?.isCollapsed === false && selection.containsNode(element, true) && element.hasChildNodes();
+}
+
 /**
  * Returns a function that starts work on an element, and abandons the work that it started before.
- * Work that returns a number is repeated after that many milliseconds.
+ * Work that returns a number is repeated after that many milliseconds, and so is work that an outage failed.
  * @param {HTMLElement} target Is busy meanwhile, and shows failures.
  * @param {AbortSignal} visit
  */
 export function worker(target, visit) {
   let current = new AbortController();
-  return async function start(/** @type {(signal: AbortSignal, again: boolean) => Promise<number | void>} */ work) {
+  /** @param {(signal: AbortSignal, again: boolean) => Promise<number | void>} work Is told whether it has succeeded before. */
+  return async function start(work) {
     current.abort();
     current = new AbortController();
     const signal = AbortSignal.any([visit, current.signal]);
+    const rest = (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms));
     target.ariaBusy = "true";
-    for (let again = false; !signal.aborted; again = true) {
-      const pause = await work(signal, again).catch((error) => {
+    for (let again = false; !signal.aborted; ) {
+      let pause;
+      try {
+        pause = await work(signal, again);
+        again = true;
+      } catch (error) {
         if (!signal.aborted) report(target, error);
-        return again && error.code === "unavailable" ? 3000 : undefined;
-      });
+        pause = (passing(error) || (again && error instanceof ApiError)) && RETRY_PAUSE;
+      }
       if (!signal.aborted) target.ariaBusy = "false";
       if (!pause) return;
-      // A hidden tab asks for nothing, and text that is being copied stays.
-      do await new Promise((resolve) => setTimeout(resolve, pause));
-      while (!signal.aborted && (document.hidden || getSelection()?.isCollapsed === false));
+      await rest(pause);
+      // A hidden tab asks for nothing. Text that is being copied stays, and is marked as paused.
+      while (!signal.aborted && (document.hidden || holdsSelection(target))) {
+        target.classList.toggle("paused", !document.hidden);
+        await rest(200);
+      }
+      target.classList.remove("paused");
     }
   };
 }
@@ -166,6 +200,7 @@ export function worker(target, visit) {
 export function drawer(/** @type {string} */ title) {
   const body = h("div");
   const closed = new AbortController();
+  const refocus = noteFocus(document.querySelector("main") ?? document.body);
   const dialog = h("dialog", { ariaLabel: title });
   dialog.append(
     h(
@@ -184,6 +219,7 @@ export function drawer(/** @type {string} */ title) {
   dialog.onclose = () => {
     closed.abort();
     dialog.remove();
+    refocus();
   };
   document.body.append(dialog);
   dialog.showModal();

@@ -24,9 +24,8 @@ export function eventList(/** @type {AbortSignal} */ visit) {
     let listed = -1;
     const focused = element.contains(document.activeElement);
     start(async (signal, again) => {
-      if (again && element.contains(document.activeElement)) return FOLLOW_PAUSE;
       const { events = [], next } = await call("ViewService/ListEvents", { ...request, start: pages.at(-1) }, signal);
-      if (events.length === listed && !next) return FOLLOW_PAUSE;
+      if (events.length === listed && !next && !element.querySelector(".error")) return FOLLOW_PAUSE;
       const scrolled = again ? element.querySelector("ol")?.scrollTop : 0;
       listed = events.length;
       const items = events.map((event) => {

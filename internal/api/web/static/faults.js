@@ -20,13 +20,16 @@ import {
 } from "./dom.js";
 import { eventList, progressBar } from "./events.js";
 import { bounds, clock, count, millis, number, plural, sentence, word } from "./format.js";
-import { pager } from "./jobs.js";
+import { briefJob, pager } from "./jobs.js";
 
 const PAGE = 25;
 const SCOPE_PAGE = 50;
 const actionTones = new Map(Object.entries({ terminate: "bad", restart: "warn", notify: "busy" }));
 const scopeSize = (/** @type {api.Fault} */ { affected = [], joined = [], heirs = [] }) =>
   new Set([...affected.map(({ job }) => job), ...joined, ...heirs]).size;
+
+/** The error itself, which follows a traceback's heading and its indented frames. */
+const errorLine = (detail = "") => detail.replace(/^Traceback.*\n(?:\s.*\n)*/, "").slice(0, 200);
 
 export async function showFaults(/** @type {import("./dom.js").Visit} */ { main, query, signal }) {
   const list = h("section", "card");
@@ -45,7 +48,7 @@ export async function showFaults(/** @type {import("./dom.js").Visit} */ { main,
       .map((fault) => [
         fault.id,
         link(`faults/${fault.id}`, sentence(word(fault.reason))),
-        h("bdi", "clip muted", fault.devices?.join(", ") ?? fault.detail?.slice(0, 200)),
+        h("bdi", "clip muted", fault.devices?.join(", ") ?? errorLine(fault.detail)),
         h("time", { title: clock(fault.at, "full") }, clock(fault.at, "date")),
         count(fault.revoked),
         count(fault.affected?.length),
@@ -57,7 +60,7 @@ export async function showFaults(/** @type {import("./dom.js").Visit} */ { main,
       rows.length ? table(headings, rows) : empty("No fault has touched a job that you may see."),
       pager("faults", query, faults.length > PAGE ? faults[PAGE - 1].id : undefined),
     );
-    return 10_000;
+    return 5000;
   });
 }
 
@@ -82,13 +85,12 @@ function ladder(/** @type {api.Fault} */ { devices = [], revoked, affected = [] 
   );
 }
 
-/** A table that shows SCOPE_PAGE of its items at a time. @template T @param {string[]} headings @param {T[]} items @param {(item: T) => import("./dom.js").Child[]} row */
-function pagedTable(headings, items, row) {
+/** A table that shows SCOPE_PAGE of its items at a time. @template T @param {string[]} headings @param {T[]} items @param {(item: T) => import("./dom.js").Child[]} row @param {{first: number}} page Is kept up to date. */
+function pagedTable(headings, items, row, page = { first: 0 }) {
   const [element, body, position] = [h("div"), h("div"), muted()];
-  let first = 0;
   const [previous, next] = [button("← Previous", () => turn(-SCOPE_PAGE)), button("Next →", () => turn(SCOPE_PAGE))];
   function turn(/** @type {number} */ by) {
-    first += by;
+    const first = (page.first += by);
     const shown = items.slice(first, first + SCOPE_PAGE);
     fill(body, table(headings, shown.map(row)));
     fill(position, `${count(first + 1)} to ${count(first + shown.length)} of ${count(items.length)}`);
@@ -99,7 +101,47 @@ function pagedTable(headings, items, row) {
   return element;
 }
 
-function scope(/** @type {api.Fault} */ fault) {
+/** The card of a fault's scope, which keeps its user's place as the scope grows. @param {AbortSignal} signal */
+function scopeCard(signal) {
+  const [body, note] = [h("div"), muted()];
+  const select = choice("Part of the scope", [], "", () => ((page.first = 0), draw()));
+  const page = { first: 0 };
+  /** @type {Map<string, Promise<api.Job | undefined>>} */
+  const asked = new Map();
+  /** @type {api.Fault} */
+  let fault = {};
+
+  function named(/** @type {string} */ id) {
+    const name = h("bdi", "clip");
+    const job = asked.get(id) ?? briefJob(id, signal).catch(() => void asked.delete(id));
+    asked.set(id, job);
+    job.then((job) => fill(name, job?.spec?.name, " ", muted(job?.owner)));
+    return name;
+  }
+
+  function draw() {
+    const lists = Object.entries(scopeLists(fault, named, page));
+    lists.forEach(([name, list], i) => {
+      const option = select.options[i] ?? select.appendChild(h("option"));
+      option.text = `${name} (${count(list.size)})`;
+    });
+    const [, chosen] = lists[select.selectedIndex];
+    fill(note, chosen.note);
+    fill(body, chosen.size ? chosen.list() : empty("None that you may see."));
+  }
+
+  return {
+    element: card("Scope", [note, select], body),
+    show(/** @type {api.Fault} */ latest) {
+      if (JSON.stringify(latest) === JSON.stringify(fault)) return;
+      fault = latest;
+      draw();
+    },
+  };
+}
+
+/** @param {api.Fault} fault @param {(job: string) => Node} named @param {{first: number}} page */
+function scopeLists(fault, named, page) {
   // A program's own fault is logged in its cell a little before the grid hears of it.
   const around = { from: Math.floor(millis(fault.at)) - 1000, to: Math.ceil(millis(fault.at)) + 1000 };
   const jobLink = (job = "") => link(`jobs/${job}?from=${around.from - 2000}&to=${around.to + 2000}`, `job ${job}`);
@@ -112,24 +154,27 @@ function scope(/** @type {api.Fault} */ fault) {
   const jobs = (/** @type {string[]} */ ids = [], /** @type {string} */ note) => ({
     size: ids.length,
     note,
-    list: () => pagedTable(["Job"], ids, (id) => [jobLink(id)]),
+    list: () =>
+      pagedTable(["Job", "Name"], ids, (id) => [link(`jobs/${id}?fault=${fault.id}`, `job ${id}`), named(id)], page),
   });
   const { affected = [], exposedDevices = [] } = fault;
-  const lists = {
+  return {
     Affected: {
       size: affected.length,
       note: "Jobs that failed or held a window that the fault voided, and their groups.",
       list: () =>
         pagedTable(
-          ["Job", "Action", ">Windows revoked", "Through", ">"],
+          ["Job", "Name", "Action", ">Windows revoked", "Through", ">"],
           affected,
-          ({ job, action, revoked, throughJob }) => [
+          ({ job = "", action, revoked, throughJob }) => [
             jobLink(job),
+            named(job),
             pill(word(action), actionTones.get(word(action)) ?? ""),
             count(revoked),
             throughJob && jobLink(throughJob),
             button("Processes", () => processes(job), "quiet"),
           ],
+          page,
         ),
     },
     Joined: jobs(fault.joined, "Jobs that asked for a device while the fault kept it down."),
@@ -139,19 +184,20 @@ function scope(/** @type {api.Fault} */ fault) {
       size: exposedDevices.length,
       note: "Devices on which later requests from the scope can reach others.",
       list: () =>
-        pagedTable(["Device"], exposedDevices, (text) => [link(`calendar?${new URLSearchParams({ text })}`, text)]),
+        pagedTable(
+          ["Device"],
+          exposedDevices,
+          (text) => [link(`calendar?${new URLSearchParams({ text })}`, text)],
+          page,
+        ),
     },
   };
-  const options = new Map(Object.entries(lists).map(([name, list]) => [`${name} (${count(list.size)})`, list]));
-  const [body, note] = [h("div"), muted()];
-  function show(/** @type {string} */ option) {
-    const chosen = options.get(option) ?? lists.Affected;
-    fill(note, chosen.note);
-    fill(body, chosen.size ? chosen.list() : empty("None that you may see."));
-  }
-  show("");
-  return card("Scope", [note, choice("Part of the scope", [...options.keys()], "", show)], body);
 }
+
+const testMeanings = [
+  "Every other input, and every message between jobs, is kept as it was recorded. Only jobs in the scope may change.",
+  "Messages between jobs are derived afresh. Jobs that the scope's later requests reach may change too.",
+];
 
 /** @param {string} fault @param {HTMLElement} target @param {AbortSignal} signal */
 async function whatIf(fault, target, signal) {
@@ -170,14 +216,19 @@ async function whatIf(fault, target, signal) {
     : breached
       ? ["bad", "✗ Not contained"]
       : ["warn", "Undecided, as a test had no job to compare"];
-  const results = tests.map(
-    (test) =>
-      `test ${test.test} compared ${plural(test.compared, "job")} and found ${plural(test.breaches, "breach", "breaches")}`,
+  const results = table(
+    ["Test", "How it replays", ">Jobs that had to stay the same", ">Of those, changed"],
+    tests.map(({ test = 1, compared, breaches }) => [
+      `Test ${test}`,
+      testMeanings[test - 1],
+      count(compared),
+      count(breaches),
+    ]),
   );
   const changes = tests.flatMap(({ test, changed = [] }) => changed.map((job) => ({ test, ...job })));
   changes.sort((a, b) => Number(Boolean(a.excuse)) - Number(Boolean(b.excuse)));
   const list = pagedTable(
-    ["Job", ">Test", ">From epoch", "Why it may differ", "With the fault", "Without it"],
+    ["Job", ">Test", ">From epoch", "Why it may differ", "What happened", "In the replay without it"],
     changes,
     (change) => [
       link(`jobs/${change.job}`, h("bdi", "clip", change.name || `job ${change.job}`)),
@@ -190,23 +241,47 @@ async function whatIf(fault, target, signal) {
   );
   fill(
     target,
-    h("div", `verdict ${tone}`, h("b", "", title), `Through epoch ${count(throughEpoch)}, ${results.join("; ")}.`),
-    changes.length > 0 && h("div", "stack spaced", card("Jobs that change", null, list)),
+    h(
+      "div",
+      `verdict ${tone}`,
+      h("b", "", title),
+      `The grid was replayed twice without this fault, through epoch ${count(throughEpoch)}, and each job compared with what it really did.`,
+    ),
+    h(
+      "div",
+      "stack spaced",
+      card("The two tests", null, results),
+      changes.length > 0 &&
+        card(
+          "Jobs that change",
+          muted(
+            "States are those at the last epoch. Devices are not run again, so a job spared by the replay may be left running, waiting for results.",
+          ),
+          list,
+        ),
+    ),
   );
 }
 
+/** Says whether a fault's devices are back. @param {string[]} names @param {api.Device[]} devices */
+function outage(names, devices) {
+  const listed = devices.filter(({ name = "" }) => names.includes(name));
+  const down = listed.filter((device) => device.down).length;
+  if (down)
+    return [pill(`${down} of ${plural(names.length, "device")} down`, "bad"), muted(" by this fault or a later one")];
+  return listed.length === names.length
+    ? pill("over: every device is up", "good")
+    : `${listed.length} of ${names.length} are up, and the rest are no longer listed`;
+}
+
 export async function showFault(/** @type {import("./dom.js").Visit} */ { main, id, signal }) {
-  const { faults = [] } = await call("RepriseService/ListFaults", { fault: id }, signal);
-  const fault = faults.find((fault) => fault.id === id);
+  const read = async () =>
+    (await call("RepriseService/ListFaults", { fault: id }, signal)).faults?.find((fault) => fault.id === id);
+  const fault = await read();
   if (!fault) return fill(main, empty(`There is no fault ${id} that you may see.`));
   const verdict = h("div", { role: "status" });
   const start = worker(verdict, signal);
-  const summary = facts({
-    Time: clock(fault.at, "full"),
-    Epoch: count(fault.epoch),
-    Devices: fault.devices?.join(", "),
-    Detail: fault.detail && h("pre", "", fault.detail),
-  });
+  const [summary, rungs, scope] = [h("section", "card"), h("div"), scopeCard(signal)];
   fill(
     main,
     heading(
@@ -214,6 +289,28 @@ export async function showFault(/** @type {import("./dom.js").Visit} */ { main, 
       button("Replay without it", () => start((signal) => whatIf(id, verdict, signal)), "primary"),
     ),
     verdict,
-    h("div", "stack", h("section", "card", summary), card("Escalation", null, ladder(fault)), scope(fault)),
+    h("div", "stack", summary, card("Escalation", null, rungs), scope.element),
   );
+  worker(
+    summary,
+    signal,
+  )(async (signal, again) => {
+    const latest = (again && (await read())) || fault;
+    fill(rungs, ladder(latest));
+    scope.show(latest);
+    const now =
+      latest.devices && outage(latest.devices, (await call("RepriseService/ListDevices", {}, signal)).devices ?? []);
+    fill(
+      summary,
+      facts({
+        Time: clock(latest.at, "full"),
+        Epoch: count(latest.epoch),
+        Devices: latest.devices?.join(", "),
+        "Outage now": now,
+        Detail: latest.detail && h("pre", "", latest.detail),
+      }),
+    );
+    // A program's error never gains a job that asks for a device, but it may gain an heir.
+    return latest.devices ? 2000 : 10_000;
+  });
 }

@@ -58,10 +58,15 @@ export function bytes(/** @type {Count} */ n) {
 }
 
 /** A measurement in a few characters, whatever its size. */
-export function measure(/** @type {number} */ value, digits = 5) {
+export function measure(/** @type {number} */ value) {
   const size = Math.abs(value);
-  const tiny = size > 0 && size < 1e-4;
-  return size >= 1e6 || tiny ? value.toExponential(2) : String(Number(value.toPrecision(digits)));
+  const rounded = Number(value.toPrecision(6));
+  return size >= 1e6 || (size > 0 && size < 1e-4) ? rounded.toExponential() : String(rounded);
+}
+
+/** A value as it was emitted if that is short, or else marked as rounded. */
+export function emitted(/** @type {number} */ value) {
+  return Number.isSafeInteger(value) || String(value).length <= 10 ? String(value) : `≈ ${measure(value)}`;
 }
 
 /** "REASON_PROVIDER_OUTAGE" is "provider outage". */

@@ -14,6 +14,7 @@ import {
   link,
   muted,
   remember,
+  restAfter,
   statePill,
   worker,
 } from "./dom.js";
@@ -33,18 +34,20 @@ import {
   waiting,
   word,
 } from "./format.js";
-import { age, faultLinks, jobName } from "./jobs.js";
+import { age, faultLinks, jobName, lastList } from "./jobs.js";
 import { lanes } from "./lanes.js";
 import { plots } from "./plots.js";
-import { faultMarkers, spanOf, timelineRows } from "./timeline.js";
+import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js";
 
 /** @typedef {import("./lanes.js").Span} Span */
 
 const ALL_KINDS = "All kinds";
 const KINDS = [ALL_KINDS, "delivery", "telemetry", "rejection", "sent", "reservation", "escalation", "process", "job"];
 const SHOWN_CHARACTERS = 2000;
-// A live job's timeline keeps up with it only while it is this quick to read.
-const FOLLOW_MILLIS = 300;
+// A job with more records than this opens on its end, which bounds what each refresh reads.
+const FEW_RECORDS = 200_000;
+// How much is shown on each side of the moment at which a fault reached the job.
+const AROUND_MILLIS = 2000;
 
 function excerpt(text = "") {
   const more = text.length > SHOWN_CHARACTERS;
@@ -120,13 +123,13 @@ async function replay(job, target, signal) {
   );
 }
 
-/** Builds the timeline, the plots and the records. @param {import("./dom.js").Visit} visit */
-function pastOf({ id, query, signal }) {
+/** Builds the timeline, the plots and the records. @param {import("./dom.js").Visit} visit @param {import("./lanes.js").Marker[]} markers */
+function pastOf({ id, query, signal }, markers) {
   /** @type {Span | undefined} */
   let span = query.has("from") ? { from: Number(query.get("from")), to: Number(query.get("to")) } : undefined;
   if (span && !(span.from < span.to && span.from >= 0 && span.to < 1e14)) span = undefined;
   /** @type {string | undefined} */
-  let onlyProcess;
+  let onlyProcess = query.get("process") || undefined;
   /** @type {{process?: string, span?: Span}} */
   let picked = {};
   /** @type {api.Timeline} */
@@ -134,14 +137,17 @@ function pastOf({ id, query, signal }) {
   let live = false;
   /** @type {string | undefined} Where the records start, if the first span was only the end of a large job. */
   let since;
+  /** @type {string | undefined} Where the timeline starts, if the job queued before that. */
+  let opening;
+  /** @type {api.Device[] | undefined} */
+  let devices;
 
   const chart = lanes({ label: "Timeline", rowHeight: 26, signal, onZoom: zoom });
   const telemetry = plots(signal, zoom);
   const records = eventList(signal);
   const [status, problem, chips, isolated] = [h("span", "tools"), h("div", "reading"), h("span", "tools"), h("span")];
-  const kind = choice("Kind of record", KINDS, ALL_KINDS, listRecords);
+  const kind = choice("Kind of record", KINDS, query.get("kind") ?? ALL_KINDS, listRecords);
   const start = worker(problem, signal);
-  const devices = call("RepriseService/ListDevices", {}, signal).catch(() => ({ devices: [] }));
 
   function listRecords() {
     const { process = onlyProcess, span: moment } = picked;
@@ -154,6 +160,14 @@ function pastOf({ id, query, signal }) {
       picked.process && !onlyProcess && button("Plot only this process", () => isolate(process)),
     );
     const kinds = kind.value === ALL_KINDS ? [] : [kind.value];
+    const range = span && { from: String(Math.floor(span.from)), to: String(Math.ceil(span.to)) };
+    remember(
+      new URLSearchParams({
+        ...range,
+        ...(onlyProcess && { process: onlyProcess }),
+        ...(kinds[0] && { kind: kinds[0] }),
+      }),
+    );
     records.show({ job: id, process, kinds, from: since, ...bounds(moment ?? span) }, live && !moment && !span);
   }
 
@@ -167,7 +181,6 @@ function pastOf({ id, query, signal }) {
 
   function isolate(/** @type {string | undefined} */ process) {
     [onlyProcess, picked] = [process, {}];
-    fill(isolated, process && button(`process ${pid(process)} ✕`, () => isolate(undefined), "chip"));
     refresh();
   }
 
@@ -178,7 +191,6 @@ function pastOf({ id, query, signal }) {
     const length = asked ? Math.max(1, Math.min(asked.to - asked.from, last - first)) : 0;
     const from = Math.max(first, Math.min(asked?.from ?? 0, last - length));
     [span, picked, since] = [asked && { from, to: from + length }, {}, undefined];
-    remember(new URLSearchParams(span && { from: String(Math.floor(span.from)), to: String(Math.ceil(span.to)) }));
     if (span) chart.show(span);
     refresh();
   }
@@ -195,28 +207,40 @@ function pastOf({ id, query, signal }) {
       listRecords();
     }
     const read = (millis(timeline.readTo) - shown.from) / (shown.to - shown.from);
-    chart.show(shown, timelineRows(timeline, devices, faults, pick), faultMarkers(faults));
+    chart.show(shown, timelineRows(timeline, devices, faults, pick), [...faultMarkers(faults), ...markers]);
     telemetry.show(timeline);
     const notes = [
       read < 1 && `${Math.floor(100 * read)}% read`,
       `${compact(timeline.records)} records in ${duration(shown.to - shown.from)}${partial ? ` of ${duration(whole.to - whole.from)}` : ""}`,
+      !span && opening && "after its wait for a device",
+      live && !span && `as of ${clock(timeline.last, "seconds")}`,
       timeline.moreWindows && "zoom in to see every window",
     ];
     fill(status, muted(notes.filter(Boolean).join(" · ")), partial && button("Whole job", () => zoom(whole)));
   }
 
   function refresh() {
+    fill(isolated, onlyProcess && button(`process ${pid(onlyProcess)} ✕`, () => isolate(undefined), "chip"));
     listRecords();
     start(async (signal, again) => {
       const began = performance.now();
       const { faults = [] } = await call("RepriseService/ListFaults", { job: id, limit: 20 }, signal);
-      const known = (await devices).devices ?? [];
+      const known = (devices ??= (await call("RepriseService/ListDevices", {}, signal)).devices ?? []);
       const show = (/** @type {api.GetTimelineResponse} */ { timeline }) => timeline && draw(timeline, known, faults);
-      const request = { job: id, process: onlyProcess, ...bounds(span) };
+      const request = { job: id, process: onlyProcess, from: opening, ...bounds(span) };
       const whole = await stream("ViewService/GetTimeline", request, signal, again ? () => {} : show);
       if (again) show(whole);
       fill(problem);
-      return live && !span && performance.now() - began < FOLLOW_MILLIS ? 2000 : undefined;
+      const small = number(latest.records) < FEW_RECORDS;
+      if (!small) opening = undefined;
+      const working =
+        small && !span && !onlyProcess && latest.from === latest.first && !opening && endOfQueueing(latest);
+      if (working) {
+        opening = new Date(working).toISOString();
+        return refresh();
+      }
+      const growing = live && (!span || span.to > millis(latest.last));
+      return growing ? restAfter(began) : undefined;
     });
   }
 
@@ -242,6 +266,17 @@ function pastOf({ id, query, signal }) {
   };
 }
 
+/** Turns a fault in the address into the span in which it reached the job, if a record says when, and marks that. */
+async function findFault(/** @type {import("./dom.js").Visit} */ { id, query, signal }) {
+  const fault = query.get("fault");
+  if (!fault) return [];
+  const { events = [] } = await call("ViewService/ListEvents", { job: id, fault, limit: 1 }, signal);
+  if (!events.length) return [];
+  query.set("from", String(millis(events[0].time) - AROUND_MILLIS));
+  query.set("to", String(millis(events[0].time) + AROUND_MILLIS));
+  return [{ time: millis(events[0].time), tone: "warn", label: link(`faults/${fault}`, `met fault ${fault}`) }];
+}
+
 export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const { main, id, signal } = visit;
   let { job = {} } = await call("RepriseService/GetJob", { job: id }, signal);
@@ -250,7 +285,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const startReplay = worker(verdict, signal);
   const why = button("Why did it end?", () => explain({ job: id }));
   const started = job.state !== "JOB_STATE_REFUSED";
-  const past = started ? pastOf(visit) : undefined;
+  const past = started ? pastOf(visit, await findFault(visit)) : undefined;
   fill(
     main,
     h(
@@ -259,7 +294,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
       h(
         "div",
         "tools title",
-        link("jobs", "Jobs"),
+        link(lastList(), "Jobs"),
         muted(`/ ${id}`),
         h("h1", "", h("bdi", "clip", jobName(job))),
         state,

@@ -1,7 +1,21 @@
 // The list of jobs.
 
 import { call } from "./api.js";
-import { choice, empty, fill, h, heading, link, muted, remember, searchBox, statePill, table, worker } from "./dom.js";
+import {
+  choice,
+  empty,
+  fill,
+  h,
+  heading,
+  link,
+  muted,
+  remember,
+  restAfter,
+  searchBox,
+  statePill,
+  table,
+  worker,
+} from "./dom.js";
 import { clock, duration, millis, waiting, word } from "./format.js";
 
 const PAGE = 50;
@@ -15,9 +29,22 @@ const states = new Map([
   ["Cancelled", ["JOB_STATE_CANCELLED"]],
 ]);
 
+/** Where the list was left. */
+let left = { query: "", scroll: 0 };
+export const lastList = () => (left.query ? `jobs?${left.query}` : "jobs");
+
+/** Returns a job without its arguments and result, if the user may see it. @param {string} id @param {AbortSignal} signal */
+export async function briefJob(id, signal) {
+  const { jobs = [] } = await call("ViewService/SearchJobs", { before: String(BigInt(id) + 1n), limit: 1 }, signal);
+  return jobs.find((job) => job.id === id);
+}
+
 export const jobName = (/** @type {api.Job} */ job) => job.spec?.name || `Job ${job.id}`;
 export const age = (/** @type {api.Job} */ job) =>
   duration((millis(job.endedAt) || Date.now()) - millis(job.submittedAt));
+
+const detail = (/** @type {api.Job} */ job) =>
+  job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason);
 
 export function faultLinks(/** @type {string[]} */ ids = [], most = 3) {
   return (
@@ -42,7 +69,11 @@ export function pager(section, query, next) {
 }
 
 export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, query, signal }) {
-  const list = h("section", "card");
+  const list = h("section", "card jobs");
+  /** @type {api.Job[]} */
+  let shown = [];
+  let scroll = left.query === String(query) ? left.scroll : 0;
+  signal.addEventListener("abort", () => (left = { query: String(query), scroll: scrollY }));
   const start = worker(list, signal);
   const filter = (/** @type {string} */ key) => (/** @type {string} */ value) => {
     query.set(key, value);
@@ -53,22 +84,25 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
 
   async function load(/** @type {AbortSignal} */ signal, /** @type {boolean} */ again) {
     // New jobs would push a row away from whoever is about to choose it.
-    if (again && list.querySelector("tbody:hover, a:focus-visible")) return 1000;
+    const held = again && list.querySelector("tbody:hover, a:focus-visible");
     const text = query.get("text") ?? "";
     const request = {
       text,
       states: states.get(query.get("state") ?? ""),
-      before: query.get("before") || "0",
+      before: held && shown.length ? String(BigInt(shown[0].id ?? 0) + 1n) : query.get("before") || "0",
       limit: PAGE,
     };
     const began = performance.now();
     const { jobs = [], next } = await call("ViewService/SearchJobs", request, signal);
-    const rows = jobs.map((job) => [
+    const current = async (/** @type {api.Job} */ { id = "" }) =>
+      jobs.find((job) => job.id === id) ?? briefJob(id, signal);
+    shown = held ? (await Promise.all(shown.map(current))).filter((job) => job !== undefined) : jobs;
+    const rows = shown.map((job) => [
       job.id,
-      link(`jobs/${job.id}`, h("bdi", "clip", jobName(job))),
+      link(`jobs/${job.id}`, h("bdi", { className: "clip", title: jobName(job) }, jobName(job))),
       h("bdi", "clip", job.owner),
       statePill(job.state),
-      h("bdi", "clip wide muted", job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason)),
+      h("bdi", { className: "clip muted", title: detail(job) }, detail(job)),
       faultLinks(job.faults),
       h("time", { title: clock(job.submittedAt, "full") }, clock(job.submittedAt, "date")),
       age(job),
@@ -78,9 +112,14 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
         ? "No job here matches."
         : ["No jobs yet. Try ", h("code", "", "reprise submit examples/vqe_h2.star")];
     const headings = [">Id", "Name", "Owner", "State", "Detail", "Faults", "Submitted", ">Duration"];
-    fill(list, rows.length ? table(headings, rows) : empty(none), pager("jobs", query, next));
-    // A search that reads many jobs is repeated less often.
-    return 2000 + 50 * (performance.now() - began);
+    fill(
+      list,
+      rows.length ? table(headings, rows) : empty(none),
+      pager("jobs", query, held && next ? shown.at(-1)?.id : next),
+    );
+    if (scroll) scrollTo(0, scroll);
+    scroll = 0;
+    return restAfter(began);
   }
 
   fill(

@@ -4,7 +4,7 @@ import { button, color, darkMode, fill, h } from "./dom.js";
 import { clock } from "./format.js";
 
 /** @typedef {{from: number, to: number}} Span Milliseconds since 1970. */
-/** @typedef {(from: number, to: number, tone: string, height: number, alpha?: number) => void} Brush Paints a bar, whose height is a share of the row's. */
+/** @typedef {(from: number, to: number, tone: string, height: number, alpha?: number, text?: string) => void} Brush Paints a bar, whose height is a share of the row's, with its text if that fits. */
 /**
  * @typedef {object} Row
  * @property {import("./dom.js").Child} label
@@ -61,7 +61,8 @@ export function lanes({ label, rowHeight, signal, onZoom }) {
   /** @param {HTMLElement} item @param {number} time */
   function placed(item, time) {
     item.style.left = `${100 * share(time)}%`;
-    item.classList.toggle("late", share(time) > 0.9);
+    item.classList.toggle("late", (1 - share(time)) * stage.clientWidth < Math.min(140, stage.clientWidth / 2));
+    item.style.setProperty("--room", `${Math.max(share(time), 1 - share(time)) * 100}cqw`);
     return item;
   }
 
@@ -82,10 +83,11 @@ export function lanes({ label, rowHeight, signal, onZoom }) {
     pen.fillStyle = color("line");
     for (const { time } of marks) pen.fillRect(Math.round(share(time) * width), 0, 1, height);
 
+    pen.font = "600 11px system-ui, sans-serif";
     let current = "";
     rows.forEach((row, i) => {
       /** @type {Brush} */
-      const brush = (from, to, tone, size, alpha = 1) => {
+      const brush = (from, to, tone, size, alpha = 1, text = "") => {
         if (to < span.from || from > span.to) return;
         if (tone !== current) pen.fillStyle = color((current = tone));
         const [left, right] = [Math.max(0, share(from) * width), Math.min(width, share(to) * width)];
@@ -93,6 +95,9 @@ export function lanes({ label, rowHeight, signal, onZoom }) {
         // A gap tells neighbours apart, where there is room for one.
         const drawn = right - left > 3 ? right - left - 1 : Math.max(1, right - left);
         pen.fillRect(Math.min(left, width - drawn), (i + (1 - size) / 2) * rowHeight, drawn, size * rowHeight);
+        if (!text || drawn < 30 || pen.measureText(text).width > drawn - 8) return;
+        [pen.globalAlpha, pen.fillStyle] = [1, color((current = "on-accent"))];
+        pen.fillText(text, left + 4, (i + 0.5) * rowHeight + 4);
       };
       if (row.section) brush(span.from, span.to, row.section, 1, 0.08);
       row.paint?.(brush);

@@ -1,7 +1,8 @@
-// One plot for each name of numeric telemetry: the mean in each column of time, within its range.
+// One plot for each name of numeric telemetry: the mean in each column, within its range.
+// Columns are of time or, where many values share a moment, of the order in which they were emitted.
 
-import { color, darkMode, empty, fill, h, muted } from "./dom.js";
-import { clock, count, measure, plural } from "./format.js";
+import { button, color, darkMode, empty, fill, h, muted } from "./dom.js";
+import { clock, count, emitted, measure, number, plural } from "./format.js";
 import { ticks } from "./lanes.js";
 import { spanOf } from "./timeline.js";
 import uPlot from "./third_party/uplot/uPlot.js";
@@ -9,6 +10,16 @@ import uPlot from "./third_party/uplot/uPlot.js";
 const HEIGHT = 160;
 // Beyond this, an axis's range overflows.
 const LARGEST = 1e300;
+
+// With fewer columns of time than this, and several values in each, a plot opens in order.
+const FEW_COLUMNS = 30;
+
+/** Returns round positions among the first values of a series. @param {number} total @param {number} width */
+function ordinals(total, width) {
+  const least = Math.max(1, (total * 80) / Math.max(width, 80));
+  const step = [1, 2, 5, 10].map((n) => n * 10 ** Math.floor(Math.log10(least))).find((n) => n >= least) ?? least;
+  return Array.from({ length: total / step }, (_, i) => ({ time: (i + 1) * step, label: `#${count((i + 1) * step)}` }));
+}
 
 /** Pads a range, and widens one too narrow for floating point to put ticks in. @returns {[number, number]} */
 function padded(/** @type {number | null} */ min, /** @type {number | null} */ max) {
@@ -21,13 +32,22 @@ function padded(/** @type {number | null} */ min, /** @type {number | null} */ m
 /** @param {string} name @param {(span: import("./lanes.js").Span) => void} onZoom */
 function newPlot(name, onZoom) {
   const [reading, area] = [muted(), h("div", { role: "img" })];
-  const element = h("figure", "", h("figcaption", "", h("bdi", "clip", name), reading), area);
+  const toggle = button("", () => ((chosen = !inOrder), draw()), "quiet");
+  const element = h("figure", "", h("figcaption", "", h("bdi", "clip", name), reading, toggle), area);
+  /** @type {api.Timeline} */
+  let timeline = {};
+  /** @type {api.Series} */
+  let series = {};
+  /** @type {boolean | undefined} Whether the user wants the values in order. */
+  let chosen;
+  let inOrder = false;
   let span = { from: 0, to: 1 };
   let summary = "";
   const line = { stroke: () => color("line"), width: 1 };
   const axis = { stroke: () => color("muted"), font: "11px system-ui, sans-serif", grid: line, ticks: { show: false } };
   const edge = { width: 0, points: { show: false } };
-  const marks = (/** @type {uPlot} */ plot) => ticks(span, plot.width - 60);
+  const marks = (/** @type {uPlot} */ plot) =>
+    inOrder ? ordinals(number(series.count), plot.width - 100) : ticks(span, plot.width - 60);
   const plot = new uPlot(
     {
       width: 300,
@@ -37,7 +57,10 @@ function newPlot(name, onZoom) {
       cursor: {
         y: false,
         drag: { setScale: false },
-        sync: { key: "job", filters: { pub: (type) => type.startsWith("mousemove") || type === "mouseleave" } },
+        sync: {
+          key: "job",
+          filters: { pub: (type) => !inOrder && (type === "mousemove" || type === "mouseleave"), sub: () => !inOrder },
+        },
       },
       scales: {
         x: { time: false, range: () => [span.from, span.to] },
@@ -50,7 +73,7 @@ function newPlot(name, onZoom) {
           splits: (plot) => marks(plot).map(({ time }) => time),
           values: (plot) => marks(plot).map(({ label }) => label),
         },
-        { ...axis, size: 70, space: 28, values: (_, values) => values.map((value) => measure(value, 6)) },
+        { ...axis, size: 70, space: 28, values: (_, values) => values.map((value) => measure(value)) },
       ],
       series: [
         {},
@@ -64,19 +87,13 @@ function newPlot(name, onZoom) {
       ],
       bands: [{ series: [1, 2], fill: () => color("band") }],
       hooks: {
-        setCursor: [
-          ({ cursor: { idx }, data }) => {
-            const [time, max, min, mean] = data.map((values) => values[idx ?? -1] ?? NaN);
-            const range = max > min ? ` (${measure(min)} to ${measure(max)})` : "";
-            reading.textContent = Number.isNaN(time) ? summary : `${measure(mean)}${range} at ${clock(time, "exact")}`;
-          },
-        ],
+        setCursor: [({ cursor: { idx } }) => (reading.textContent = typeof idx === "number" ? describe(idx) : summary)],
         setSelect: [
           (plot) => {
             const { left, width } = plot.select;
             if (width < 5) return;
             plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
-            onZoom({ from: plot.posToVal(left, "x"), to: plot.posToVal(left + width, "x") });
+            if (!inOrder) onZoom({ from: plot.posToVal(left, "x"), to: plot.posToVal(left + width, "x") });
           },
         ],
       },
@@ -84,6 +101,51 @@ function newPlot(name, onZoom) {
     [[], [], [], []],
     area,
   );
+
+  const drawn = () => (inOrder ? (series.inOrder ?? {}) : series);
+
+  /** Says what a point stands for. */
+  function describe(/** @type {number} */ point) {
+    const { columns = [], counts = [], min = [], mean = [], max = [] } = drawn();
+    if (point >= columns.length) return summary;
+    const value =
+      min[point] === max[point]
+        ? emitted(min[point])
+        : `mean ${measure(mean[point])} (${measure(min[point])} to ${measure(max[point])})`;
+    const where = inOrder
+      ? `#${count(columns[point] * number(series.stride) + 1)}`
+      : `about ${clock(plot.data[0][point], "exact")}`;
+    return number(counts[point]) > 1
+      ? `${plural(counts[point], "value")} from ${where}: ${value}`
+      : `${value} at ${where}`;
+  }
+
+  function draw() {
+    const used = series.columns?.length ?? 0;
+    inOrder = Boolean(series.inOrder) && (chosen ?? (used < FEW_COLUMNS && number(series.count) >= 2 * used));
+    toggle.hidden = !series.inOrder;
+    toggle.textContent = inOrder ? "Plot by time" : "Plot in order";
+    const stride = number(series.stride);
+    span = inOrder ? { from: 0.5, to: Math.ceil(number(series.count) / stride) * stride + 0.5 } : spanOf(timeline);
+    // JSON carries values that are not finite as their names.
+    const last = timeline.readTo === timeline.to && series.last !== undefined && emitted(Number(series.last));
+    summary = [
+      plural(series.count, "value"),
+      series.notFinite && `${count(series.notFinite)} not finite`,
+      last && `ends at ${last}`,
+    ]
+      .filter(Boolean)
+      .join(" · ");
+    reading.textContent = summary;
+    const { columns = [], max = [], min = [], mean = [] } = drawn();
+    area.ariaLabel = `Plot of ${name}, ${plural(columns.length, "point")} ${inOrder ? "in order" : "by time"}: ${summary}`;
+    const width = inOrder ? stride : (span.to - span.from) / (timeline.columns ?? 1);
+    plot.setData([
+      columns.map((i) => span.from + (i + 0.5) * width),
+      ...[max, min, mean].map((values) => values.map((value) => Math.max(-LARGEST, Math.min(value, LARGEST)))),
+    ]);
+  }
+
   const resized = new ResizeObserver(
     () => area.clientWidth && plot.setSize({ width: area.clientWidth, height: HEIGHT }),
   );
@@ -95,25 +157,10 @@ function newPlot(name, onZoom) {
       resized.disconnect();
       plot.destroy();
     },
-    /** @param {api.Timeline} timeline @param {api.Series} series */
-    show(timeline, series) {
-      span = spanOf(timeline);
-      const { columns = [], max = [], min = [], mean = [] } = series;
-      const last = mean.at(-1);
-      summary = [
-        plural(series.count, "value"),
-        series.notFinite && `${count(series.notFinite)} not finite`,
-        last !== undefined && `ends at ${measure(last)}`,
-      ]
-        .filter(Boolean)
-        .join(" · ");
-      reading.textContent = summary;
-      area.ariaLabel = `Plot of ${name}: ${summary}`;
-      const times = columns.map((i) => span.from + ((i + 0.5) * (span.to - span.from)) / (timeline.columns ?? 1));
-      plot.setData([
-        times,
-        ...[max, min, mean].map((values) => values.map((value) => Math.max(-LARGEST, Math.min(value, LARGEST)))),
-      ]);
+    /** @param {api.Timeline} newTimeline @param {api.Series} newSeries */
+    show(newTimeline, newSeries) {
+      [timeline, series] = [newTimeline, newSeries];
+      draw();
     },
   };
 }

@@ -55,11 +55,17 @@ function trackRow(timeline, track, pick) {
   };
 }
 
-/** @param {string} device @param {api.Reservation[]} reservations @param {string} tone @param {api.Fault[]} faults @param {Pick} pick @returns {Row} */
-function deviceRow(device, reservations, tone, faults, pick) {
+/** @param {string | undefined} state @param {boolean} cut Whether the job goes on after the span. */
+function stateText(state, cut) {
+  if (state === "unread") return "booked earlier (Whole job shows what became of it)";
+  return cut && (state === "granted" || state === "waiting") ? `${state} as of this span's end` : state;
+}
+
+/** @param {string} device @param {api.Reservation[]} reservations @param {string} tone @param {api.Fault[]} faults @param {boolean} cut @param {Pick} pick @returns {Row} */
+function deviceRow(device, reservations, tone, faults, cut, pick) {
   const failures = faults.filter((fault) => fault.devices?.includes(device)).map((fault) => millis(fault.at));
   const windows = reservations.map((window) => ({ ...window, from: millis(window.start), to: millis(window.end) }));
-  const tones = new Map(Object.entries({ revoked: "bad", forfeited: "bad", waiting: "warn" }));
+  const tones = new Map(Object.entries({ revoked: "bad", forfeited: "bad", waiting: "warn", unread: "muted" }));
   return {
     label: [h("bdi", { className: "clip device", title: device }, device), muted(plural(windows.length, "window"))],
     paint(brush) {
@@ -74,7 +80,7 @@ function deviceRow(device, reservations, tone, faults, pick) {
       const window = windows.findLast(({ from, to }) => from <= near.to && to >= near.from);
       const text =
         window &&
-        `Reservation ${window.id}, ${window.state}${window.borrowed ? ", borrowed" : ""}\n${duration(window.to - window.from)} from ${clock(window.from, "exact")}`;
+        `Reservation ${window.id}, ${stateText(window.state, cut)}${window.borrowed ? ", borrowed" : ""}\n${duration(window.to - window.from)} from ${clock(window.from, "exact")}`;
       return text ? { text, pick: () => pick({ kind: "reservation" }) } : undefined;
     },
   };
@@ -96,10 +102,34 @@ export function timelineRows(timeline, devices, faults, pick) {
         .map((track) => trackRow(timeline, track, pick)),
       ...[...held]
         .filter(([device]) => word(domains.get(device)) === domain)
-        .map(([device, windows]) => deviceRow(device, windows, domain || "muted", faults, pick)),
+        .map(([device, windows]) =>
+          deviceRow(device, windows, domain || "muted", faults, timeline.readTo !== timeline.last, pick),
+        ),
     ];
     return rows.length ? [{ label: sentence(domain || "domain unknown"), section: domain || "muted" }, ...rows] : [];
   });
+}
+
+/** Returns when a job began to work, if it did nothing but wait for its first window for most of the span. */
+export function endOfQueueing(/** @type {api.Timeline} */ timeline) {
+  const { from, to } = spanOf(timeline);
+  const opened = Math.min(...(timeline.windows ?? []).map((window) => millis(window.start)));
+  if (!(opened < to && opened - from > Math.max(1000, to - opened))) return undefined;
+  const step = (to - from) / (timeline.columns ?? 1);
+  // The messages that set the job up come early in the wait, and a first result may be stamped just before its window.
+  const slack = (opened - from) / 10;
+  const firstAfter = (/** @type {number} */ ms, /** @type {number[]} */ counts = []) => {
+    const column = counts.findIndex((n, i) => n && i * step >= ms);
+    return column < 0 ? opened : from + column * step;
+  };
+  const began = Math.min(
+    opened,
+    ...(timeline.tracks ?? []).flatMap(({ deliveries, telemetry, rejections, escalations }) => [
+      firstAfter(slack, deliveries),
+      ...[telemetry, rejections, escalations].map((counts) => firstAfter(0, counts)),
+    ]),
+  );
+  return began < opened - slack ? undefined : began - (to - began) / 20;
 }
 
 /** @returns {import("./lanes.js").Marker[]} */

@@ -69,6 +69,15 @@ func (r *Reader) Events(ctx context.Context, request *reprisev1.ListEventsReques
 	return response, err
 }
 
+// faultOf returns the fault that a record names, or 0.
+func faultOf(packed record.Packed) uint64 {
+	if kind := packed.Kind(); kind != record.KindReservation && kind != record.KindEscalation {
+		return 0
+	}
+	decoded, _ := packed.Decode() // What does not decode names none.
+	return cmp.Or(decoded.GetReservation().GetFault(), decoded.GetEscalation().GetFault())
+}
+
 func matcher(request *reprisev1.ListEventsRequest) func(record.Packed) bool {
 	fields := (*reprisev1.Record)(nil).ProtoReflect().Descriptor().Fields()
 	var kinds []record.Kind
@@ -77,6 +86,9 @@ func matcher(request *reprisev1.ListEventsRequest) func(record.Packed) bool {
 	}
 	return func(packed record.Packed) bool {
 		if kinds != nil && !slices.Contains(kinds, packed.Kind()) {
+			return false
+		}
+		if request.Fault != 0 && faultOf(packed) != request.Fault {
 			return false
 		}
 		if request.Process == nil {

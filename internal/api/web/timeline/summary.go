@@ -2,8 +2,6 @@ package timeline
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -54,6 +52,15 @@ func newSummary(from, to time.Time, only *uint64) *summary {
 // learn takes the processes and windows from a block that lies before the span.
 func (s *summary) learn(block *reprisev1.Block) error {
 	return each(block, func(_ uint32, packed record.Packed) error { return s.follow(packed, block.Time) })
+}
+
+// skip notes that records after those learned will not be read. Any of them may have revoked a window.
+func (s *summary) skip() {
+	for _, window := range s.windows {
+		if window.State == "granted" || window.State == "waiting" {
+			window.State = "unread"
+		}
+	}
 }
 
 // add counts a block of the span.
@@ -110,6 +117,10 @@ func (s *summary) addWindow(event *reprisev1.ReservationEvent, at time.Time) {
 	if event.Kind == reprisev1.ReservationEvent_KIND_RELEASED && at.Before(end) {
 		end = at
 	}
+	state := format.Name(event.Kind)
+	if event.Kind == reprisev1.ReservationEvent_KIND_MOVED {
+		state = cmp.Or(known.GetState(), "granted")
+	}
 	switch {
 	case end.Before(s.from) || start.After(s.to) || end.Before(start):
 		delete(s.windows, id)
@@ -118,7 +129,7 @@ func (s *summary) addWindow(event *reprisev1.ReservationEvent, at time.Time) {
 	default:
 		s.windows[id] = &reprisev1.Reservation{
 			Job: event.Job, Part: event.Part, Id: event.Id, Device: event.Device, Borrowed: event.Borrowed,
-			Start: timestamppb.New(start), End: timestamppb.New(end), State: format.Name(event.Kind),
+			Start: timestamppb.New(start), End: timestamppb.New(end), State: state,
 		}
 	}
 }
@@ -154,43 +165,6 @@ func (s *summary) seriesNamed(name []byte) *series {
 		s.series[string(name)] = found
 	}
 	return found
-}
-
-type series struct {
-	count, notFinite uint64
-	columns          [columns]struct{ count, min, mean, max float64 }
-}
-
-// add takes packed 64-bit numbers.
-func (s *series) add(column int, numbers []byte, floats bool) {
-	c := &s.columns[column]
-	for ; len(numbers) >= 8; numbers = numbers[8:] {
-		bits := binary.LittleEndian.Uint64(numbers)
-		value := float64(int64(bits))
-		if floats {
-			value = math.Float64frombits(bits)
-		}
-		s.count++
-		if math.IsNaN(value) || math.IsInf(value, 0) {
-			s.notFinite++
-			continue
-		}
-		if c.count++; c.count == 1 {
-			c.min, c.max = value, value
-		}
-		// Neither a sum nor a difference is formed, as either could overflow.
-		c.min, c.max, c.mean = min(c.min, value), max(c.max, value), c.mean+(value/c.count-c.mean/c.count)
-	}
-}
-
-func (s *series) snapshot(name string) *reprisev1.Series {
-	out := &reprisev1.Series{Name: name, Count: s.count, NotFinite: s.notFinite}
-	for i, c := range s.columns {
-		if c.count > 0 {
-			out.Columns, out.Min, out.Mean, out.Max = append(out.Columns, uint32(i)), append(out.Min, c.min), append(out.Mean, c.mean), append(out.Max, c.max)
-		}
-	}
-	return out
 }
 
 // snapshot shares nothing that will change.

@@ -71,7 +71,9 @@ func (r *Reader) Summarize(ctx context.Context, request *reprisev1.GetTimelineRe
 	s := newSummary(clamp(request.From, from, first, last), clamp(request.To, last, first, last), request.Process)
 	s.first, s.last = first, last
 
-	if err := r.read(ctx, epochs{life.first, span.first - 1}, openingBytes, s.learn); err != nil && !errors.Is(err, errEnough) {
+	if err := r.read(ctx, epochs{life.first, span.first - 1}, openingBytes, s.learn); errors.Is(err, errEnough) {
+		s.skip()
+	} else if err != nil {
 		return nil, err
 	}
 	r.mu.Lock()

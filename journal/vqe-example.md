@@ -6,6 +6,8 @@ little room, and an optimiser that barely moves would almost pass.
 - It starts at θ = 1, which is 0.5 hartree off, so that a broken optimiser fails plainly.
 - It uses gradient descent with the parameter-shift rule. The two energies are half a turn apart, so shot noise
   hardly affects their difference.
+- Each iteration also measures the energy at θ itself, so that its plot shows the convergence. That came after the timings below,
+  and adds half as many circuits again.
 - The answer is a fresh measurement at the final angle, with 200,000 shots. The lowest energy seen along the way
   would be biased low, and would flatter the result.
 - Readout error dominates the bias. By our estimate each 0.001 of it costs 0.0016 hartree, so a superconducting

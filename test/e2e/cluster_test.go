@@ -48,7 +48,8 @@ func examplesAnswer(u user) {
 
 	exported := u.json("export", "2", "--out", "vqe.jsonl")
 	// The job also emits a row each time that it outlasts its window, as it does on a slow machine.
-	rows := 61
+	const plainRows = 3*20 + 1 // three names in each iteration, and the final energy
+	rows := plainRows
 	for line := range strings.Lines(u.read("vqe.jsonl")) {
 		if row := u.lastLine(line); row.text("name") == "retry" {
 			row.is("value", "window_ended")
@@ -57,7 +58,7 @@ func examplesAnswer(u user) {
 	}
 	// Each retry needs a whole window to have passed.
 	const window, mostRetries = 5 * time.Second, 3
-	if retries := rows - 41; retries > min(mostRetries, int(lasted/window)) {
+	if retries := rows - plainRows; retries > min(mostRetries, int(lasted/window)) {
 		u.Errorf("the job booked again %d times in %v", retries, lasted)
 	}
 	exported.is("rows", rows)

@@ -50,8 +50,10 @@ func LimitMemory(cluster *config.Cluster) {
 }
 
 // heapBytes returns the size of the heap's objects, dead ones included.
-func heapBytes() int64 {
-	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+func heapBytes() int64 { return readMetric("/memory/classes/heap/objects:bytes") }
+
+func readMetric(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
 	metrics.Read(sample)
 	return int64(sample[0].Value.Uint64())
 }
@@ -66,6 +68,8 @@ func (h *processHeap) Bytes() int64 {
 	}
 	return h.bytes.Load()
 }
+
+func (*processHeap) Live() int64 { return readMetric("/gc/heap/live:bytes") }
 
 func (*processHeap) Collect(done func()) {
 	go func() {

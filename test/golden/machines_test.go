@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -113,7 +114,7 @@ func TestTheGridIgnoresQueriesAndRestores(t *testing.T) {
 				out.Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(records)}, records)
 			}
 			if seal.Checkpoint {
-				out.Checkpoint(seal.Epoch, shard.State{Pieces: [][]byte{g.Save()}})
+				out.Checkpoint(seal.Epoch, shard.State{Stored: stored.Memory(g.Save())})
 			}
 			if disturbed {
 				for _, job := range f.Jobs {

@@ -22,7 +22,8 @@ var trusted = strings.Fields(`
 
 // allowed are single names from other packages. Those of math are exact by IEEE 754.
 var allowed = strings.Fields(`
-	fmt.Append fmt.Appendf fmt.Errorf fmt.Fprintf fmt.Sprint fmt.Sprintf fmt.Stringer io.Writer.Write maps.Clone runtime.Error
+	fmt.Append fmt.Appendf fmt.Errorf fmt.Fprintf fmt.Sprint fmt.Sprintf fmt.Stringer maps.Clone runtime.Error
+	io.EOF io.ErrUnexpectedEOF io.MultiWriter io.NewSectionReader io.ReadFull io.ReaderAt io.ReaderAt.ReadAt io.Writer io.Writer.Write
 	math.Abs math.Ceil math.Copysign math.Float64bits math.Float64frombits math.Floor math.Frexp math.Inf math.IsInf math.IsNaN
 	math.Ldexp math.Mod math.NaN math.Round math.RoundToEven math.Signbit math.Sqrt math.Trunc
 	time.Duration time.Unix time.Time.Compare time.Time.UTC time.Time.UnixNano`)

@@ -42,15 +42,17 @@ func (s *Set) long(fuel int64) {
 // sendAway starts the trips of the cells whose stacks have come to rest.
 func (s *Set) sendAway() {
 	for _, sl := range s.departing {
-		s.governor.Away(sl.trip.fuel, sl.resume, func() {
-			if sl.away = false; s.closed {
-				s.abandon(sl)
-			} else {
-				s.enqueue(sl)
-			}
-		})
+		s.governor.Away(sl.trip.fuel, sl.resume, func() { s.comeBack(sl) })
 	}
 	s.departing = nil
+}
+
+func (s *Set) comeBack(sl *slot) {
+	if sl.away = false; s.closed {
+		s.abandon(sl)
+	} else {
+		s.enqueue(sl)
+	}
 }
 
 // end returns on the Set's thread, in the cell's next turn.

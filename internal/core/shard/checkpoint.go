@@ -2,22 +2,16 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 )
-
-// stateVersion numbers the format of a saved Set, its cells included.
-const stateVersion = 1
 
 // These stand for the time that saving takes.
 const (
@@ -27,16 +21,21 @@ const (
 
 // State is a Set as it was at the end of an epoch.
 type State struct {
-	// Pieces, one after another, are the bytes for Load. Under a Governor there are none
-	// if they came to more than it would keep, or would hold a cell whose account is doomed.
-	Pieces [][]byte
+	// Stored holds the bytes for Load. Under a Governor it is nil if they came to more than it would keep.
+	Stored stored.Bytes
 	// CellBytes is the size of the cells' states, kept or not. Under a Governor, Sum is their hash.
 	Sum       uint64
 	CellBytes int
 }
 
-// Bytes returns a copy of the pieces, joined.
-func (s State) Bytes() []byte { return bytes.Join(s.Pieces, nil) }
+// Bytes returns a copy of a state from a Set that has no Governor, and so no files.
+func (s State) Bytes() []byte {
+	state, err := stored.Read(s.Stored)
+	if err != nil {
+		panic(err)
+	}
+	return state
+}
 
 // cut is a checkpoint in the making. Each cell adds itself when it has finished
 // the epoch, and at the latest before it enters a later one.
@@ -50,15 +49,15 @@ type cut struct {
 }
 
 type savedCell struct {
-	id      model.CellID
-	program *cell.Program
-	pieces  [][]byte
+	id       model.CellID
+	bytecode string
+	state    stored.Bytes
 }
 
 // saving is a cell that has been saved in part.
 type saving struct {
 	saver  *cell.Saver
-	pieces [][]byte
+	pieces []stored.Bytes
 	hash   *xxhash.Digest
 	size   int
 }
@@ -129,20 +128,27 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 	if len(sl.owed) == 0 || sl.owed[0].epoch >= before {
 		return true
 	}
-	if sl.cell.Live() && !s.savePiece(sl, before, limit) {
-		return false
+	saved := sl.image
+	if saved == nil && sl.cell.Live() {
+		if !s.savePiece(sl, before, limit) {
+			return false
+		}
+		saved = &image{bytecode: sl.cell.Program().Bytecode(), hash: sl.hash.Sum64()}
+		if sl.savedBytes = int64(sl.size); sl.pieces != nil {
+			saved.state = stored.Join(sl.pieces...)
+		}
 	}
 	for len(sl.owed) > 0 && sl.owed[0].epoch < before {
-		c := sl.owed[0]
+		c, size := sl.owed[0], int(sl.savedBytes)
 		sl.owed = slices.Delete(sl.owed, 0, 1)
-		if c.missing--; !sl.cell.Live() {
+		if c.missing--; saved == nil {
 			continue
 		}
-		c.Sum, c.CellBytes = c.Sum+sl.hash.Sum64(), c.CellBytes+sl.size
-		if c.room -= sl.size; c.room < 0 || sl.pieces == nil {
+		c.Sum, c.CellBytes = c.Sum+saved.hash, c.CellBytes+size
+		if c.room -= size; c.room < 0 || saved.state == nil {
 			c.room, c.cells = -1, nil
 		} else {
-			c.cells = append(c.cells, savedCell{sl.cell.ID(), sl.cell.Program(), sl.pieces})
+			c.cells = append(c.cells, savedCell{sl.id, saved.bytecode, saved.state})
 		}
 	}
 	sl.saving = saving{}
@@ -154,7 +160,7 @@ func (s *Set) savePiece(sl *slot, before model.Epoch, limit int64) (last bool) {
 	// Only in a turn of its own can the cell be suspended.
 	inTurn := s.turn == sl && s.governor != nil
 	if sl.cell.Use(s.env); sl.saver == nil {
-		sl.saver, sl.hash = sl.cell.NewSaver(), xxhash.NewWithSeed(uint64(sl.cell.ID()))
+		sl.saver, sl.hash = sl.cell.NewSaver(), newHash(sl.id)
 	}
 	sl.saver.Spill = func(piece []byte) {
 		if !inTurn {
@@ -185,12 +191,34 @@ func (s *Set) addPiece(sl *slot, before model.Epoch, piece []byte) {
 	whole := sl.size == 0 || sl.pieces != nil
 	sl.size += len(piece)
 	wanted := slices.ContainsFunc(sl.owed, func(c *cut) bool { return c.epoch < before && c.room >= sl.size })
-	// The doomed grow one at a time, and a checkpoint would hold them all at once.
-	if whole && wanted && (sl.account == nil || !sl.account.Doomed()) {
-		sl.pieces = append(sl.pieces, bytes.Clone(piece))
-	} else {
+	var kept stored.Bytes
+	if whole && wanted {
+		kept = s.keep(piece)
+	}
+	if sl.pieces = append(sl.pieces, kept); kept == nil {
 		sl.pieces = nil
 	}
+}
+
+func newHash(id model.CellID) *xxhash.Digest { return xxhash.NewWithSeed(uint64(id)) }
+
+// keep returns a copy of a piece, or nil if there is no room for it. Cells that take turns in memory would not fit there all at once.
+func (s *Set) keep(piece []byte) stored.Bytes {
+	if s.governor == nil || s.spilled == 0 && !s.governor.Short() {
+		return stored.Memory(bytes.Clone(piece))
+	}
+	if s.overflow == nil {
+		file, err := s.governor.Create(s.Size())
+		if err != nil {
+			return nil
+		}
+		s.overflow = file
+	}
+	at := s.overflow.Size()
+	if _, err := s.overflow.Write(piece); err != nil {
+		return nil
+	}
+	return stored.Section(s.overflow, at, int64(len(piece)))
 }
 
 // handOver gives the Sink the oldest checkpoint, which has all its cells.
@@ -200,85 +228,6 @@ func (s *Set) handOver() {
 		s.fuel += int64(len(c.cells)) * layOutFuel
 		c.layOut()
 	}
+	s.overflow = nil
 	s.sink.Checkpoint(c.epoch, c.State)
-}
-
-// These fields are written and read by hand, as package proto would copy all the cells in one go.
-const (
-	cellsField protowire.Number = 4 // of ShardState
-	stateField protowire.Number = 3 // of CellState
-)
-
-// layOut lists the pieces that make up an encoded ShardState.
-func (c *cut) layOut() {
-	slices.SortFunc(c.cells, func(a, b savedCell) int { return cmp.Compare(a.id, b.id) })
-	state := &journalpb.ShardState{Version: stateVersion, Epoch: uint64(c.epoch)}
-	indexes := make(map[string]uint32)
-	c.Pieces = [][]byte{nil}
-	for _, saved := range c.cells {
-		bytecode := saved.program.Bytecode()
-		index, known := indexes[bytecode]
-		if !known {
-			index = uint32(len(state.Programs))
-			indexes[bytecode] = index
-			state.Programs = append(state.Programs, []byte(bytecode))
-		}
-		size := totalLength(saved.pieces)
-		fields := appendLength(model.Marshal(&journalpb.CellState{Id: uint64(saved.id), Program: index}), stateField, size)
-		c.Pieces = append(append(c.Pieces, appendLength(nil, cellsField, len(fields)+size), fields), saved.pieces...)
-	}
-	c.Pieces[0] = model.Marshal(state)
-}
-
-func appendLength(b []byte, field protowire.Number, length int) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(length))
-}
-
-func totalLength(pieces [][]byte) (total int) {
-	for _, piece := range pieces {
-		total += len(piece)
-	}
-	return total
-}
-
-// Load restores a Set from a checkpoint. Its next input is the marker after the
-// checkpoint's epoch. An empty state gives an empty Set.
-func Load(state []byte, programs *cell.Programs, sink Sink) (*Set, error) {
-	s := New(programs, sink)
-	if len(state) == 0 {
-		return s, nil
-	}
-	saved := new(journalpb.ShardState)
-	cells, err := model.UnmarshalAround(state, cellsField, saved)
-	if err != nil {
-		return nil, fmt.Errorf("the shard's checkpoint is damaged: %w", err)
-	}
-	if saved.Version != stateVersion {
-		return nil, fmt.Errorf("the shard's checkpoint has format %d, but this release reads format %d; upgrade it", saved.Version, stateVersion)
-	}
-	s.epoch = model.Epoch(saved.Epoch)
-	for _, encoded := range cells {
-		if id, err := s.loadCell(encoded, saved.Programs); err != nil {
-			return nil, fmt.Errorf("the checkpoint of %v at epoch %d is damaged: %w", id, s.epoch, err)
-		}
-	}
-	return s, nil
-}
-
-func (s *Set) loadCell(encoded []byte, programs [][]byte) (model.CellID, error) {
-	saved := new(journalpb.CellState)
-	state, err := model.UnmarshalAround(encoded, stateField, saved)
-	id := model.CellID(saved.Id)
-	if err != nil || len(state) != 1 || int(saved.Program) >= len(programs) || s.byID[id] != nil {
-		return id, cmp.Or(err, model.ErrMalformed)
-	}
-	program, err := s.env.Programs.Decode(programs[saved.Program])
-	if err != nil {
-		return id, err
-	}
-	c, err := cell.Load(id, program, state[0], s.env)
-	if err == nil {
-		s.timers.set(s.add(c), c.Wake())
-	}
-	return id, err
 }

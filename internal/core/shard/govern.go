@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 )
 
 // Governor lets a worker choose when cells run, which changes none of their
@@ -20,20 +21,28 @@ type Governor interface {
 	Away(fuel int64, work, back func())
 	// Keep returns the most bytes that are worth keeping of the checkpoint of an epoch.
 	Keep(epoch model.Epoch) int
+	// Short reports whether checkpoints had better be kept in files than in memory.
+	Short() bool
+	// Create returns a file for about that many bytes. It may be called from the work that is given to Away.
+	Create(bytes int64) (stored.File, error)
+	// Lost says that a cell cannot be read back from its file. The Set will get no further.
+	Lost(id model.CellID, err error)
 }
 
 // Account is one cell's part of a worker's memory.
 type Account interface {
 	// Scarce reports whether sizes matter enough to be worth weighing, before an allocation of that size.
 	Scarce(allocating int64) bool
-	// Note records the cell's size. One that is not exact may include garbage.
-	Note(bytes int64, exact bool)
+	// Note records the cell's size, which may include garbage.
+	Note(bytes int64)
+	// Used notes that the cell has had work at that time.
+	Used(at model.Time)
 	// Hold says that the cell holds something that others may share. Repeats do nothing.
 	Hold(shared any, bytes int64)
-	// Room returns how far the cell may grow before it asks again, or 0 if it must wait.
-	Room() int64
-	// Doomed reports whether the cell's job has been picked to make room.
-	Doomed() bool
+	// Room returns how far the cell may grow after allocating that much, or 0 if it must wait.
+	Room(allocating int64) int64
+	// Leaving reports whether the cell should go to the disk.
+	Leaving() bool
 	Close()
 }
 
@@ -51,7 +60,8 @@ type governed struct {
 	granted, step int64
 	// credit is the fuel that the cell may use before its weight is out of date.
 	credit int64
-	weight int64
+	// weight and savedBytes are its sizes when it was last weighed and saved.
+	weight, savedBytes int64
 	// weighDue and saveDue are work for the cell's next turn.
 	weighDue, saveDue bool
 	// asking says that the account has the cell's size, and has given it no room yet.
@@ -63,6 +73,7 @@ type governed struct {
 	// away says that the cell has left for another thread. The Set must not touch it, nor its trip.
 	away bool
 	trip *trip
+	spilling
 }
 
 // stack is one run of turns under Governor.Start.
@@ -77,7 +88,7 @@ type stack struct {
 func (s *Set) Govern(governor Governor) {
 	s.governor = governor
 	for _, sl := range s.slots {
-		if s.accountOf(sl).Scarce(0) {
+		if sl.image == nil && s.accountOf(sl).Scarce(0) {
 			s.weigh(sl)
 		}
 	}
@@ -135,7 +146,7 @@ func (s *Set) giveWay(sl *slot) {
 // savesInTurns reports whether a parked cell must be saved in turns of its own, where it can be suspended.
 func (s *Set) savesInTurns(sl *slot) bool {
 	const large = 1 << 20
-	return s.governor != nil && (sl.resume != nil || sl.cell.Footprint() > large)
+	return s.governor != nil && (sl.away || sl.resume != nil || sl.cell.Footprint() > large)
 }
 
 func (s *Set) suspend(sl *slot) {
@@ -177,7 +188,8 @@ func (s *Set) stepBack(sl *slot, p place) {
 
 // mayRun reports whether a cell may go on, and allocate that much at once. Only one at rest can be weighed.
 func (s *Set) mayRun(sl *slot, allocating int64, atRest bool) bool {
-	if sl.throttled {
+	// Others may wait for this cell's memory, and it for their crossings.
+	if sl.throttled && !sl.leaving() {
 		return false
 	}
 	size := sl.cell.Footprint() + allocating
@@ -194,18 +206,19 @@ func (s *Set) mayRun(sl *slot, allocating int64, atRest bool) bool {
 			s.weigh(sl)
 			size = sl.cell.Footprint()
 		default:
-			sl.account.Note(size, false)
+			sl.account.Note(size - allocating)
 			sl.credit = 0
 		}
 	}
-	sl.step = sl.account.Room()
+	sl.step = sl.account.Room(allocating)
 	sl.granted, sl.asking = size+sl.step, sl.step == 0
 	return !sl.asking
 }
 
 func (s *Set) accountOf(sl *slot) Account {
 	if sl.account == nil {
-		sl.account = s.governor.Open(sl.cell.ID())
+		sl.account = s.governor.Open(sl.id)
+		sl.account.Used(s.time)
 	}
 	return sl.account
 }
@@ -223,17 +236,26 @@ func (s *Set) weigh(sl *slot) {
 	} else {
 		sl.credit = 0 // it may be about to start
 	}
-	s.accountOf(sl).Note(sl.weight, true)
+	sl.savedBytes = min(sl.savedBytes, sl.weight)
+	s.accountOf(sl).Note(sl.weight)
 }
 
 // Weigh has the next Run bring every account up to date. It returns what the cells weighed before.
 func (s *Set) Weigh() (bytes int64) {
 	for _, sl := range s.slots {
-		bytes += sl.weight
-		if sl.credit <= 0 && sl.resume == nil {
+		bytes += max(sl.weight, sl.savedBytes)
+		if sl.unwritable = false; sl.credit <= 0 && sl.resume == nil && sl.image == nil && !sl.away {
 			sl.weighDue = true
 			s.enqueue(sl)
 		}
+	}
+	return bytes
+}
+
+// Size is a guess at what the cells hold, which costs them no work.
+func (s *Set) Size() (bytes int64) {
+	for _, sl := range s.slots {
+		bytes += sl.savedBytes
 	}
 	return bytes
 }
@@ -251,7 +273,7 @@ func (s *Set) Held() bool { return len(s.held) > 0 }
 // Retry has the cells that wait try again at the next Run.
 func (s *Set) Retry() {
 	for _, sl := range s.held {
-		if sl.held = false; s.byID[sl.cell.ID()] == sl {
+		if sl.held = false; s.byID[sl.id] == sl {
 			s.enqueue(sl)
 		}
 	}

@@ -22,8 +22,9 @@ const (
 
 // slot is one cell and its place in the lane.
 type slot struct {
-	cell   *cell.Cell
-	index  int // in Set.slots
+	id     model.CellID
+	cell   *cell.Cell // not live while it is on the disk
+	index  int        // in Set.slots
 	inputs queue[pending]
 
 	// at is the epoch that the cell is in or enters next. It is nil while the
@@ -116,8 +117,12 @@ func (s *Set) runTurn(sl *slot, limit int64) {
 	start := s.fuel
 	s.turn, sl.queued = sl, false
 	sl.cell.Use(s.env)
-	if sl.weighDue && sl.saver == nil {
+	if sl.weighDue && sl.saver == nil && sl.image == nil {
 		s.weigh(sl)
+	}
+	if sl.at == nil && s.spill(sl) {
+		s.turn = nil
+		return
 	}
 	if sl.saveDue {
 		sl.saveDue = sl.at == nil && (!s.save(sl, s.epoch+1, limit) || len(sl.owed) > 0)
@@ -125,6 +130,7 @@ func (s *Set) runTurn(sl *slot, limit int64) {
 	more := s.advance(sl, limit) || sl.saveDue
 	s.turn = nil
 	sl.credit -= s.fuel - start
+	sl.stay -= s.fuel - start
 	if sl.spent < sliceFuel {
 		s.lightSpent += s.fuel - start
 	}
@@ -159,7 +165,14 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 			if sl.unsettled = !settled; sl.cell.AtMix() {
 				return true
 			}
+		case sl.image != nil:
+			s.save(sl, sl.at.epoch, limit) // an image is saved at once
+			s.recall(sl)
+			return false
 		case !sl.entered:
+			if sl.mayLeave(s.current) && s.spill(sl) {
+				return false
+			}
 			if s.save(sl, sl.at.epoch, limit) {
 				s.enter(sl)
 			}
@@ -186,7 +199,10 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 // so none outlives a decision that ends it.
 func (s *Set) enter(sl *slot) {
 	sl.cell.Begin(sl.at.epoch, sl.at.time, sl.at.rules)
-	sl.entered, sl.unsettled = true, true
+	sl.entered, sl.unsettled, sl.recalled = true, true, false
+	if sl.account != nil {
+		sl.account.Used(s.time)
+	}
 	s.fuel += turnFuel
 	for next := sl.inputs.first(); next != nil && next.at == sl.at && next.input.Kind == model.KindDecision; next = sl.inputs.first() {
 		s.apply(sl)
@@ -224,9 +240,13 @@ func (s *Set) leave(sl *slot) {
 		s.fuel += int64(len(block))
 	}
 	sl.cell.Close()
+	s.moveOn(sl, sl.at.epoch)
+}
 
+// moveOn takes a cell to its first epoch after the given one, or parks it.
+func (s *Set) moveOn(sl *slot, after model.Epoch) {
 	wake := sl.cell.Wake()
-	next := s.firstMarker(sl.at.epoch, wake)
+	next := s.firstMarker(after, wake)
 	if in := sl.inputs.first(); in != nil && (next == nil || in.at.epoch < next.epoch) {
 		next = in.at
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -41,6 +42,7 @@ type Set struct {
 	group        group
 
 	epoch    model.Epoch // of the latest marker
+	time     model.Time  // likewise
 	markers  []*marker   // from the earliest epoch that is not complete
 	current  *marker     // nil once its epoch is closed
 	deciding bool        // nothing but decisions has followed the marker
@@ -67,6 +69,8 @@ type Set struct {
 	running          *slot   // the same, while it may be suspended by Yield
 	held, throttled  []*slot
 	weighing, closed bool
+	spilled          int         // slots with an image
+	overflow         stored.File // takes the pieces of checkpoints while memory is short
 }
 
 // marker is an epoch that some cell may still have to enter.
@@ -158,7 +162,7 @@ func (s *Set) pushMarker(in *model.Input) error {
 		return err
 	}
 	s.End()
-	s.epoch, s.deciding = seal.Epoch, true
+	s.epoch, s.time, s.deciding = seal.Epoch, seal.Time, true
 	s.current = &marker{epoch: seal.Epoch, time: seal.Time, rules: rules.Of(seal), checkpoint: seal.Checkpoint}
 	s.markers = append(s.markers, s.current)
 	for len(s.timers) > 0 && s.timers[0].wake <= seal.Time {
@@ -240,7 +244,9 @@ func (s *Set) Fuel() int64 { return s.fuel }
 func (s *Set) Commands() []*meshpb.Output {
 	var commands []*meshpb.Output
 	for _, sl := range s.slots {
-		if sl.resume == nil {
+		if sl.image != nil {
+			commands = append(commands, sl.image.commands...)
+		} else if sl.resume == nil && !sl.away {
 			commands = sl.cell.AppendCommands(commands)
 		}
 	}
@@ -252,7 +258,7 @@ func (s *Set) Commands() []*meshpb.Output {
 func (s *Set) Keep(id model.CellID) {
 	s.only = id
 	for _, sl := range slices.Clone(s.slots) {
-		if sl.cell.ID() != id {
+		if sl.id != id {
 			s.drop(sl)
 		}
 	}
@@ -262,8 +268,8 @@ func (s *Set) Keep(id model.CellID) {
 func (s *Set) Cells() []model.CellID {
 	var ids []model.CellID
 	for _, sl := range s.slots {
-		if sl.cell.Live() {
-			ids = append(ids, sl.cell.ID())
+		if sl.live() {
+			ids = append(ids, sl.id)
 		}
 	}
 	slices.Sort(ids)
@@ -279,7 +285,7 @@ func (s *Set) Inspect(id model.CellID) *cell.View {
 }
 
 func (s *Set) add(c *cell.Cell) *slot {
-	sl := &slot{cell: c, index: len(s.slots), governed: governed{granted: plentyStep, step: plentyStep}}
+	sl := &slot{id: c.ID(), cell: c, index: len(s.slots), governed: governed{granted: plentyStep, step: plentyStep}}
 	s.slots = append(s.slots, sl)
 	s.byID[c.ID()] = sl
 	return sl
@@ -291,7 +297,7 @@ func (s *Set) drop(sl *slot) {
 	}
 	sl.governed = governed{}
 	s.timers.set(sl, 0)
-	delete(s.byID, sl.cell.ID())
+	delete(s.byID, sl.id)
 	last := len(s.slots) - 1
 	s.slots[sl.index] = s.slots[last]
 	s.slots[sl.index].index = sl.index

@@ -2,12 +2,14 @@ package copies
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -17,6 +19,19 @@ import (
 type restoredMachine struct {
 	idleMachine
 	checkpoint *journalpb.ShardCheckpoint
+	file       stored.File
+	noRoom     error
+}
+
+// staged is a file that the follower does not take for its own buffer.
+type staged struct{ buffer }
+
+func (m *restoredMachine) Stage(int64) (stored.File, error) { return m.file, m.noRoom }
+
+func (m *restoredMachine) RestoreStaged(state stored.Bytes, outbox []byte) (err error) {
+	m.checkpoint = &journalpb.ShardCheckpoint{Outbox: outbox}
+	m.checkpoint.State, err = stored.Read(state)
+	return err
 }
 
 func (m *restoredMachine) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint) error {
@@ -25,29 +40,35 @@ func (m *restoredMachine) Restore(_ model.Epoch, checkpoint *journalpb.ShardChec
 }
 
 func TestACheckpointIsFetchedWhenThereIsRoomAndArrivesWhole(t *testing.T) {
+	t.Run("into memory", func(t *testing.T) { fetchCheckpoint(t, nil) })
+	t.Run("into a file", func(t *testing.T) { fetchCheckpoint(t, new(staged)) })
+}
+
+func fetchCheckpoint(t *testing.T, file stored.File) {
+	var state []stored.Bytes
 	random := rand.NewChaCha8([32]byte{})
 	var pieces [][]byte
 	for _, size := range []int{0, 5, chunkBytes, 0, 40 * chunkBytes, 1, 777} {
 		piece := make([]byte, size)
 		_, _ = random.Read(piece)
-		pieces = append(pieces, piece)
+		pieces, state = append(pieces, piece), append(state, stored.Memory(piece))
 	}
-	saved := encode(pieces, []byte("outbox"))
+	saved := encode(stored.Join(state...), []byte("outbox"))
 
-	env, machine, room := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)}), new(restoredMachine), false
+	env, machine := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)}), &restoredMachine{file: file, noRoom: errors.New("no room")}
 	f := New(env, 1, 0, replica.Node, machine, nil)
-	f.MayLoad = func(int64) bool { return room }
 	f.Receive(replica, &meshpb.FoundCheckpoint{
 		Session: f.session, Checkpoint: &journalpb.CheckpointRef{Epoch: 1, Source: 7, Indexes: make([]uint64, saved.chunks())},
 	})
 	if f.Tick(); len(actortest.Take[*meshpb.GetChunk](env)) > 0 {
 		t.Fatal("chunks are fetched without room")
 	}
-	room = true
+	machine.noRoom = nil
 	f.Tick()
 	for asked := actortest.Take[*meshpb.GetChunk](env); len(asked) > 0; asked = actortest.Take[*meshpb.GetChunk](env) {
 		for _, get := range slices.Backward(slices.Repeat(asked, 2)) {
-			f.Receive(replica, &meshpb.GotChunk{Source: 7, Seq: get.Seq, Data: saved.chunk(get.Seq - 1)})
+			data, _ := saved.chunk(get.Seq - 1)
+			f.Receive(replica, &meshpb.GotChunk{Source: 7, Seq: get.Seq, Data: data})
 		}
 	}
 	if got := machine.checkpoint; !bytes.Equal(got.GetState(), bytes.Join(pieces, nil)) || string(got.Outbox) != "outbox" {

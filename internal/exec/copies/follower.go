@@ -58,8 +58,6 @@ type Follower struct {
 	cutPending bool
 	// News is what the replica last said about the lane's present.
 	News News
-	// MayLoad, if set, is asked before a checkpoint of that size is fetched, and again at each Tick until it agrees.
-	MayLoad func(bytes int64) bool
 
 	reporter reporter
 	uploads  uploads
@@ -76,12 +74,12 @@ type News struct {
 // New starts a copy that is fed by replica.
 func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, machine Machine, leader func(msg any)) *Follower {
 	f := &Follower{env: env, lane: lane, shard: shard, machine: machine, leader: leader, replica: replica}
-	f.begin()
+	f.Begin()
 	return f
 }
 
-// begin starts a new session from the latest checkpoint.
-func (f *Follower) begin() {
+// Begin starts a new session from the latest checkpoint.
+func (f *Follower) Begin() {
 	f.session = f.env.Rand().Uint64()
 	f.restore, f.reporter, f.uploads, f.cutPending = &restore{}, reporter{}, uploads{}, false
 	f.askRestore()
@@ -189,7 +187,7 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 	}
 	switch {
 	case m.Gone:
-		f.begin()
+		f.Begin()
 		return nil
 	case m.From > f.next && f.env.Uptime() >= f.rewound+rewindGap:
 		f.rewind()
@@ -216,7 +214,7 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 			// Stopping here bounds the epochs in which this copy can have sent wrong crossings.
 			f.env.Log().Error("this copy was outvoted by two others; starting again from a checkpoint",
 				"lane", f.lane, "shard", f.shard)
-			f.begin()
+			f.Begin()
 			return nil
 		}
 	}

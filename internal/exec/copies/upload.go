@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
@@ -86,12 +87,12 @@ func (u *uploads) savedThrough() model.Epoch {
 
 // AddCheckpoint takes the machine's state at the next epoch that asked for one.
 func (f *Follower) AddCheckpoint(state *journalpb.ShardCheckpoint) {
-	f.AddHashedCheckpoint([][]byte{state.State}, xxhash.Sum64(state.State), state.Outbox)
+	f.AddHashedCheckpoint(stored.Memory(state.State), xxhash.Sum64(state.State), state.Outbox)
 }
 
-// AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state, which is in pieces.
+// AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state.
 // Without the state itself, the checkpoint is compared but never uploaded.
-func (f *Follower) AddHashedCheckpoint(state [][]byte, stateHash uint64, outbox []byte) {
+func (f *Follower) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox []byte) {
 	u := &f.uploads
 	c := u.cuts[0]
 	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
@@ -146,11 +147,17 @@ func (f *Follower) sendChunks(a *upload, now time.Duration) {
 	rate := max(uploadRate, float64(a.total*chunkBytes)/uploadWithin.Seconds())
 	due := 1 + uint64((now-a.began).Seconds()*rate/chunkBytes)
 	for ; a.sent < min(a.total, due, a.acked+uploadWindow); a.sent++ {
+		data, err := a.chunk(a.sent)
+		if err != nil {
+			f.env.Log().Warn("a checkpoint cannot be read back from the disk, and is skipped", "lane", f.lane, "shard", f.shard, "error", err)
+			f.uploads.saved, f.uploads.active = nil, nil
+			return
+		}
 		in := model.Input{
 			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
 			Body: model.Marshal(&journalpb.Chunk{
 				Shard: uint32(f.shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex,
-				Data: a.chunk(a.sent),
+				Data: data,
 			}),
 		}
 		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil)})

@@ -6,8 +6,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
-	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/cache"
@@ -67,13 +67,13 @@ type sent struct {
 }
 
 func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
-	programs *cell.Programs, writer *cache.Writer, pool *budget.Pool, errands *errands,
+	programs *cell.Programs, writer *cache.Writer, means means,
 ) *shardCopy {
 	c := &shardCopy{env: env, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
 	c.follower = copies.New(env, lane, index, o.replica, c, func(msg any) {
 		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
 	})
-	c.startGoverning(pool, errands)
+	c.startGoverning(means)
 	c.follower.SetStandby(o.standby)
 	actor.OnBeat(env, copies.TickEvery, copyTick{})
 	return c
@@ -82,6 +82,7 @@ func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed 
 func (c *shardCopy) Receive(from actor.Addr, msg any) {
 	if done, ok := msg.(errandDone); ok {
 		done.then(done.took)
+		c.restartIfLost()
 	}
 	if c.leaving || c.follower.Receive(from, msg) {
 		return
@@ -181,7 +182,7 @@ func (c *shardCopy) handOver(complete model.Epoch) {
 		complete = min(complete, c.held.crossings[0].Epoch-1)
 	}
 	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
-		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete, bytes: max(c.governor.savedBytes, c.governor.liveBytes), standby: c.orders.standby})
+		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete, bytes: c.governor.bytes, standby: c.orders.standby})
 	c.ready.crossings = nil
 }
 
@@ -208,23 +209,27 @@ func (c *shardCopy) tick() {
 }
 
 func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint) error {
+	return c.RestoreStaged(stored.Memory(checkpoint.State), checkpoint.Outbox)
+}
+
+func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
 	c.outbox, c.ready, c.held = outbox{}, sent{}, sent{}
 	// A cell's end must follow its other crossings, as it did when they were sent.
 	for _, last := range []bool{false, true} {
-		for in := range model.Inputs(checkpoint.Outbox) {
+		for in := range model.Inputs(outboxed) {
 			if endsCell(in) == last {
 				c.Crossing(in, last)
 			}
 		}
 	}
 	c.closeCells()
-	cells, err := shard.Load(checkpoint.State, c.programs, c)
+	cells, err := shard.Open(state, c.programs, c)
 	if err == nil {
 		c.cells = cells
 		cells.Govern(&c.governor)
 		c.throttle()
 	}
-	c.governor.savedBytes = int64(len(checkpoint.State))
+	c.governor.bytes = state.Size()
 	c.governor.pool.Release(&c.governor)
 	return err
 }
@@ -268,6 +273,5 @@ func (c *shardCopy) Block(d model.CellDigest, records []byte) {
 }
 
 func (c *shardCopy) Checkpoint(_ model.Epoch, state shard.State) {
-	c.governor.savedBytes = int64(state.CellBytes)
-	c.follower.AddHashedCheckpoint(state.Pieces, state.Sum, c.outbox.save())
+	c.follower.AddHashedCheckpoint(state.Stored, state.Sum, c.outbox.save())
 }

@@ -1,14 +1,15 @@
 package worker
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 )
 
 const (
@@ -20,9 +21,17 @@ const (
 
 type retryHeld struct{}
 
+// means are what the copies of one worker share.
+type means struct {
+	pool    *budget.Pool
+	files   *spill.Store
+	errands *errands
+}
+
 // governor is the part of a copy that keeps its cells within the worker's means.
 type governor struct {
-	pool *budget.Pool
+	pool  *budget.Pool
+	files *spill.Store
 	// away and keep implement shard.Governor's.
 	away func(fuel int64, work, back func())
 	keep func(epoch model.Epoch) int
@@ -30,61 +39,72 @@ type governor struct {
 	retrying bool
 	// errands counts the cells that are away.
 	errands int
-	// savedBytes is the size of the cells in their last checkpoint, and liveBytes in memory, if that is scarce.
-	savedBytes, liveBytes int64
+	// bytes is about what the cells would take in memory, were all there.
+	bytes int64
+	// lost says why a cell cannot be read back from the disk.
+	lost error
 	// These cells wait for their crossings to be stamped, or to be settled.
 	unstamped, unsettled []model.CellID
 }
 
-func (g *governor) Open(id model.CellID) shard.Account { return g.pool.Open(id, g) }
-func (g *governor) Away(fuel int64, work, back func()) { g.away(fuel, work, back) }
-func (g *governor) Keep(epoch model.Epoch) int         { return g.keep(epoch) }
+func (g *governor) Open(id model.CellID) shard.Account      { return g.pool.Open(id, g) }
+func (g *governor) Away(fuel int64, work, back func())      { g.away(fuel, work, back) }
+func (g *governor) Keep(epoch model.Epoch) int              { return g.keep(epoch) }
+func (g *governor) Short() bool                             { return g.pool.Short() }
+func (g *governor) Create(bytes int64) (stored.File, error) { return g.files.Create(bytes) }
+func (g *governor) Lost(id model.CellID, err error)         { g.lost = fmt.Errorf("%v: %w", id, err) }
 
 func (*governor) Start(task func(pause func())) (resume func()) { return startOnStack(task) }
 
 // startGoverning must follow the making of the follower.
-func (c *shardCopy) startGoverning(pool *budget.Pool, errands *errands) {
+func (c *shardCopy) startGoverning(m means) {
 	g := &c.governor
-	g.pool = pool
+	g.pool, g.files = m.pool, m.files
 	g.keep = func(epoch model.Epoch) int { return c.follower.Keep(epoch, c.orders.keeper) }
 	g.away = func(fuel int64, work, back func()) {
 		g.errands++
-		errands.run(c.env, fuel, work, func(took time.Duration) {
+		m.errands.run(c.env, fuel, work, func(took time.Duration) {
 			g.errands--
 			c.busy += took
 			back()
 		})
 	}
-	c.follower.MayLoad = func(bytes int64) bool {
-		c.closeCells() // those of a copy that starts again would hold on to the room that it waits for
-		return pool.Reserve(g, bytes)
+}
+
+// Stage implements copies.Spiller.
+func (c *shardCopy) Stage(bytes int64) (stored.File, error) {
+	c.closeCells() // those of a copy that starts again would hold on to the room that it needs
+	if c.governor.pool.Reserve(&c.governor, bytes) {
+		return nil, nil
+	}
+	return c.governor.Create(bytes)
+}
+
+func (c *shardCopy) restartIfLost() {
+	if err := c.governor.lost; err != nil && !c.leaving {
+		c.env.Log().Error("a part cannot be read back from the disk; starting its shard again from a checkpoint", "error", err)
+		c.governor.lost = nil
+		c.closeCells()
+		c.follower.Begin()
 	}
 }
 
 // govern follows each run of the cells.
 func (c *shardCopy) govern() {
 	g := &c.governor
-	if c.cells.Held() && !g.retrying {
+	if evicted := c.cells.Evict(g.pool.Leaving(g)); (evicted || c.cells.Held()) && !g.retrying {
 		g.retrying = true
 		c.env.After(retryEvery, retryHeld{})
-	}
-	for _, id := range g.pool.Doomed(g) {
-		// A copy that is catching up sees the past, and the job may have shrunk or ended since.
-		if epoch, _ := c.cells.Position(id); epoch <= c.follower.News.Verified {
-			continue
-		}
-		if bytes := g.pool.Condemn(id); bytes > 0 {
-			c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
-				&journalpb.Shed{Job: uint64(id.Job()), Bytes: uint64(bytes), Share: uint64(g.pool.Share())})
-		}
 	}
 }
 
 // review runs at each tick.
 func (c *shardCopy) review() {
 	g := &c.governor
-	if g.liveBytes = 0; g.pool.Scarce(0) {
-		g.liveBytes = c.cells.Weigh()
+	if g.pool.Filling() || c.cells.Spilled() > 0 {
+		g.bytes = max(1, c.cells.Weigh())
+	} else {
+		g.bytes = max(1, c.cells.Size())
 	}
 	// Only later epochs wait, or the next one could never settle.
 	settled := c.follower.News.Settled
@@ -109,18 +129,16 @@ func (c *shardCopy) Backlog() int {
 	if !c.cells.Held() {
 		return c.cells.Backlog()
 	}
-	// The cells that wait may be waiting for one that needs the decision to end it.
-	for _, id := range c.governor.pool.Doomed(&c.governor) {
-		if _, idle := c.cells.Position(id); idle {
-			return 0
-		}
+	// The cells that wait may be waiting for one that needs the next marker before it can leave.
+	if slices.ContainsFunc(c.governor.pool.Leaving(&c.governor), c.cells.AwaitsMarker) {
+		return 0
 	}
 	return max(0, c.cells.Backlog()-heldBacklog)
 }
 
 // roomFor returns what is left of the cells' share for one lane, beside the worker's others.
 func (m *Manager) roomFor(lane *servedLane) int64 {
-	room := m.pool.Share()
+	room := m.means.pool.Share()
 	for _, other := range m.lanes {
 		for _, c := range other.copies {
 			if c != nil && other != lane {
@@ -129,14 +147,4 @@ func (m *Manager) roomFor(lane *servedLane) int64 {
 		}
 	}
 	return max(room, 1)
-}
-
-// shed asks the grid to terminate a job. Repeats do nothing, so the input belongs to no stream.
-func (m *Manager) shed(job *journalpb.Shed) {
-	m.env.Log().Warn("memory is short, so the largest job is to be terminated; add workers or raise node_memory_mib",
-		"job", job.Job, "job_mib", job.Bytes>>20, "share_mib", job.Share>>20)
-	m.producer.Add(&model.Input{
-		Kind: model.KindControl, Cell: model.Grid, Source: model.SourceOf(m.env.Self().Node, 0),
-		Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Shed{Shed: job}}),
-	})
 }

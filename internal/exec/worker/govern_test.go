@@ -14,9 +14,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const echo = "while True: reply(recv().origin)"
@@ -56,6 +59,9 @@ type bench struct {
 	outputs  map[string]string
 	skipped  bool
 	sum      uint64
+	state    stored.Bytes
+	// hashOnly leaves checkpoints out of outputs.
+	hashOnly bool
 	// keep is the most bytes of a checkpoint that are kept.
 	keep int
 	// away holds the errands of the cells that have left the shard, which wait until the test runs them.
@@ -107,25 +113,43 @@ func (b *bench) Block(d model.CellDigest, records []byte) {
 }
 
 func (b *bench) Checkpoint(epoch model.Epoch, state shard.State) {
-	if b.sum, b.skipped = state.Sum, state.Pieces == nil; !b.skipped && b.outputs != nil {
+	if b.sum, b.state, b.skipped = state.Sum, state.Stored, state.Stored == nil; !b.skipped && b.outputs != nil && !b.hashOnly {
 		b.outputs[fmt.Sprint("checkpoint ", epoch)] = string(state.Bytes())
 	}
 }
 
 func cellOf(job int) model.CellID { return model.CellOf(model.JobID(job), 0, 1) }
 
-// newBench starts jobs 1, 2, ... whose main functions have those bodies. With no memory, it has no governor.
-func newBench(t testing.TB, memory int64, bodies ...string) *bench {
+// tempDisk is a real one, so that what is spilled leaves the heap.
+func tempDisk(t testing.TB) disk.FS {
+	dir, err := disk.OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = dir.Close() })
+	return dir
+}
+
+func openBench(t testing.TB, memory int64, state stored.Bytes) *bench {
 	b := &bench{t: t, outputs: map[string]string{}, keep: math.MaxInt}
-	b.Set = shard.New(new(cell.Programs), b)
+	var err error
+	if b.Set, err = shard.Open(state, new(cell.Programs), b); err != nil {
+		t.Fatal(err)
+	}
 	if memory > 0 {
 		b.governor = &governor{
-			pool: budget.New(memory, nil), keep: func(model.Epoch) int { return b.keep },
+			pool: budget.New(memory, nil), files: spill.New(tempDisk(t), 0), keep: func(model.Epoch) int { return b.keep },
 			away: func(_ int64, work, back func()) { b.away = append(b.away, errand{work, back}) },
 		}
 		b.Govern(b.governor)
 		t.Cleanup(b.Close)
 	}
+	return b
+}
+
+// newBench starts jobs 1, 2, ... whose main functions have those bodies. With no memory, it has no governor.
+func newBench(t testing.TB, memory int64, bodies ...string) *bench {
+	b := openBench(t, memory, stored.Memory(nil))
 	b.mark(false)
 	for i, body := range bodies {
 		program, _, err := cell.Compile("job.star", []byte("def main(args):\n    "+body+"\n    sleep(1e6)\n"))
@@ -329,10 +353,10 @@ func TestAThrottledCellHoldsUpOnlyItself(t *testing.T) {
 	}
 }
 
-func TestGarbageDoomsNobody(t *testing.T) {
+func TestGarbageSendsNobodyToTheDisk(t *testing.T) {
 	b := newBench(t, 40<<20, "for _ in range(2000): [words(10000)]")
-	if b.drain(); b.Held() || len(b.governor.pool.Doomed(b.governor)) > 0 {
-		t.Error("a job that keeps nothing was doomed")
+	if b.settle() > 0 {
+		t.Error("a job that keeps nothing was spilled")
 	}
 }
 
@@ -341,48 +365,4 @@ func liveHeap() int64 {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc)
-}
-
-// Twelve jobs want 16 MiB each where there is room for 8 in all, and a checkpoint falls before the decisions that end them.
-func TestHoardersOverrunOneAtATime(t *testing.T) {
-	const hoarders, each, share = 12, 16 << 20, 8 << 20
-	const sliceBytes = 512 << 10 // what a cell can allocate between two questions
-	for name, hoard := range map[string]string{
-		"in steps": "kept = [words(8192) for _ in range(256)]",
-		"at once":  "kept = words(2 << 20)",
-	} {
-		t.Run(name, func(t *testing.T) {
-			bodies := append(slices.Repeat([]string{hoard}, hoarders), echo)
-			b, roomy := newBench(t, 5*share, bodies...), newBench(t, 1<<40, bodies...)
-			small, pool, before := cellOf(len(bodies)), b.governor.pool, liveHeap()
-			both := func(do func(*bench)) { do(b); do(roomy) }
-			both(func(b *bench) { b.mark(true) })
-			for round := 0; len(b.Cells()) != 1; round++ {
-				both(func(b *bench) { b.ping(small) })
-				b.Weigh()
-				b.Retry()
-				if b.drain(); liveHeap()-before > 2*share+each+hoarders*sliceBytes {
-					t.Fatalf("the cells hold %d MiB", (liveHeap()-before)>>20)
-				}
-				if b.replies != round+1 || round > 5*hoarders {
-					t.Fatalf("round %d: %d replies, and cells %v are live", round, b.replies, b.Cells())
-				}
-				both(func(b *bench) { b.mark(false) })
-				for _, id := range pool.Doomed(b.governor) {
-					if pool.Condemn(id) > 0 {
-						notice := &journalpb.FaultNotice{Action: reprisev1.Action_ACTION_TERMINATE, Reason: reprisev1.Reason_REASON_LIMIT}
-						both(func(b *bench) { b.decide(id, &journalpb.Decision{Kind: &journalpb.Decision_Fault{Fault: notice}}) })
-					}
-				}
-			}
-			both(func(b *bench) { b.End(); b.drain() })
-			if b.Cells()[0] != small || !b.skipped || roomy.skipped {
-				t.Errorf("cells %v are left; skipped the checkpoint: %v, and with room: %v", b.Cells(), b.skipped, roomy.skipped)
-			}
-			delete(roomy.outputs, "checkpoint 2")
-			if !maps.Equal(b.outputs, roomy.outputs) || b.sum != roomy.sum {
-				t.Error("a copy with room disagrees with the one without")
-			}
-		})
-	}
 }

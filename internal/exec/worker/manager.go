@@ -1,6 +1,6 @@
 // Package worker runs cells. Its manager learns from the control lane which
 // lanes to serve and from their leaders which shards, and runs one actor for
-// each copy. A worker keeps nothing but a cache, and may be killed at any time.
+// each copy. A worker keeps nothing that cannot be recomputed, and may be killed at any time.
 package worker
 
 import (
@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/cache"
@@ -25,6 +26,8 @@ const (
 	// While crossings settle, hellos come more often, since epoch hashes wait for that news.
 	eagerHelloEvery = 50 * time.Millisecond
 	enlistEvery     = 2 * time.Second
+	// diskReserve is what spilling leaves free on the disk. A worker with less memory than that leaves less.
+	diskReserve = 2 << 30
 )
 
 // Config describes a worker.
@@ -47,8 +50,7 @@ type Manager struct {
 	producer  *producer.Producer
 	programs  *cell.Programs
 	telemetry *cache.Store
-	pool      *budget.Pool
-	errands   *errands
+	means     means
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
@@ -89,8 +91,10 @@ func New(env actor.Env, cfg Config) *Manager {
 		producer:  producer.New(env, cfg.Topology),
 		programs:  new(cell.Programs),
 		telemetry: cache.Start(env, cfg.Disk, cfg.TelemetryBytes),
-		pool:      budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap),
-		errands:   newErrands(cfg.Post),
+		means: means{
+			pool: budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap), errands: newErrands(cfg.Post),
+			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve)),
+		},
 	}
 }
 
@@ -111,10 +115,6 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 			actor.OnBeat(m.env, helloEvery, helloTick{})
 		}
 		m.news = false
-	case *journalpb.Shed:
-		if from.Node == m.env.Self().Node {
-			m.shed(msg)
-		}
 	case dismissed:
 		m.closing = slices.DeleteFunc(m.closing, func(port actor.Port) bool { return port == from.Port })
 	case CountCopies:
@@ -265,7 +265,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		lane.copies[shard] = placed
 		id, programs, writer := lane.id, m.programs, m.telemetry.Writer()
 		m.env.Spawn(addr.Port, func(env actor.Env) actor.Actor {
-			return newShardCopy(env, id, shard, next, placed, programs, writer, m.pool, m.errands)
+			return newShardCopy(env, id, shard, next, placed, programs, writer, m.means)
 		})
 	case placed.orders != next:
 		m.env.Send(addr, next)

@@ -28,14 +28,6 @@ func (b *bench) stop(job int) {
 	b.decide(cellOf(job), &journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: reprisev1.JobState_JOB_STATE_CANCELLED}})
 }
 
-// doomed does what a worker's tick does, and returns how many cells it would shed.
-func (b *bench) doomed() int {
-	b.drain()
-	b.Weigh()
-	b.drain()
-	return len(b.governor.pool.Doomed(b.governor))
-}
-
 // longProgram takes about 2 MiB once it is decoded, and allocates nothing.
 func longProgram(number int) string {
 	return fmt.Sprintf("def unused(x):\n  x = %d%s", number, strings.Repeat("; x = x + x - x", 15_000))
@@ -58,7 +50,7 @@ func TestMemoryThatNoProgramAllocatesIsCounted(t *testing.T) {
 		},
 		"windows of other parts": func(b *bench, job int) {
 			b.start(job, idleAfter(t, ""))
-			b.doomed()
+			b.settle()
 			b.mark(false)
 			news := new(journalpb.Decisions)
 			for id := range uint64(12_000) {
@@ -75,8 +67,8 @@ func TestMemoryThatNoProgramAllocatesIsCounted(t *testing.T) {
 				b.mark(false)
 				start(b, job)
 			}
-			if doomed := b.doomed(); doomed < jobs/2 || doomed == jobs {
-				t.Errorf("%d of %d jobs are doomed", doomed, jobs)
+			if spilled := b.settle(); spilled < jobs/2 || spilled == jobs {
+				t.Errorf("%d of %d jobs are spilled", spilled, jobs)
 			}
 		})
 	}
@@ -88,8 +80,8 @@ func TestAProgramIsCountedOnceForAsLongAsAnyCellHasIt(t *testing.T) {
 	for job := 1; job <= jobs; job++ {
 		b.start(job, start)
 	}
-	if doomed := b.doomed(); doomed > 0 {
-		t.Fatalf("%d jobs are doomed for one program", doomed)
+	if spilled := b.settle(); spilled > 0 {
+		t.Fatalf("%d jobs are spilled for one program", spilled)
 	}
 	b.mark(false)
 	for job := 1; job < jobs; job++ {
@@ -99,8 +91,8 @@ func TestAProgramIsCountedOnceForAsLongAsAnyCellHasIt(t *testing.T) {
 	b.drain()
 	b.mark(false)
 	b.start(jobs+1, idleAfter(t, longProgram(1)))
-	if doomed := b.doomed(); doomed != 1 {
-		t.Errorf("%d jobs are doomed, where two programs have room for one", doomed)
+	if spilled := b.settle(); spilled != 1 {
+		t.Errorf("%d jobs are spilled, where two programs have room for one", spilled)
 	}
 }
 

@@ -1,11 +1,9 @@
 // Package budget keeps the cells of one worker within its memory.
 //
-// A worker cannot just drop a cell, or stop it for good: another copy may have
-// gone further, and the journal alone says what happens to a job. So when the
-// cells outgrow their share, the largest jobs are doomed. The worker asks the
-// grid to terminate them, and each must then still be run as far as that
-// decision. They make this last stretch one at a time while the others wait, so
-// that only one cell's growth has to fit in what is left.
+// When they outgrow their share, the largest and idlest are told to leave for the disk, and come back when
+// they have work. But a cell can be saved only between two epochs, and may grow to its limit before that.
+// So one cell at a time, the runner, may pass the share. The others that would grow wait, and then the
+// runner leaves too. Whatever the cells want together, only one has to fit in what is left.
 package budget
 
 import (
@@ -13,17 +11,18 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 const (
 	// The cells' live data gets one part in shareOf of a worker's memory. The rest is for
-	// the checkpoints of that data, the collector, and the one cell that may overrun.
+	// the checkpoints of that data, the collector, and the runner.
 	shareOf = 5
 	// One cell's limit may be a part in partOf.
 	partOf = 4
-	// While others wait, a cell that is not doomed may still grow by one part in smallOf of the share.
+	// While others wait, a cell may still grow by one part in smallOf of the share.
 	smallOf   = 256
 	leastRoom = 256 << 10
 )
@@ -35,6 +34,8 @@ func LargestPart(memory int64) int64 { return memory / partOf }
 type Heap interface {
 	// Bytes returns the size of its objects, dead ones included.
 	Bytes() int64
+	// Live returns the size of those that the last collection kept.
+	Live() int64
 	// Collect frees the dead ones in the background, and then calls done.
 	Collect(done func())
 }
@@ -44,20 +45,19 @@ type Pool struct {
 	share int64
 	heap  Heap
 
-	anyDoomed atomic.Bool
+	// pressed says that there is a runner, or that some cell is leaving.
+	pressed atomic.Bool
 
 	mu       sync.Mutex
 	accounts []*Account
-	doomed   []*Account
-	total    int64
+	leaving  []*Account
+	// total is the size of all accounts, and freeing of those that are leaving.
+	total, freeing int64
 	// reserved is the sum of loading, which is what each owner has set aside for a checkpoint.
 	reserved int64
 	loading  map[any]int64
 	shared   map[any]*holding
-	// judged is the total when the doomed were last picked.
-	judged int64
-	// runner is the one doomed cell that may grow.
-	runner *Account
+	runner   *Account
 	// collecting counts the former runners whose memory is not yet free for the next.
 	collecting atomic.Int32
 }
@@ -74,27 +74,35 @@ func (p *Pool) Share() int64 { return p.share }
 // Scarce reports whether the cells could be past their share, were several to allocate that much at once.
 func (p *Pool) Scarce(allocating int64) bool {
 	const several = 16
-	return p.heap == nil || p.anyDoomed.Load() || p.heap.Bytes()+several*allocating > p.share
+	return p.heap == nil || p.pressed.Load() || p.heap.Bytes()+several*allocating > p.share
 }
 
-// Account is one cell's part of a pool. It implements shard.Account.
+// Filling reports whether the cells could hold so much that admission must know their sizes.
+func (p *Pool) Filling() bool { return p.Scarce(0) || p.heap.Live() > p.share/3 }
+
+// Short reports whether the cells leave too little room for copies of their states.
+func (p *Pool) Short() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.total > p.share/4*3
+}
+
+// Account is the part of a pool that one cell has while it is in memory. It implements shard.Account.
 type Account struct {
 	pool  *Pool
 	cell  model.CellID
 	owner any
 	index int
 
-	// held is what the cell shares with others, if anything, and place its position among them.
-	held  *holding
-	place int
-
-	// size includes what is held, if this account pays for it.
+	// held is what the cell shares with others, if anything.
+	held *holding
 	size int64
 	// admitted was the size when the pool last had room for it.
 	admitted int64
-	exact    bool
-	// A cell is doomed for as long as the pool lacks room for its job, or for good once it is condemned.
-	doomed, condemned bool
+	// freeing is its part of the pool's.
+	freeing int64
+	usedAt  atomic.Int64
+	leaving atomic.Bool
 }
 
 // Open adds the account of a cell that the owner runs.
@@ -109,46 +117,63 @@ func (p *Pool) Open(cell model.CellID, owner any) *Account {
 // Scarce is the pool's.
 func (a *Account) Scarce(allocating int64) bool { return a.pool.Scarce(allocating) }
 
+// Used notes that the cell has had work at that time.
+func (a *Account) Used(at model.Time) { a.usedAt.Store(int64(at)) }
+
+// Leaving reports whether the cell should go to the disk.
+func (a *Account) Leaving() bool { return a.leaving.Load() }
+
 // Note records the cell's size.
-func (a *Account) Note(bytes int64, exact bool) {
+func (a *Account) Note(bytes int64) {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a.pays() {
-		bytes += a.held.bytes
-	}
-	p.total += bytes - a.size
-	a.size, a.exact = bytes, exact
-	if p.total <= p.share {
+	if a.grow(bytes - a.size); p.total <= p.share {
 		a.admitted = bytes
 	}
 	p.judge()
 }
 
-// Room returns how far the cell may grow, or 0 if it must wait.
-func (a *Account) Room() int64 {
+func (a *Account) grow(bytes int64) {
+	a.pool.total += bytes
+	if a.size += bytes; a.Leaving() {
+		a.pool.freeing += bytes
+		a.freeing += bytes
+	}
+}
+
+// Room returns how far the cell may grow after allocating that much, or 0 if it must wait.
+func (a *Account) Room(allocating int64) int64 {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	size, total, step := a.size+allocating, p.total-p.overrun()+allocating, int64(4)
 	switch {
-	case p.total <= p.share/2:
-		return max(leastRoom, a.size/2)
-	case !a.doomed && p.total <= p.share+p.share/4:
-		a.admitted = a.size
-	case a.size <= a.admitted, !a.doomed && a.size <= a.admitted+p.share/smallOf:
-	case a.doomed && (p.runner == a || p.runner == nil && p.collecting.Load() == 0):
-		p.runner = a
-	default:
+	case p.runner == a:
+	case total <= p.share/2:
+		step = 2
+	case !a.Leaving() && total <= p.share+p.share/4:
+		a.admitted = size
+	case size <= a.admitted+p.share/smallOf:
+	case p.runner != nil:
+		p.dismiss(p.runner)
 		return 0
+	case p.collecting.Load() > 0:
+		return 0
+	default:
+		p.runner = a
 	}
-	return max(leastRoom, a.size/4)
+	a.grow(allocating)
+	p.judge()
+	return max(leastRoom, size/step)
 }
 
-// Doomed reports whether the cell's job has been picked to make room.
-func (a *Account) Doomed() bool {
-	a.pool.mu.Lock()
-	defer a.pool.mu.Unlock()
-	return a.doomed
+// overrun is the part of the runner that no other cell has to make room for.
+func (p *Pool) overrun() int64 {
+	if p.runner == nil {
+		return 0
+	}
+	return max(0, p.runner.size-p.share/2)
 }
 
 // Close removes the account.
@@ -160,89 +185,85 @@ func (a *Account) Close() {
 	p.accounts[a.index] = p.accounts[last]
 	p.accounts[a.index].index = a.index
 	p.accounts = slices.Delete(p.accounts, last, last+1)
-	p.total -= a.size
+	if p.runner == a {
+		if p.runner = nil; p.heap != nil && a.size > p.share/16 {
+			p.collecting.Add(1)
+			p.heap.Collect(func() { p.collecting.Add(-1) })
+		}
+	}
+	if p.total -= a.size; a.leaving.Swap(false) {
+		p.freeing -= a.freeing
+		p.leaving = slices.DeleteFunc(p.leaving, func(other *Account) bool { return other == a })
+	}
 	a.letGo()
-	if p.runner == a && p.heap != nil && a.size > p.share/16 {
-		p.collecting.Add(1)
-		p.heap.Collect(func() { p.collecting.Add(-1) })
-	}
-	if a.doomed {
-		a.doomed = false
-		p.setDoomed(slices.DeleteFunc(p.doomed, func(other *Account) bool { return other == a }))
-	}
 	p.judge()
 }
 
-func (p *Pool) setDoomed(doomed []*Account) {
-	p.doomed = doomed
-	p.anyDoomed.Store(len(doomed) > 0)
-	if p.runner != nil && !p.runner.doomed {
+func (p *Pool) dismiss(a *Account) {
+	if !a.leaving.Swap(true) {
+		a.freeing = a.frees()
+		p.leaving, p.freeing = append(p.leaving, a), p.freeing+a.freeing
+	}
+}
+
+// judge follows every change. It frees more than it must, so that it seldom has to sort the accounts.
+func (p *Pool) judge() {
+	if p.total <= p.share {
 		p.runner = nil
 	}
-}
-
-// judge dooms the largest jobs until the rest fit. It sorts them all, so it waits for a change worth that.
-func (p *Pool) judge() {
-	over, changed := p.total > p.share, max(p.total-p.judged, p.judged-p.total) > p.share/64
-	if current := over == (len(p.doomed) > 0); current && (!over || !changed) {
-		return
+	standing := p.total - p.freeing
+	if p.runner != nil && !p.runner.Leaving() {
+		standing -= p.overrun()
 	}
-	p.judged = p.total
-	sizes, standing := map[model.JobID]int64{}, int64(0)
-	var jobs []model.JobID
-	for _, a := range p.accounts {
-		if job := a.cell.Job(); !a.condemned && a.size > 0 {
-			if sizes[job] == 0 {
-				jobs = append(jobs, job)
+	switch {
+	case p.total <= p.share/4*3:
+		for _, a := range p.leaving {
+			a.leaving.Store(false)
+		}
+		p.leaving, p.freeing = nil, 0
+	case standing > p.share:
+		for _, a := range p.byWaste() {
+			p.dismiss(a)
+			if standing -= a.freeing; standing <= p.share/8*7 {
+				break
 			}
-			sizes[job] += a.size
-			standing += a.size
 		}
 	}
-	// Of equals the newest goes, as it has the least work to lose.
-	slices.SortFunc(jobs, func(a, b model.JobID) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(b, a)) })
-	picked := map[model.JobID]bool{}
-	for ; standing > p.share; jobs = jobs[1:] {
-		picked[jobs[0]] = true
-		standing -= sizes[jobs[0]]
-	}
-	var doomed []*Account
-	for _, a := range p.accounts {
-		if a.doomed = a.condemned || picked[a.cell.Job()]; a.doomed {
-			doomed = append(doomed, a)
-		}
-	}
-	p.setDoomed(doomed)
+	p.pressed.Store(p.runner != nil || len(p.leaving) > 0)
 }
 
-// Doomed lists the owner's doomed cells.
-func (p *Pool) Doomed(owner any) (cells []model.CellID) {
-	if !p.anyDoomed.Load() {
+// byWaste ranks the cells that could leave by their size, times how long they have been idle.
+func (p *Pool) byWaste() []*Account {
+	// An hour's idleness says no more than a minute's, and small cells should stay.
+	const least, most = time.Second, time.Minute
+	var now int64
+	for _, a := range p.accounts {
+		now = max(now, a.usedAt.Load())
+	}
+	var ranked []*Account
+	waste := make([]int64, len(p.accounts))
+	for i, a := range p.accounts {
+		if a != p.runner && !a.Leaving() && a.size > 0 {
+			ranked, waste[i] = append(ranked, a), a.frees()*min(least+time.Duration(now-a.usedAt.Load()), most).Milliseconds()
+		}
+	}
+	slices.SortFunc(ranked, func(a, b *Account) int {
+		return cmp.Or(cmp.Compare(waste[b.index], waste[a.index]), cmp.Compare(b.cell, a.cell))
+	})
+	return ranked
+}
+
+// Leaving lists the owner's cells that should go to the disk.
+func (p *Pool) Leaving(owner any) (cells []model.CellID) {
+	if !p.pressed.Load() {
 		return nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, a := range p.doomed {
+	for _, a := range p.leaving {
 		if a.owner == owner {
 			cells = append(cells, a.cell)
 		}
 	}
 	return cells
-}
-
-// Condemn makes the doom of a cell's job final, and returns what that job holds. It returns
-// 0 if this was done before, or if the cell is not doomed on the strength of an exact size.
-func (p *Pool) Condemn(cell model.CellID) (bytes int64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !slices.ContainsFunc(p.doomed, func(a *Account) bool { return a.cell == cell && a.exact && !a.condemned }) {
-		return 0
-	}
-	for _, a := range p.doomed {
-		if a.cell.Job() == cell.Job() {
-			a.condemned = true
-			bytes += a.size
-		}
-	}
-	return bytes
 }

@@ -2,29 +2,21 @@ package budget
 
 import "testing"
 
-func TestCheckpointsThatDoNotFitAreLoadedOneAtATime(t *testing.T) {
+func TestOnlyCheckpointsThatFitAreLoadedWhole(t *testing.T) {
 	const share = 100 << 20
 	p := New(shareOf*share, nil)
-	if !p.Reserve("a", 10<<20) || !p.Reserve("b", 10<<20) {
-		t.Fatal("checkpoints that fit have to wait")
+	if !p.Reserve("a", 15<<20) || !p.Reserve("b", 15<<20) {
+		t.Fatal("checkpoints that fit are refused")
 	}
-	if p.Reserve("large", 80<<20) {
-		t.Fatal("a checkpoint that does not fit is loaded beside others")
+	if p.Reserve("c", 15<<20) {
+		t.Fatal("room is promised twice")
 	}
 	p.Release("a")
-	if p.Release("b"); !p.Reserve("large", 80<<20) {
-		t.Fatal("a large checkpoint is never loaded")
+	if p.Release("b"); p.Reserve("large", 80<<20) {
+		t.Fatal("a checkpoint that does not fit is loaded whole")
 	}
-
-	cell := p.Open(1<<32, "large")
-	cell.Note(share+1, true)
-	if p.Release("large"); p.Reserve("next", 10<<20) {
-		t.Fatal("a checkpoint is loaded while the cells are past their share")
-	}
-	if !p.Reserve("tiny", 64<<10) {
-		t.Fatal("a tiny checkpoint has to wait")
-	}
-	if cell.Close(); !p.Reserve("next", 10<<20) {
-		t.Fatal("a checkpoint still waits, although room has been made")
+	p.Open(1<<32, "a").Note(share + 1)
+	if p.Reserve("next", 10<<20) || !p.Reserve("small", 64<<10) {
+		t.Fatal("while the cells are past their share, exactly the small checkpoints should be loaded whole")
 	}
 }

@@ -1,15 +1,13 @@
 package budget
 
-import "slices"
-
-// holding is memory that cells share, such as a decoded program. It counts once: the first holder pays.
+// holding is memory that cells share, such as a decoded program. It counts once.
 type holding struct {
 	key     any
 	bytes   int64
-	holders []*Account
+	holders int64
 }
 
-// Hold says that the cell holds something that others may share, from its next Note on.
+// Hold says that the cell holds something that others may share.
 // It holds one such thing, so repeats do nothing.
 func (a *Account) Hold(shared any, bytes int64) {
 	p := a.pool
@@ -21,26 +19,25 @@ func (a *Account) Hold(shared any, bytes int64) {
 	if a.held = p.shared[shared]; a.held == nil {
 		a.held = &holding{key: shared, bytes: bytes}
 		p.shared[shared] = a.held
+		p.total += bytes
 	}
-	a.place, a.held.holders = len(a.held.holders), append(a.held.holders, a)
+	a.held.holders++
 }
 
-func (a *Account) pays() bool { return a.held != nil && a.place == 0 }
+// frees returns about what the pool gains when the cell leaves.
+func (a *Account) frees() int64 {
+	if a.held == nil {
+		return a.size
+	}
+	return a.size + a.held.bytes/a.held.holders
+}
 
 // letGo leaves what a closed account held to the other holders. It is called with the pool's lock held.
 func (a *Account) letGo() {
-	h := a.held
-	if h == nil {
-		return
-	}
-	last := len(h.holders) - 1
-	next := h.holders[last]
-	h.holders[a.place], next.place = next, a.place
-	if h.holders = slices.Delete(h.holders, last, last+1); last == 0 {
-		delete(a.pool.shared, h.key)
-	} else if next.pays() {
-		next.size += h.bytes
-		next.admitted += h.bytes
-		a.pool.total += h.bytes
+	if h := a.held; h != nil {
+		if h.holders--; h.holders == 0 {
+			delete(a.pool.shared, h.key)
+			a.pool.total -= h.bytes
+		}
 	}
 }

@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"cmp"
+	"io"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+const (
+	// A cell that is behind stays in memory for stayFuel for each of its bytes, which is more than its round trip to the disk takes.
+	stayFuel = 4
+	// spillPieceBytes are written at a time.
+	spillPieceBytes = 256 << 10
+)
+
+// image is a cell between two epochs, in the bytes that a checkpoint would hold.
+type image struct {
+	bytecode string
+	state    stored.Bytes
+	hash     uint64
+	// commands still lack an outcome.
+	commands []*meshpb.Output
+	// unread marks a cell of a checkpoint. Only its bytecode and state are known, so it is loaded before the next one.
+	unread bool
+}
+
+// spilling is the part of a slot that lets its cell leave memory. Like any save and restore, that changes no output.
+type spilling struct {
+	// image is set while the cell is on the disk.
+	image *image
+	// stay is the fuel that the cell may use to catch up, before it leaves again.
+	stay int64
+	// recalled says that it has been loaded, and has entered no epoch since.
+	recalled bool
+	// unwritable says that the disk has refused it since the last Weigh.
+	unwritable bool
+}
+
+func (sl *slot) live() bool    { return sl.image != nil || sl.away || sl.cell.Live() }
+func (sl *slot) leaving() bool { return sl.account != nil && sl.account.Leaving() && !sl.unwritable }
+
+// mayLeave reports whether a cell with work ahead of it has had its turn in memory.
+func (sl *slot) mayLeave(open *marker) bool {
+	return !sl.recalled && (sl.stay <= 0 || sl.at == open || sl.throttled)
+}
+
+// Spilled returns how many cells are on the disk.
+func (s *Set) Spilled() int { return s.spilled }
+
+// Evict has the next Run spill those of the cells that are parked, and reports whether there are any.
+// The others look at their accounts after each epoch.
+func (s *Set) Evict(ids []model.CellID) (any bool) {
+	for _, id := range ids {
+		if sl := s.byID[id]; sl != nil && sl.at == nil && !sl.away && sl.leaving() {
+			s.enqueue(sl)
+			any = true
+		}
+	}
+	return any
+}
+
+// AwaitsMarker reports whether a cell has done all that the open epoch holds so far.
+func (s *Set) AwaitsMarker(id model.CellID) bool {
+	sl := s.byID[id]
+	return sl != nil && sl.listedOpen
+}
+
+// spill sends a cell that is between two epochs to the disk, if its account says so.
+func (s *Set) spill(sl *slot) (left bool) {
+	if !sl.leaving() || sl.saver != nil || !sl.cell.Live() {
+		return false
+	}
+	// It may have been picked for its garbage.
+	if s.weigh(sl); !sl.leaving() {
+		return false
+	}
+	c, env, size := sl.cell, &cell.Env{Programs: s.env.Programs}, sl.weight
+	var saved *image
+	sl.away = true
+	s.governor.Away(size, func() {
+		c.Use(env)
+		if file, err := s.governor.Create(size); err == nil {
+			saved = write(c, file)
+		}
+	}, func() {
+		if sl.unwritable = saved == nil; !sl.unwritable {
+			sl.account.Close()
+			sl.cell, sl.account, sl.granted, sl.asking = cell.New(sl.id, s.env), nil, 0, false
+			sl.image, sl.savedBytes = saved, saved.state.Size()
+			s.spilled++
+		}
+		if sl.unwritable || sl.at == nil || s.closed {
+			s.comeBack(sl)
+		} else {
+			sl.away = false
+			s.hold(sl) // or it would take back the room that others have waited for
+		}
+	})
+	return true
+}
+
+// write returns nil if the disk fails.
+func write(c *cell.Cell, file stored.File) *image {
+	hash, saver := newHash(c.ID()), c.NewSaver()
+	to := io.MultiWriter(hash, file)
+	var failure error
+	saver.Spill = func(piece []byte) {
+		_, err := to.Write(piece)
+		failure = cmp.Or(failure, err)
+	}
+	for last := false; !last; {
+		var piece []byte
+		piece, last = saver.Next(spillPieceBytes)
+		saver.Spill(piece)
+	}
+	if failure != nil {
+		return nil
+	}
+	return &image{bytecode: c.Program().Bytecode(), state: file, hash: hash.Sum64(), commands: c.AppendCommands(nil)}
+}
+
+// addUnread adds a cell that stays in a checkpoint's file until the first marker, since only it knows when it wakes.
+func (s *Set) addUnread(id model.CellID, bytecode string, state stored.Bytes) {
+	sl := s.add(cell.New(id, s.env))
+	sl.image, sl.savedBytes = &image{bytecode: bytecode, state: state, unread: true}, state.Size()
+	sl.weight = (LoadFactor - 1) * sl.savedBytes
+	s.spilled++
+	s.timers.set(sl, 1)
+}
+
+// recall starts to load a cell that has work, or has it wait for room.
+func (s *Set) recall(sl *slot) {
+	if sl.throttled || s.accountOf(sl).Room(sl.weight+sl.savedBytes) == 0 {
+		s.hold(sl)
+		return
+	}
+	id, saved, env := sl.id, sl.image, &cell.Env{Programs: s.env.Programs}
+	var c *cell.Cell
+	var err error
+	sl.away = true
+	s.governor.Away(sl.weight, func() { c, err = read(id, saved, env) }, func() {
+		switch {
+		case s.closed:
+		case err != nil:
+			sl.away = false
+			s.governor.Lost(id, err)
+			return
+		default:
+			sl.cell, sl.image, sl.stay, sl.recalled, sl.weighDue = c, nil, stayFuel*sl.weight, true, true
+			if s.spilled--; saved.unread {
+				s.moveOn(sl, sl.at.epoch-1)
+			}
+		}
+		s.comeBack(sl)
+	})
+}
+
+func read(id model.CellID, saved *image, env *cell.Env) (*cell.Cell, error) {
+	state, err := stored.Read(saved.state)
+	if err != nil {
+		return nil, err
+	}
+	program, err := env.Programs.Decode([]byte(saved.bytecode))
+	if err != nil {
+		return nil, err
+	}
+	return cell.Load(id, program, state, env)
+}

@@ -1,0 +1,117 @@
+// Package spill gives a worker files for what does not fit in its memory.
+//
+// All that they hold can be recomputed, so they are never synced. They have no names: the system frees
+// one when the collector has closed it, or when the process ends. Their checksums stay in memory.
+package spill
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+const (
+	// name is that of every file, for the moment between its making and its removal.
+	name = "spill"
+	// blockBytes have one checksum.
+	blockBytes = 8 << 10
+	// readBytes are read at a time.
+	readBytes = 32 * blockBytes
+)
+
+// ErrDamaged is the error of reading other bytes than were written.
+var ErrDamaged = errors.New("the disk returned other bytes than were spilled to it")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Store makes files. It is safe for concurrent use.
+type Store struct {
+	mu      sync.Mutex
+	fs      disk.FS
+	reserve int64
+}
+
+// New returns a Store that leaves that many bytes of the disk free, for the journal may share it.
+func New(fs disk.FS, reserve int64) *Store { return &Store{fs: fs, reserve: reserve} }
+
+// Create returns an empty file, if there is room for about that many bytes.
+func (s *Store) Create(bytes int64) (stored.File, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	free, err := s.fs.Free()
+	if err != nil {
+		return nil, err
+	}
+	if free < s.reserve+bytes {
+		return nil, fmt.Errorf("the disk has %d MiB free, and %d are kept for other uses", free>>20, s.reserve>>20)
+	}
+	f, err := s.fs.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.fs.Remove(name); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &file{disk: f}, nil
+}
+
+type file struct {
+	disk disk.File
+
+	mu   sync.RWMutex
+	size int64
+	// sums has one for each block, of which the last may be short.
+	sums []uint32
+}
+
+func (f *file) Size() int64 {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.size
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, err := f.disk.WriteAt(p, f.size); err != nil {
+		return 0, err
+	}
+	for rest := p; len(rest) > 0; {
+		block, n := f.size/blockBytes, min(int64(len(rest)), blockBytes-f.size%blockBytes)
+		if block == int64(len(f.sums)) {
+			f.sums = append(f.sums, 0)
+		}
+		f.sums[block] = crc32.Update(f.sums[block], castagnoli, rest[:n])
+		f.size, rest = f.size+n, rest[n:]
+	}
+	return len(p), nil
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (done int, err error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	buffer := make([]byte, min(readBytes, (len(p)/blockBytes+2)*blockBytes))
+	for done < len(p) {
+		at := offset + int64(done)
+		if at >= f.size {
+			return done, io.EOF
+		}
+		from := at - at%blockBytes
+		blocks := buffer[:min(int64(len(buffer)), f.size-from)]
+		if n, err := f.disk.ReadAt(blocks, from); n < len(blocks) {
+			return done, errors.Join(ErrDamaged, err)
+		}
+		for i := 0; i < len(blocks); i += blockBytes {
+			if crc32.Checksum(blocks[i:min(i+blockBytes, len(blocks))], castagnoli) != f.sums[(from+int64(i))/blockBytes] {
+				return done, ErrDamaged
+			}
+		}
+		done += copy(p[done:], blocks[at-from:])
+	}
+	return done, nil
+}

@@ -181,7 +181,8 @@ func transient(err error) bool {
 		return true
 	case connect.CodeResourceExhausted:
 		_, hinted := retryHint(err)
-		return hinted
+		_, awaited := noRoom(err) // by awaitRoom, which has no limit on its time
+		return hinted && !awaited
 	case connect.CodeUnknown, connect.CodeInternal, connect.CodeInvalidArgument:
 		// Connect gives these codes to a connection that breaks in mid-message.
 		return !connect.IsWireError(err)

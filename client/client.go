@@ -38,6 +38,7 @@ type Client struct {
 	http     *http.Client
 	retryFor time.Duration
 	user     string
+	waiting  func(reason string)
 }
 
 // cluster is what the clients that derive from one New share.

@@ -20,6 +20,7 @@ const (
 // Submit returns the job once it is saved and admitted, or refused. However
 // often the request is retried, there is one job. An empty RequestId is filled
 // in, so submitting the same request again after an error is safe too.
+// While the workers have no room, it waits for as long as the context allows; see Waiting.
 func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*reprisev1.Job, error) {
 	if !utf8.ValidString(req.Source) {
 		return nil, fmt.Errorf("%s is not UTF-8 text; save it as UTF-8", req.Filename)
@@ -27,7 +28,9 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 	if req.RequestId == "" {
 		req.RequestId = rand.Text()
 	}
-	response, err := CallSlow(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)
+	response, err := awaitRoom(ctx, c, func() (*reprisev1.SubmitResponse, error) {
+		return CallSlow(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)
+	})
 	if err != nil {
 		return nil, err
 	}

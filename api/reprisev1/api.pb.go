@@ -2314,8 +2314,10 @@ type GetClusterResponse struct {
 	Semantics uint32 `protobuf:"varint,7,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	// The highest memory_mib that a job may ask for.
 	LargestPartMib uint32 `protobuf:"varint,8,opt,name=largest_part_mib,json=largestPartMib,proto3" json:"largest_part_mib,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why submissions wait for room on the workers. Empty if they do not.
+	Shortage      string `protobuf:"bytes,9,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -2402,6 +2404,13 @@ func (x *GetClusterResponse) GetLargestPartMib() uint32 {
 		return x.LargestPartMib
 	}
 	return 0
+}
+
+func (x *GetClusterResponse) GetShortage() string {
+	if x != nil {
+		return x.Shortage
+	}
+	return ""
 }
 
 type LaneStatus struct {
@@ -3872,7 +3881,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"2\n" +
 	"\x11GetClusterRequest\x12\x1d\n" +
 	"\n" +
-	"with_nodes\x18\x01 \x01(\bR\twithNodes\"\xbc\x02\n" +
+	"with_nodes\x18\x01 \x01(\bR\twithNodes\"\xd8\x02\n" +
 	"\x12GetClusterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0everified_epoch\x18\x02 \x01(\x04R\rverifiedEpoch\x12,\n" +
@@ -3881,7 +3890,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x16.reprise.v1.NodeStatusR\x05nodes\x12)\n" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1c\n" +
 	"\tsemantics\x18\a \x01(\rR\tsemantics\x12(\n" +
-	"\x10largest_part_mib\x18\b \x01(\rR\x0elargestPartMib\"\xf4\x03\n" +
+	"\x10largest_part_mib\x18\b \x01(\rR\x0elargestPartMib\x12\x1a\n" +
+	"\bshortage\x18\t \x01(\tR\bshortage\"\xf4\x03\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +

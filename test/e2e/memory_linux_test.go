@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"regexp"
 	"slices"
@@ -25,9 +26,10 @@ const (
 	budgetMiB = 1024
 	capMiB    = budgetMiB * 4 / 3
 
-	// hoarder keeps args["mib"] in each part, well within a part's limit.
+	// hoarder keeps args["mib"] in each part, well within a part's limit, from its first message on.
 	hoarder = `
 def main(args):
+    recv(kind = "client")
     kept = [mix(words(args["piece"] << 7)) for _ in range((args["mib"] << 10) // args["piece"])]
     emit("kept", len(kept))
     recv(kind = "finish")
@@ -73,27 +75,14 @@ func (c *cappedCluster) hoard(ctx context.Context, parts uint32, mib, piece int)
 	}}))(c.t)
 }
 
-// awaitShed waits until at most that many of the jobs are live, and returns those that have ended.
-func (c *cappedCluster) awaitShed(ctx context.Context, jobs []*reprisev1.Job, live int) (shed []*reprisev1.Job) {
-	ctx, cancel := context.WithCancel(ctx)
-	var waiting sync.WaitGroup
-	defer waiting.Wait()
-	defer cancel()
-	ended := make(chan *reprisev1.Job, len(jobs))
-	for _, job := range jobs {
-		waiting.Go(func() {
-			job, _ := c.api.Wait(ctx, job.Id)
-			ended <- job
-		})
+// grow has a job allocate what it keeps.
+func (c *cappedCluster) grow(ctx context.Context, job *reprisev1.Job) {
+	session := rand.Text()
+	for part := range job.Spec.Parts {
+		must(client.Call(ctx, c.api, client.API.Send, &reprisev1.SendRequest{
+			Session: session, Messages: []*reprisev1.ClientMessage{{Job: job.Id, Part: part, Seq: 1}},
+		}))(c.t)
 	}
-	for len(shed) < len(jobs)-live {
-		job := <-ended
-		if job.GetState() != reprisev1.JobState_JOB_STATE_TERMINATED || job.Reason != reprisev1.Reason_REASON_LIMIT || !strings.Contains(job.Error, "ran out of memory") {
-			c.t.Fatalf("after %d others, a large job ended as %v", len(shed), job)
-		}
-		shed = append(shed, job)
-	}
-	return shed
 }
 
 func (c *cappedCluster) checkNodes(killed model.NodeID) {
@@ -111,7 +100,7 @@ func (c *cappedCluster) checkNodes(killed model.NodeID) {
 	}
 }
 
-func TestJobsThatOutgrowTheWorkersAreTerminatedAndNoNodeDies(t *testing.T) {
+func TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies(t *testing.T) {
 	c, lost := newCappedCluster(t), model.NodeOf(model.Worker, 1)
 	defer c.checkNodes(lost)
 	ctx, cancel := context.WithTimeout(t.Context(), commandLimit)
@@ -123,48 +112,77 @@ func TestJobsThatOutgrowTheWorkersAreTerminatedAndNoNodeDies(t *testing.T) {
 			}
 		}
 	}()
+	pieces := map[uint64]int{}
 	var small, large []*reprisev1.Job
+	start := func(parts uint32, mib, piece int) *reprisev1.Job {
+		job := c.hoard(ctx, parts, mib, piece)
+		pieces[job.Id] = mib << 10 / piece
+		return job
+	}
 	for range 20 {
-		small = append(small, c.hoard(ctx, 1, 1, 64))
+		small = append(small, start(1, 1, 64))
 	}
 	if _, err := c.api.Submit(ctx, &reprisev1.SubmitRequest{Source: hoarder, Spec: &reprisev1.JobSpec{MemoryMib: budgetMiB}}); err == nil {
 		t.Error("a part that no worker could hold was admitted")
 	}
 
-	// Each worker gets two thirds of 3.6 GB, and has room for one such job. Half of them allocate it all at once.
+	// Each worker gets two thirds of 3 GB, and has room for one such job. Half of them allocate it all at once.
 	for i := range 24 {
-		large = append(large, c.hoard(ctx, 1, 150-50*(i%2), []int{64, 100 << 10}[i%2]))
-		if i == 12 {
+		large = append(large, start(1, 150-50*(i%2), []int{64, 100 << 10}[i%2]))
+	}
+	for i, job := range slices.Concat(small, large) {
+		if c.grow(ctx, job); i == len(small) {
 			must(client.Call(ctx, c.api, client.API.Checkpoint, &reprisev1.CheckpointRequest{}))(t)
 		}
 	}
-	shed := c.awaitShed(ctx, large, 3)
-	c.checkNodes(0) // while the worker that is about to be lost still has a peak to read
+	for must(client.CallSlow(ctx, c.api, time.Second, client.API.GetCluster, &reprisev1.GetClusterRequest{}))(t).Shortage == "" {
+		time.Sleep(50 * time.Millisecond)
+	}
+	reasons, late := make(chan string, 1), make(chan *reprisev1.Job, 1)
+	go func() {
+		var told sync.Once
+		job, _ := c.api.Waiting(func(reason string) { told.Do(func() { reasons <- reason }) }).Submit(ctx, &reprisev1.SubmitRequest{Source: "def main(args): pass"})
+		late <- job
+	}()
+	select {
+	case reason := <-reasons:
+		if !strings.Contains(reason, "room for 204 MiB") {
+			t.Errorf("a submission waits since %s", reason)
+		}
+	case job := <-late:
+		t.Fatalf("a full cluster admitted %v", job)
+	}
 
-	// The others now run everything, and replay the jobs that have just been terminated.
+	// The others now run everything.
+	c.checkNodes(0) // while the worker that is about to be lost still has a peak to read
 	must(0, c.Kill(lost))(t)
-	c.awaitShed(ctx, large, 1)
+	must(client.CallSlow(ctx, c.api, commandLimit, client.API.Checkpoint, &reprisev1.CheckpointRequest{}))(t)
+	for _, job := range slices.Concat(small, large) {
+		must(c.api.Finish(ctx, job.Id))(t)
+	}
+	for _, job := range slices.Concat(small, large) {
+		if job = must(c.api.Wait(ctx, job.Id))(t); job.Result.GetJson() != strconv.Itoa(pieces[job.Id]) {
+			t.Errorf("a job within its limits ended as %v", job)
+		}
+	}
+	if job := <-late; job.GetId() != large[len(large)-1].Id+1 {
+		t.Errorf("the submission that waited became %v", job)
+	}
+	if verdict := must(c.api.ReplayJob(ctx, large[0].Id, nil))(t); len(verdict.Divergences) > 0 {
+		t.Errorf("the replay of a job that was spilled differs: %v", verdict)
+	}
 
 	// A journal node replays several of its parts at once, and may have to refuse.
-	wide := c.awaitShed(ctx, []*reprisev1.Job{c.hoard(ctx, 16, 100, 64)}, 0)[0]
+	wide := start(16, 100, 64)
+	c.grow(ctx, wide)
+	must(c.api.Finish(ctx, wide.Id))(t)
+	must(c.api.Wait(ctx, wide.Id))(t)
 	if _, err := c.api.ReplayJob(ctx, wide.Id, nil); err != nil && !strings.Contains(err.Error(), "too little memory") {
 		t.Errorf("replaying the wide job: %v", err)
 	} else {
 		t.Log("replaying the wide job:", err)
 	}
-
-	for _, job := range small {
-		must(c.api.Finish(ctx, job.Id))(t)
-		if job = must(c.api.Wait(ctx, job.Id))(t); job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED {
-			t.Errorf("a small job ended as %v", job)
-		}
-	}
-	if verdict := must(c.api.ReplayJob(ctx, shed[0].Id, nil))(t); len(verdict.Divergences) > 0 {
-		t.Errorf("a terminated job's replay differs: %v", verdict)
-	}
-	for _, fault := range must(client.Call(ctx, c.api, client.API.ListFaults, &reprisev1.ListFaultsRequest{}))(t).Faults {
-		if fault.Reason != reprisev1.Reason_REASON_LIMIT || len(fault.Affected) != 1 {
-			t.Errorf("an unexpected fault: %v", fault)
-		}
+	if faults := must(client.Call(ctx, c.api, client.API.ListFaults, &reprisev1.ListFaultsRequest{}))(t).Faults; len(faults) > 0 {
+		t.Errorf("unexpected faults: %v", faults)
 	}
 }

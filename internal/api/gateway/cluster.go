@@ -57,6 +57,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 	status := &reprisev1.GetClusterResponse{
 		Epoch: max(sealed.GetEpoch(), g.uplink.Jobs.Epoch()), VerifiedEpoch: sealed.GetChainedEpoch(), Lanes: lanes,
 		TopologyVersion: topology.Version, Semantics: max(topology.Semantics, 1), LargestPartMib: g.largestPartMiB,
+		Shortage: sealed.GetShortage(),
 	}
 	for _, lane := range lanes {
 		if lane.Leader == "" || lane.Lane == 0 && sealed == nil {

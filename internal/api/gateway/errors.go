@@ -18,6 +18,12 @@ import (
 // RetryHeader, on an error, says how many milliseconds to wait before a retry.
 const RetryHeader = "Retry-After-Ms"
 
+// NoRoomHeader, on an error, says that a submission has to wait until the workers have room, however long that takes.
+const NoRoomHeader = "Reprise-No-Room"
+
+// roomHint is the wait suggested then.
+const roomHint = 500 * time.Millisecond
+
 // busyHint is the wait suggested when the cause of an overload does not imply one.
 const busyHint = 100 * time.Millisecond
 
@@ -41,7 +47,11 @@ func firstInvalid(checks ...error) error {
 
 func overloaded(wait time.Duration, cause error) error {
 	wait = wait.Truncate(time.Millisecond) + time.Millisecond
-	err := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%w; retry the same request in %v", cause, wait))
+	return exhausted(wait, fmt.Errorf("%w; retry the same request in %v", cause, wait))
+}
+
+func exhausted(wait time.Duration, cause error) *connect.Error {
+	err := connect.NewError(connect.CodeResourceExhausted, cause)
 	err.Meta().Set(RetryHeader, strconv.FormatInt(wait.Milliseconds(), 10))
 	return err
 }
@@ -60,6 +70,7 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
 // public gives an error the code that tells a client whether to retry.
 func public(ctx context.Context, err error) error {
 	_, coded := errors.AsType[*connect.Error](err)
+	_, noRoom := errors.AsType[producer.NoRoomError](err)
 	switch {
 	case err == nil:
 		return nil
@@ -69,6 +80,10 @@ func public(ctx context.Context, err error) error {
 		return ctx.Err()
 	case coded:
 		return err
+	case noRoom:
+		refusal := exhausted(roomHint, err)
+		refusal.Meta().Set(NoRoomHeader, "1")
+		return refusal
 	case errors.Is(err, producer.ErrGap):
 		return refuse(connect.CodeAborted, "%w; send each part's messages again, from the first that is not acknowledged", err)
 	case errors.Is(err, producer.ErrBusy), errors.Is(err, uplink.ErrOverflow):

@@ -47,6 +47,9 @@ func showCluster(ctx context.Context, r remote, _ []string) error {
 	if len(status.Nodes) > 0 {
 		sections = append(sections, nodeTable(status.Nodes).String())
 	}
+	if status.Shortage != "" {
+		sections = append(sections, "Submissions wait: "+format.Text(status.Shortage)+".\n")
+	}
 	verdict := "No problems."
 	if len(status.Problems) > 0 {
 		verdict = "Problems:"

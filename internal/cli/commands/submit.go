@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
@@ -64,7 +65,10 @@ func (o *submitOptions) run(ctx context.Context, r remote, args []string) error 
 	if err != nil {
 		return err
 	}
-	job, err := r.api.Submit(ctx, request)
+	var told sync.Once
+	job, err := r.api.Waiting(func(reason string) {
+		told.Do(func() { r.note("Waiting, since %s. Ctrl-C gives up.", format.Text(reason)) })
+	}).Submit(ctx, request)
 	if err != nil {
 		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || ctx.Err() != nil {
 			r.note("The job may have been saved. To be sure of one job, submit again with --request-id %s", request.RequestId)

@@ -138,7 +138,7 @@ func openBench(t testing.TB, memory int64, state stored.Bytes) *bench {
 	}
 	if memory > 0 {
 		b.governor = &governor{
-			pool: budget.New(memory, nil), files: spill.New(tempDisk(t), 0), keep: func(model.Epoch) int { return b.keep },
+			pool: budget.New(memory, nil), files: spill.New(tempDisk(t), 0, quiet), keep: func(model.Epoch) int { return b.keep },
 			away: func(_ int64, work, back func()) { b.away = append(b.away, errand{work, back}) },
 		}
 		b.Govern(b.governor)

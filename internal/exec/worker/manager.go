@@ -93,7 +93,7 @@ func New(env actor.Env, cfg Config) *Manager {
 		telemetry: cache.Start(env, cfg.Disk, cfg.TelemetryBytes),
 		means: means{
 			pool: budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap), errands: newErrands(cfg.Post),
-			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve)),
+			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve), env.Log()),
 		},
 	}
 }
@@ -178,7 +178,7 @@ func (m *Manager) tick() {
 			m.producer.Suspect(model.ControlLane)
 			m.producer.Refresh()
 		}
-		enlist := &meshpb.Enlist{}
+		enlist := &meshpb.Enlist{ShareBytes: uint64(m.means.pool.Share())}
 		for _, lane := range m.lanes {
 			if !lane.leaving {
 				enlist.Lanes = append(enlist.Lanes, uint32(lane.id))

@@ -62,7 +62,11 @@ func TestMemoryThatNoProgramAllocatesIsCounted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const jobs = 16
-			b := newBench(t, 5*(8<<20))
+			share := int64(8 << 20)
+			if name == "globals" { // their one program would leave room for none
+				share += new(cell.Programs).Get(manyGlobals.Program.Bytecode).Footprint()
+			}
+			b := newBench(t, 5*share)
 			for job := 1; job <= jobs; job++ {
 				b.mark(false)
 				start(b, job)

@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
+
+var quiet = slog.New(slog.DiscardHandler)
 
 // round does what a worker does between two retries, and reports whether any cell still waits.
 func (b *bench) round() (waiting bool) {
@@ -109,7 +112,7 @@ func TestACheckpointLargerThanMemoryIsTakenOver(t *testing.T) {
 	first.mark(true)
 	first.End()
 	first.drain()
-	file, err := spill.New(tempDisk(t), 0).Create(0)
+	file, err := spill.New(tempDisk(t), 0, quiet).Create(0)
 	if err == nil {
 		_, err = file.Write(read(t, first.state))
 	}
@@ -168,7 +171,7 @@ func (d *faultyDisk) Create(name string) (disk.File, error) {
 
 func TestCellsWaitForAFullDiskAndNeverRunFromADamagedOne(t *testing.T) {
 	b, d := newBench(t, 5*(1<<20), slices.Repeat([]string{"kept = words(200000)\n    " + echo}, 3)...), &faultyDisk{FS: tempDisk(t), full: true}
-	b.governor.files = spill.New(d, 0)
+	b.governor.files = spill.New(d, 0, quiet)
 	b.mark(false)
 	for range 10 {
 		b.round()

@@ -282,7 +282,8 @@ func (*Control_Maintenance) isControl_Kind() {}
 
 func (*Control_Shed) isControl_Kind() {}
 
-// A worker has no room for a job, which is therefore terminated. A repeat does nothing.
+// A worker had no room for a job, which is therefore terminated. A repeat does nothing.
+// Only workers of the first release send it, and their journals must replay.
 type Shed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

@@ -140,9 +140,11 @@ type OfferReply struct {
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status OfferReply_Status      `protobuf:"varint,2,opt,name=status,proto3,enum=reprise.mesh.v1.OfferReply_Status" json:"status,omitempty"`
 	// No input of the offer lies in a later epoch.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Leader        uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Epoch  uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Leader uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// With STATUS_BUSY: the offer starts a job, and the workers have no room for one.
+	NoRoom        bool `protobuf:"varint,6,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *OfferReply) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *OfferReply) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
 }
 
 // To a lane's replicas.
@@ -1194,7 +1203,9 @@ type Sealed struct {
 	ChainedEpoch uint64                 `protobuf:"varint,2,opt,name=chained_epoch,json=chainedEpoch,proto3" json:"chained_epoch,omitempty"`
 	Problems     []string               `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Set in the answer to GetSealed.
-	Topology      *journalpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	Topology *journalpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	// Why submissions wait for room, if they do. Set in the answer to GetSealed.
+	Shortage      string `protobuf:"bytes,5,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1266,13 @@ func (x *Sealed) GetTopology() *journalpb.Topology {
 		return x.Topology
 	}
 	return nil
+}
+
+func (x *Sealed) GetShortage() string {
+	if x != nil {
+		return x.Shortage
+	}
+	return ""
 }
 
 // To the control lane: replace the topology with this next version. Its leader answers with the
@@ -1399,14 +1417,15 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"/\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\fR\x06inputs\"\x86\x02\n" +
+	"\x06inputs\x18\x02 \x01(\fR\x06inputs\"\x9f\x02\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06status\x18\x02 \x01(\x0e2\".reprise.mesh.v1.OfferReply.StatusR\x06status\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"f\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x17\n" +
+	"\ano_room\x18\x06 \x01(\bR\x06noRoom\"f\n" +
 	"\x06Status\x12\x10\n" +
 	"\fSTATUS_SAVED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x0e\n" +
@@ -1468,12 +1487,13 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
-	"\tGetSealed\"\x99\x01\n" +
+	"\tGetSealed\"\xb5\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rchained_epoch\x18\x02 \x01(\x04R\fchainedEpoch\x12\x1a\n" +
 	"\bproblems\x18\x03 \x03(\tR\bproblems\x128\n" +
-	"\btopology\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"G\n" +
+	"\btopology\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x1a\n" +
+	"\bshortage\x18\x05 \x01(\tR\bshortage\"G\n" +
 	"\vSetTopology\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"K\n" +
 	"\rControlDevice\x12:\n" +

@@ -650,8 +650,10 @@ func (x *ReportAck) GetGap() bool {
 
 // From a worker to the control lane's leader.
 type Enlist struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lanes         []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lanes []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	// What the cells on this worker may hold; 0 if that is unknown.
+	ShareBytes    uint64 `protobuf:"varint,2,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *Enlist) GetLanes() []uint32 {
 		return x.Lanes
 	}
 	return nil
+}
+
+func (x *Enlist) GetShareBytes() uint64 {
+	if x != nil {
+		return x.ShareBytes
+	}
+	return 0
 }
 
 type Roster struct {
@@ -1130,7 +1139,9 @@ type LaneReport struct {
 	Busy        bool                    `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	Divergences []*journalpb.Divergence `protobuf:"bytes,6,rep,name=divergences,proto3" json:"divergences,omitempty"`
 	// The lane's balance of crossings for each of those epochs.
-	Balances      []uint64 `protobuf:"fixed64,7,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	Balances []uint64 `protobuf:"fixed64,7,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	// About how much memory one copy of each of the lane's cells takes.
+	CellBytes     uint64 `protobuf:"varint,8,opt,name=cell_bytes,json=cellBytes,proto3" json:"cell_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1223,13 @@ func (x *LaneReport) GetBalances() []uint64 {
 		return x.Balances
 	}
 	return nil
+}
+
+func (x *LaneReport) GetCellBytes() uint64 {
+	if x != nil {
+		return x.CellBytes
+	}
+	return 0
 }
 
 // Between control replicas.
@@ -1316,9 +1334,11 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
-	"\x03gap\x18\x03 \x01(\bR\x03gap\"\x1e\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\"?\n" +
 	"\x06Enlist\x12\x14\n" +
-	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"I\n" +
+	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
+	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
+	"shareBytes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"t\n" +
@@ -1347,7 +1367,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06rewind\x18\x03 \x01(\bR\x06rewind\"9\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries\"\xdc\x01\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"\xfb\x01\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1356,7 +1376,9 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12@\n" +
 	"\vdivergences\x18\x06 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12\x1a\n" +
-	"\bbalances\x18\a \x03(\x06R\bbalances\"\x1f\n" +
+	"\bbalances\x18\a \x03(\x06R\bbalances\x12\x1d\n" +
+	"\n" +
+	"cell_bytes\x18\b \x01(\x04R\tcellBytes\"\x1f\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03nowB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 

@@ -53,7 +53,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: status, Detail: detail})
 	}
 	epoch, err := l.inspect(from.Node, offer.Inputs)
-	switch {
+	switch shortage := l.noRoomFor(offer.Inputs); {
 	case err != nil:
 		refuse(meshpb.OfferReply_STATUS_INVALID, err.Error())
 	case !l.raft.Writable():
@@ -62,6 +62,8 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", l.ID))
 	case l.congested && startsJob(offer.Inputs):
 		refuse(meshpb.OfferReply_STATUS_BUSY, "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing")
+	case shortage != "":
+		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: shortage})
 	default:
 		l.admitOrHold(heldOffer{from, offer, epoch, l.env.Uptime() + holdFor})
 	}

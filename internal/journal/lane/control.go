@@ -44,6 +44,8 @@ type controlDuties struct {
 	roster     placement.Roster
 	rosterWait int
 	unbalanced bool
+	// room is the roster's, as of the last tick; 0 before the first.
+	room int64
 }
 
 func newControlDuties(l *leader) *controlDuties {
@@ -71,6 +73,7 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 	case *meshpb.GetSealed:
 		c.env.Send(from, &meshpb.Sealed{
 			Epoch: uint64(c.ledger.Seal.Epoch), ChainedEpoch: uint64(c.ledger.Chained), Problems: c.problems(), Topology: c.ledger.Topology,
+			Shortage: c.shortage(),
 		})
 	case *meshpb.SetTopology:
 		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil {
@@ -143,7 +146,7 @@ func (c *controlDuties) enlist(node model.NodeID, m *meshpb.Enlist) {
 		c.rosterWait = rosterTicks
 	}
 	w, isNew := c.roster.Enlist(node, m.Lanes)
-	c.unbalanced = c.unbalanced || isNew
+	c.unbalanced, w.Share = c.unbalanced || isNew, int64(m.ShareBytes)
 	c.sendRoster(w)
 }
 
@@ -154,6 +157,7 @@ func (c *controlDuties) sendRoster(w *placement.Enlisted) {
 func (c *controlDuties) tick() {
 	c.advise(0, func(model.NodeID) bool { return false })
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
+	c.room = c.roster.Room(c.topology.Drained)
 	if c.rosterWait > 0 {
 		c.rosterWait--
 	} else if c.unbalanced {

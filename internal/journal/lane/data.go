@@ -49,6 +49,8 @@ type progress struct {
 	busy bool
 	// settled is the lane's own, and final is the epoch through which its digests and balances are.
 	settled, final model.Epoch
+	// mebibytes are those of the cells.
+	mebibytes int64
 }
 
 func newDataDuties(l *leader) *dataDuties {
@@ -120,7 +122,7 @@ func (d *dataDuties) flush() {
 }
 
 func (d *dataDuties) progress() progress {
-	return progress{d.busy(), min(d.ledger.Verified, slices.Min(d.settled[:])), min(d.ledger.Verified, d.ledger.Seal.Settled)}
+	return progress{d.busy(), min(d.ledger.Verified, slices.Min(d.settled[:])), min(d.ledger.Verified, d.ledger.Seal.Settled), d.placement.Bytes() >> 20}
 }
 
 func (d *dataDuties) report() {
@@ -128,6 +130,7 @@ func (d *dataDuties) report() {
 	first := d.ledger.FirstUnchained()
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
+		CellBytes: uint64(d.placement.Bytes()),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.ledger.Balance(epoch))

@@ -24,6 +24,12 @@ var (
 	ErrUnwanted   = errors.New("the caller has gone")
 )
 
+// NoRoomError says why a submission has to wait for the workers. It matches ErrBusy.
+type NoRoomError string
+
+func (e NoRoomError) Error() string { return "the cluster has no room for another job: " + string(e) }
+func (NoRoomError) Unwrap() error   { return ErrBusy }
+
 // NoMajority returns the error of a call whose lane did not answer.
 func NoMajority(lane model.LaneID) error {
 	return fmt.Errorf("%w of lane %d; retry the same request at another node, and see `reprise cluster`", ErrNoMajority, lane)
@@ -55,6 +61,9 @@ func (r *Request) refusal(reply *meshpb.OfferReply) error {
 	case meshpb.OfferReply_STATUS_GAP:
 		return ErrGap
 	case meshpb.OfferReply_STATUS_BUSY:
+		if reply.NoRoom {
+			return NoRoomError(reply.Detail)
+		}
 		return fmt.Errorf("%w in lane %d (%s)", ErrBusy, r.Lane, reply.Detail)
 	default:
 		return fmt.Errorf("lane %d refused the input: %s", r.Lane, reply.Detail)

@@ -134,6 +134,10 @@ func (r *run) disturb(ctx context.Context) error {
 	if len(r.Hostile) > 0 {
 		trials.Hostile(ctx, r.recorder, r.cluster.api, r.Hostile, r.say)
 	}
+	if r.Crowd {
+		r.say("crowding the workers")
+		trials.Crowd(ctx, r.recorder, r.cluster.api, func() error { return r.stage.Run(ctx, "kill:worker") })
+	}
 	if r.Flood > 0 {
 		r.say("overload")
 		trials.Overload(ctx, r.recorder, r.cluster.api, r.cluster.direct[0], r.Flood)

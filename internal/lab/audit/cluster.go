@@ -79,6 +79,12 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 		return err
 	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
+	if o.Crowd {
+		c.NodeMemoryMiB = int64(o.MemoryMiB)
+		if err := c.Save(); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(o.Faults, faults.NeedsMounts) {
 		if c.unmount, err = faults.Mount(c.Cluster); err != nil {
 			return err

@@ -166,6 +166,10 @@ var plants = []plant{
 		f := ownRecord(t, func(r trace.Record) bool { return r.GetFault().GetRevoked() > 10 }).GetFault()
 		f.Affected = nil
 	}},
+	{"a job is terminated to make room", trace.Containment, "no failure of its own", func(t *trace.Trace) {
+		fault := ownRecord(t, func(r trace.Record) bool { return r.GetFault() != nil }).GetFault()
+		fault.Affected = append(fault.Affected, &reprisev1.Affected{Job: t.Jobs[0].ID, Action: reprisev1.Action_ACTION_TERMINATE})
+	}},
 	{"an outage is not logged", trace.Containment, "no fault was logged", func(t *trace.Trace) { t.Outages = append(slices.Clip(t.Outages), []string{"x/y"}) }},
 	{"a containment test compares nothing", trace.Containment, "compared 0 jobs", func(t *trace.Trace) { t.WhatIfs = []trace.WhatIf{{Test: 1}} }},
 	{"a reader is shown a wrong record", trace.Telemetry, "are not the log's", func(t *trace.Trace) { mergedView(t).Marks[10].Running++ }},

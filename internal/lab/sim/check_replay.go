@@ -52,11 +52,7 @@ func (w *world) checkContainment(p *past) {
 			}
 		}
 	}
-	for _, f := range p.faults {
-		if f.Reason == reprisev1.Reason_REASON_LIMIT {
-			w.result.Coverage.Shed++
-		}
-	}
+	w.checkEndings(p)
 	deletable := slices.DeleteFunc(slices.Clone(p.faults), func(f *reprisev1.Fault) bool { return f.Reason == reprisev1.Reason_REASON_DIVERGENCE })
 	if len(deletable) == 0 {
 		return

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -109,6 +110,9 @@ func (c *client) offer(in *sentInput) {
 	c.producer.Offer(&producer.Request{
 		Lane: in.Cell.Lane(), Inputs: in.Append(nil), Wanted: func() bool { return true },
 		Done: func(_ model.Epoch, err error) {
+			if _, noRoom := errors.AsType[producer.NoRoomError](err); noRoom {
+				c.world.result.Coverage.Waited++
+			}
 			if err != nil {
 				c.failed = append(c.failed, in)
 			} else {

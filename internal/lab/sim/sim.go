@@ -58,7 +58,8 @@ type Coverage struct {
 	Outsiders    int `json:"outsiders_compared"`
 	Blocks       int `json:"blocks_queried"`
 	Divergences  int `json:"divergences_recorded"`
-	Shed         int `json:"jobs_shed"`
+	Spilled      int `json:"files_spilled"`
+	Waited       int `json:"submissions_held"`
 	Moves        int `json:"windows_moved"`
 	Spread       int `json:"results_spread"`
 	Revoked      int `json:"spread_results_revoked"`
@@ -75,7 +76,8 @@ func (c *Coverage) Add(other Coverage) {
 	c.Outsiders += other.Outsiders
 	c.Blocks += other.Blocks
 	c.Divergences += other.Divergences
-	c.Shed += other.Shed
+	c.Spilled += other.Spilled
+	c.Waited += other.Waited
 	c.Moves += other.Moves
 	c.Spread += other.Spread
 	c.Revoked += other.Revoked

@@ -125,7 +125,7 @@ func (w *world) start() {
 	for i := range pick(w.rand, 3, 3, 4, 7) {
 		w.workers = append(w.workers, w.net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
 			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
-				return worker.New(env, worker.Config{Topology: w.topology, Disk: n.Disk(), MemoryBytes: w.workerMemory()})
+				return worker.New(env, worker.Config{Topology: w.topology, Disk: spillCounter{n.Disk(), w}, MemoryBytes: w.workerMemory()})
 			})
 		}))
 	}
@@ -173,12 +173,4 @@ func (w *world) watch() {
 		w.journal.compare(m)
 	}
 	w.net.After(watchEvery, w.watch)
-}
-
-// workerMemory is unlimited, but for one seed in eleven leaves room for only a few jobs.
-func (w *world) workerMemory() int64 {
-	if w.seed%11 == 10 {
-		return 248 << 10 // of which 120 KiB go to the one program that all of them run
-	}
-	return 0
 }

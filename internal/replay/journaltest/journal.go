@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/core/starts"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -212,7 +213,7 @@ func (j *Journal) runGrid(seal model.Seal) (decisions []model.Input) {
 		control.shards[0].Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)
 	}
 	if seal.Checkpoint {
-		control.shards[0].Checkpoint(seal.Epoch, shard.State{Pieces: [][]byte{j.Grid.Save()}})
+		control.shards[0].Checkpoint(seal.Epoch, shard.State{Stored: stored.Memory(j.Grid.Save())})
 	}
 	for _, job := range outcome.Jobs {
 		j.Jobs[model.JobID(job.Id)] = job

@@ -4,6 +4,7 @@ Everything sent through here must be safe to repeat, since a request that failed
 """
 
 import json
+import logging
 import random
 import ssl
 import struct
@@ -32,6 +33,10 @@ class Transient(Exception):
     def __init__(self, message: str, pause_s: float | None = None) -> None:
         super().__init__(message)
         self.pause_s = pause_s
+
+
+class NoRoom(Transient):
+    """A submission has to wait until the workers have room. The cluster is well, so that has no limit."""
 
 
 RETRYABLE = (Transient, httpx.TransportError)
@@ -109,7 +114,8 @@ class Transport:
             self.reached = True
             self._learn(response.headers.get("Reprise-Endpoints", "0"))
             if response.status_code != httpx.codes.OK:
-                raise _refusal(_error_of(response), response.headers.get("Retry-After-Ms"))
+                transient = NoRoom if "Reprise-No-Room" in response.headers else Transient
+                raise _refusal(_error_of(response), response.headers.get("Retry-After-Ms"), transient)
             yield response
 
     def _learn(self, header: str) -> None:
@@ -128,6 +134,7 @@ class Attempts:
         self._transport = transport
         self._takes_s = takes_s
         self._node = transport.preferred
+        self._told = False
         self.progressed()
 
     def progressed(self) -> None:
@@ -151,6 +158,13 @@ class Attempts:
         cause = f"{self.endpoint}: {error or type(error).__name__}"
         if _is_untrusted(error):
             raise ConfigError(f"{cause}; the configuration is another cluster's, or is out of date") from error
+        if isinstance(error, NoRoom):
+            if not self._told:
+                logging.getLogger("reprise").warning("waiting, since %s", error)
+            self._told = True
+            time.sleep(self._pause(error))
+            self.progressed()
+            return
         self._failures += 1
         self._silences += isinstance(error, httpx.TimeoutException)
         if self._failures >= 2 * nodes and not transport.reached:
@@ -213,11 +227,11 @@ def _error_of(response: httpx.Response) -> Json:
     return {"code": code, "message": f"HTTP {response.status_code} from {response.url}"}
 
 
-def _refusal(error: Json, retry_after_ms: str | None) -> Exception:
+def _refusal(error: Json, retry_after_ms: str | None, transient: type[Transient] = Transient) -> Exception:
     code = error.get("code", "unknown")
     message = str(error.get("message", code))
     if retry_after_ms is not None:
-        return Transient(message, int(retry_after_ms) / 1000)
+        return transient(message, int(retry_after_ms) / 1000)
     if code in _TRANSIENT_CODES:
         return Transient(message)
     return NotFound(code, message) if code == "not_found" else ApiError(code, message)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
 	"sync"
 
 	"github.com/reprise-grid/reprise/internal/core/stored"
@@ -16,8 +17,8 @@ import (
 )
 
 const (
-	// name is that of every file, for the moment between its making and its removal.
-	name = "spill"
+	// Name is that of every file, for the moment between its making and its removal.
+	Name = "spill"
 	// blockBytes have one checksum.
 	blockBytes = 8 << 10
 	// readBytes are read at a time.
@@ -34,15 +35,32 @@ type Store struct {
 	mu      sync.Mutex
 	fs      disk.FS
 	reserve int64
+	log     *slog.Logger
+	// usedBefore and failing keep the log to changes.
+	usedBefore, failing bool
 }
 
 // New returns a Store that leaves that many bytes of the disk free, for the journal may share it.
-func New(fs disk.FS, reserve int64) *Store { return &Store{fs: fs, reserve: reserve} }
+func New(fs disk.FS, reserve int64, log *slog.Logger) *Store {
+	return &Store{fs: fs, reserve: reserve, log: log}
+}
 
 // Create returns an empty file, if there is room for about that many bytes.
 func (s *Store) Create(bytes int64) (stored.File, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	f, err := s.create(bytes)
+	switch {
+	case err != nil && !s.failing:
+		s.log.Warn("memory is short and so is the disk, so parts that need memory wait; free some space or add workers", "error", err)
+	case err == nil && (s.failing || !s.usedBefore):
+		s.log.Info("memory is short, so the disk holds what does not fit; more workers or a higher node_memory_mib would be faster")
+	}
+	s.usedBefore, s.failing = true, err != nil
+	return f, err
+}
+
+func (s *Store) create(bytes int64) (stored.File, error) {
 	free, err := s.fs.Free()
 	if err != nil {
 		return nil, err
@@ -50,11 +68,11 @@ func (s *Store) Create(bytes int64) (stored.File, error) {
 	if free < s.reserve+bytes {
 		return nil, fmt.Errorf("the disk has %d MiB free, and %d are kept for other uses", free>>20, s.reserve>>20)
 	}
-	f, err := s.fs.Create(name)
+	f, err := s.fs.Create(Name)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.fs.Remove(name); err != nil {
+	if err := s.fs.Remove(Name); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return &file{disk: f}, nil

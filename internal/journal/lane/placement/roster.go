@@ -20,7 +20,9 @@ type Roster struct {
 type Enlisted struct {
 	Node model.NodeID
 	// Lanes is replaced, and never changed in place.
-	Lanes  []uint32
+	Lanes []uint32
+	// Share is what its cells may hold, or 0 if that is unknown.
+	Share  int64
 	silent int
 }
 

@@ -29,6 +29,7 @@ func (j *judge) checkScopes() {
 	s := scopes{map[member]bool{}, map[uint64]uint64{}, map[string]int{}}
 	records := map[uint64]int{}
 	var largest uint64
+	j.checkEndings()
 	for _, e := range j.Log {
 		records[e.Epoch]++
 		if f := e.Record.GetFault(); f != nil {
@@ -53,6 +54,22 @@ func (j *judge) checkScopes() {
 		if job := j.jobs[id]; job != nil {
 			asked := end.State == reprisev1.JobState_JOB_STATE_SUCCEEDED && job.Finished || end.State == reprisev1.JobState_JOB_STATE_CANCELLED && job.Cancelled
 			j.expect(trace.Containment, asked || s.terminatedAt[id] != 0, "job %d ended as %v, which no request or scope explains", id, end.State)
+		}
+	}
+}
+
+// checkEndings demands that a job is terminated only for its own failure, its own devices, or its group's.
+// Nothing else is a cause: not a node's death, a drain, or what other jobs hold.
+func (j *judge) checkEndings() {
+	failed := map[uint64]bool{}
+	for _, e := range j.Log {
+		if own := e.Record.GetEscalation(); own.GetAction() == terminate && own.Fault == 0 {
+			failed[e.Job] = true
+		}
+		for _, a := range e.Record.GetFault().GetAffected() {
+			if a.Action == terminate && a.ThroughJob == 0 && j.jobs[a.Job] != nil {
+				j.expect(trace.Containment, a.Revoked > 0 || failed[a.Job], "job %d was terminated for no failure of its own: %v", a.Job, e.Record)
+			}
 		}
 	}
 }

@@ -1,0 +1,26 @@
+package lane
+
+import "fmt"
+
+// shortage says why new jobs must wait, or is empty. Nothing of this is journaled: a submission that waits has not reached the lane.
+func (c *controlDuties) shortage() string {
+	var held int64
+	for lane := range c.reports {
+		held += int64(c.report(lane).GetCellBytes())
+	}
+	if held <= c.room || c.room == 0 {
+		return ""
+	}
+	return fmt.Sprintf("jobs hold %d MiB, and the workers have room for %d MiB if one is lost; "+
+		"new jobs start when others end, or with more workers or a higher node_memory_mib", held>>20, c.room>>20)
+}
+
+// noRoomFor says why an offer must wait for the workers, or is empty.
+func (l *leader) noRoomFor(inputs []byte) string {
+	if c, isControl := l.duties.(*controlDuties); isControl {
+		if shortage := c.shortage(); shortage != "" && startsJob(inputs) {
+			return shortage
+		}
+	}
+	return ""
+}

@@ -7,6 +7,8 @@ price, saved state or recorded journal changed.
 
 ## Running out of memory
 
+Workers now [spill](spilling.md) the parts that this section has them terminate. The weighing and the one-at-a-time rule are still as told here.
+
 A worker cannot end a job by itself. The other copy may have room, and may already have sent messages from later epochs. So the
 worker offers a `Shed` input, and the grid makes a fault of it. But the cell sees that decision some epochs later, and has to be
 run until then. With three seconds of saved fuel it can reach its whole limit in one epoch. "Stop the largest cells and wait for

@@ -1,0 +1,49 @@
+# Spilling instead of terminating
+
+## The problem
+
+A worker that ran short had the grid terminate its largest jobs. That kept workers alive, but made a job's fate depend on its
+neighbours and on the operator. With nodes of 2 GiB, draining one of three workers ended 4 of 24 jobs of 20 MB and exited 0, and
+one owner's job died because another started 120.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Admit by the sum of the limits | 50,000 jobs of 256 MiB would need 12 TiB. |
+| Admit by what jobs hold, and nothing else | Jobs grow after they are admitted, and a second worker can die. Needed, but not enough. |
+| Hold the growing jobs until memory is free | They wait for each other for good, and a cancellation cannot reach a part that is held in an earlier epoch. |
+| Drop a part, and run it again from the checkpoint when it has work | No disk, but each message costs a replay, and what was sent must be suppressed. |
+| Leave it to the kernel's swap | Containers have none, and a collector that marks swapped pages never finishes. |
+| **Save a part between two epochs, in the bytes of a checkpoint** | Chosen. Saving and restoring were already known to change no output, so this needs no new rule or format. |
+
+## What had to be settled
+
+- **A part cannot be saved in mid-epoch**, and may reach its limit there. So the rule of one overrunning part at a time stays. It used to run until its
+  termination; now it runs to the end of its epoch, and leaves if anyone waits. If nobody does, it stays, or a part larger than the share would go to the disk after every message.
+- **That part must not be throttled.** It may be waiting for crossings to settle, which waits for a part that waits for its memory.
+- **An allocation that waits is not counted.** It was before. Twelve parts that each wait for 100 MB would have sent every small job to the disk.
+- **Who leaves** is ranked by size times idleness, up to a minute. A part that is behind stays for 4 fuel a byte, so that it catches up by more than its round trip costs.
+- **Checkpoints** refer to the files, and while memory is short the other parts' pieces go to a file too. Skipping checkpoints, as before, was
+  fine for the seconds that a termination took, but would now keep the log from ever being compacted.
+- **A takeover** fetches a checkpoint that does not fit into a file. Only a loaded part knows when it wakes, and showing it a marker too many would change its saved bytes. So each is loaded once, and
+  moved on to its proper epoch without entering this one.
+- **Files are unlinked when they are made.** A slot, several checkpoints and an upload can all refer to one, and the collector already knows when the last has gone. A crash leaves nothing to clean up.
+- **Admission** is the control leader's, from what workers and lanes report anyway. Counting each new job at the mean size would have stopped bursts sooner,
+  but beside a few large jobs it lets in only a few short ones a second. Bursts spill instead.
+
+## Measured
+
+One run each, on a busy machine of 32 cores.
+
+| Case | First release | Now |
+|---|---|---|
+| Nodes of 1 GiB; 24 jobs of 100 or 150 MiB and 20 small; a checkpoint; one of three workers killed | 23 of 24 terminated | All finish. Workers held up to 788 MiB. |
+
+## Still open
+
+- A full cluster holds back everyone's submissions, and not only those of the owner who filled it.
+- Parts that are all busy and do not fit together take turns at the disk's speed, and fall behind if their inputs come faster.
+- Pieces of a checkpoint are written on the shard's thread, so a stalled disk stalls that copy. Its twin answers meanwhile.

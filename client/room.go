@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -43,7 +44,7 @@ func awaitRoom[T any](ctx context.Context, c *Client, call func() (T, error)) (T
 		select {
 		case <-time.After(pause + rand.N(pause+1)):
 		case <-ctx.Done():
-			return response, errors.Join(ctx.Err(), err)
+			return response, fmt.Errorf("%w while waiting: %w", ctx.Err(), err)
 		}
 	}
 }

@@ -40,7 +40,9 @@ One run each, on a busy machine of 32 cores.
 
 | Case | First release | Now |
 |---|---|---|
-| Nodes of 1 GiB; 24 jobs of 100 or 150 MiB and 20 small; a checkpoint; one of three workers killed | 23 of 24 terminated | All finish. Workers held up to 788 MiB. |
+| Nodes of 2 GiB; 24 jobs of 20 MiB; one of three workers drained, resumed, and another killed | 4 terminated by the drain, 2 by the death. Workers held up to 1,348 MiB. | All run. Up to 802 MiB. |
+| The same nodes; one job of 40 MiB, and then another owner's 120 of 20 MiB within a few seconds | That job and 93 of the others terminated | It runs, 113 were admitted and run, and 7 waited. Up to 876 MiB. |
+| Nodes of 1 GiB; 24 jobs of 100 or 150 MiB and 20 small; a checkpoint; a worker killed | Its test demanded that 23 be terminated | All finish. Up to 788 MiB. |
 
 ## Still open
 

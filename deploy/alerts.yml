@@ -42,3 +42,8 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is running out of disk"}
+      - alert: RepriseClockWrong
+        expr: max(reprise_wrong_clocks) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} clocks differ from logical time; reprise cluster names them"}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -38,6 +39,8 @@ type Options struct {
 	AcceptLoss bool
 	// SlowDiskFile, if set, names a file while whose existence the node's disk is slowed.
 	SlowDiskFile string
+	// Skew, if set, is added to the wall clock that the node's actors see.
+	Skew func() time.Duration
 	// Metrics, if set, replaces the address for metrics in the configuration.
 	Metrics string
 	// Release names the build.
@@ -98,7 +101,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func (o *Options) meshConfig(credentials *pki.Credentials, members *access.Members) live.Config {
-	return live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, Log: o.Log}
+	return live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, Skew: o.Skew, Log: o.Log}
 }
 
 func wait(ctx context.Context, mesh *live.Node) error {

@@ -22,7 +22,8 @@ func MeshPolicy(from pki.Identity, _ actor.Port, msg proto.Message) error {
 		return nil
 	}
 	switch m := msg.(type) {
-	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.DeviceControlled, *reprisev1.NodeStatus:
+	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.GetTime, *meshpb.ClockSample,
+		*meshpb.DeviceControlled, *reprisev1.NodeStatus:
 		return nil
 	case *meshpb.Listen:
 		for _, address := range m.Addresses {

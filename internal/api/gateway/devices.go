@@ -74,7 +74,7 @@ func (g *Gateway) SetMaintenance(ctx context.Context, r *connect.Request[reprise
 	window := &journalpb.Maintenance{RequestId: req.RequestId, Device: req.Device}
 	if req.Start != nil || req.End != nil {
 		start, end := req.Start.AsTime(), req.End.AsTime()
-		if req.Start == nil || start.Year() < 1970 || end.Year() > 2200 || !end.After(start) || !end.After(time.Now()) {
+		if req.Start == nil || start.Year() < 1970 || end.Year() > 2200 || !end.After(start) || !end.After(g.uplink.Jobs.Now()) {
 			return nil, invalid("a maintenance window needs a start, and a later end that is still to come; leave out both to remove it")
 		}
 		window.Start, window.End = start.UnixNano(), end.UnixNano()

@@ -84,7 +84,7 @@ func (v views) GetCalendar(ctx context.Context, r *connect.Request[reprisev1.Get
 	if err != nil {
 		return nil, err
 	}
-	now, text := time.Now(), strings.ToLower(strings.TrimSpace(r.Msg.Text))
+	now, text := v.g.uplink.Jobs.Now(), strings.ToLower(strings.TrimSpace(r.Msg.Text))
 	response := &reprisev1.GetCalendarResponse{Now: timestamppb.New(now)}
 	var providers []string
 	for _, device := range listed.Msg.Devices {

@@ -14,7 +14,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	var (
 		options       = node.Options{Dial: map[model.NodeID]string{}}
-		path          string
+		path, skew    string
 		dial          map[string]string
 		stopWithStdin bool
 	)
@@ -46,6 +46,9 @@ func newNodeCommand() *cobra.Command {
 					stop()
 				}()
 			}
+			if skew != "" {
+				options.Skew = node.SkewFrom(ctx, skew)
+			}
 			node.LimitMemory(options.Cluster)
 			go node.PaceCollector(ctx)
 			return node.Run(ctx, options)
@@ -60,6 +63,7 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"vote although peers cannot show this disk to be current; confirmed inputs may be lost")
 	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
+	flags.StringVar(&skew, "skew-clock-by", "", "to rehearse a wrong clock, add the duration in `FILE`, such as -1h, to this node's")
 	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes")
 	return command
 }

@@ -38,6 +38,7 @@ type Agent struct {
 	listener Listener // nil unless the driver is one
 	outbox   *outbox
 	started  time.Duration // uptime
+	clock    clock
 
 	devices []*device
 	byName  map[string]*device
@@ -119,13 +120,15 @@ func (a *Agent) receiveFromJournal(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.ScheduleUpdate:
 		a.updateSchedule(m)
+	case *meshpb.Time:
+		a.setTime(m)
 	case *meshpb.Outputs:
 		for _, output := range m.GetOutputs() {
 			a.receiveOutput(output)
 		}
 	case *meshpb.ControlDevice:
 		answer := &meshpb.DeviceControlled{}
-		if err := a.driver.Control(a.env.Now(), m.GetRequest()); err != nil {
+		if err := a.driver.Control(a.now(), m.GetRequest()); err != nil {
 			answer.Error = err.Error()
 		}
 		a.env.Send(from, answer)
@@ -138,7 +141,8 @@ func (a *Agent) Flush() {
 	if a.stopped {
 		return
 	}
-	if a.due {
+	// Until the first schedule, the clock may be far out, and the driver must not see it.
+	if a.due && a.epoch != 0 {
 		a.due = false
 		a.runDevices()
 	}
@@ -160,15 +164,15 @@ func (a *Agent) heartbeat() {
 		a.watch(a.epoch)
 	}
 	a.changed = false
+	a.askTime()
 	a.forgetClosed()
 	// A journal node that has restarted feeds workers at once, and drops their outputs until it hears this.
 	a.listen()
 	if now := a.env.Uptime(); now >= a.refreshAt {
 		a.refreshAt = now + refreshInterval
 		a.outbox.producer.Refresh()
-		a.outbox.producer.Suspect(model.ControlLane)
 	}
-	// This also bounds how long a step of the wall clock goes unnoticed.
+	// This also bounds how long a step of the clock goes unnoticed.
 	a.due = true
 	a.env.After(heartbeatInterval, heartbeat{})
 }
@@ -189,8 +193,8 @@ func (a *Agent) listen() {
 	}
 }
 
-// startedAt is when this incarnation began, by the wall clock as it is set now.
-func (a *Agent) startedAt() model.Time { return a.env.Now() - model.Time(a.env.Uptime()-a.started) }
+// startedAt is when this incarnation began, by the clock as it is set now.
+func (a *Agent) startedAt() model.Time { return a.now() - model.Time(a.env.Uptime()-a.started) }
 
 // wakeAt sets an alarm, unless an earlier one is pending.
 func (a *Agent) wakeAt(now, at model.Time) {
@@ -206,6 +210,6 @@ func (a *Agent) wakeAt(now, at model.Time) {
 
 func (a *Agent) resultsSaved(w *Window, results int) {
 	if a.listener != nil {
-		a.listener.Saved(a.env.Now(), w, results)
+		a.listener.Saved(a.now(), w, results)
 	}
 }

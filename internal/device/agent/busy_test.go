@@ -66,7 +66,7 @@ func newDesk(t testing.TB, windows ...*journalpb.Window) *desk {
 
 func (d *desk) change(since, epoch uint64, added ...*journalpb.Window) {
 	d.agent.Receive(actor.Addr{Node: journalNode, Port: actor.PortGrid}, &meshpb.ScheduleUpdate{
-		Since: since, Epoch: epoch, Schedule: &journalpb.Schedule{Incarnation: d.source, AppliedSeq: 1, Added: added},
+		Since: since, Epoch: epoch, Time: int64(d.Now()), Schedule: &journalpb.Schedule{Incarnation: d.source, AppliedSeq: 1, Added: added},
 	})
 }
 

@@ -19,7 +19,7 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 	cell := model.CellID(output.GetCell())
 	if output.GetReservation() == 0 {
 		if a.listener != nil {
-			a.listener.Reply(a.env.Now(), Reply{Cell: cell, Number: output.GetNumber(), Tag: output.GetTag(), Payload: output.GetPayload()})
+			a.listener.Reply(a.now(), Reply{Cell: cell, Number: output.GetNumber(), Tag: output.GetTag(), Payload: output.GetPayload()})
 		}
 		return
 	}

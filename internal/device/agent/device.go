@@ -87,7 +87,7 @@ func (a *Agent) runnable(d *device) bool { return a.settled(d) && !d.failed && !
 
 // runDevices brings every device up to the present, and sets the next alarm.
 func (a *Agent) runDevices() {
-	now := a.env.Now()
+	now := a.now()
 	congested := a.outbox.producer.Buffered() > maxUnsavedBytes
 	for _, d := range a.devices {
 		a.switchWindows(now, d)

@@ -25,6 +25,9 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 	if epoch <= a.epoch || !update.GetWhole() && model.Epoch(update.GetSince()) > a.epoch {
 		return
 	}
+	if a.epoch == 0 && !a.mayBegin(model.Time(update.GetTime())) {
+		return
+	}
 	a.epoch = epoch
 	if schedule := update.GetSchedule(); schedule != nil || update.GetWhole() {
 		a.updateWindows(schedule, update.GetWhole(), model.Time(update.GetTime()))
@@ -83,7 +86,7 @@ func (a *Agent) stop() {
 		return
 	}
 	for _, d := range a.devices {
-		a.release(a.env.Now(), d)
+		a.release(a.now(), d)
 	}
 	a.stopped = true
 	a.env.Fail(ErrSuperseded)
@@ -182,7 +185,7 @@ func (a *Agent) removeWindow(w *window, sealed model.Time) {
 		d.begin(w)
 		w.until = w.Start
 	}
-	w.cutShort(a.env.Now())
+	w.cutShort(a.now())
 }
 
 func insertByStart(windows []*window, w *window) []*window {

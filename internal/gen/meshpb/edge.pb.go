@@ -1205,7 +1205,8 @@ type Sealed struct {
 	// Set in the answer to GetSealed.
 	Topology *journalpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
 	// Why submissions wait for room, if they do. Set in the answer to GetSealed.
-	Shortage      string `protobuf:"bytes,5,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage      string        `protobuf:"bytes,5,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	WrongClocks   []*WrongClock `protobuf:"bytes,6,rep,name=wrong_clocks,json=wrongClocks,proto3" json:"wrong_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1276,173 @@ func (x *Sealed) GetShortage() string {
 	return ""
 }
 
+func (x *Sealed) GetWrongClocks() []*WrongClock {
+	if x != nil {
+		return x.WrongClocks
+	}
+	return nil
+}
+
+type WrongClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// How far its wall clock is ahead of logical time, in nanoseconds.
+	Ahead         int64 `protobuf:"varint,2,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongClock) Reset() {
+	*x = WrongClock{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongClock) ProtoMessage() {}
+
+func (x *WrongClock) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
+func (*WrongClock) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *WrongClock) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *WrongClock) GetAhead() int64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+// From an agent to the control lane. Its leader answers with a Time, and other replicas with a Leader.
+type GetTime struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The sender's monotonic clock, in nanoseconds.
+	Asked         int64 `protobuf:"varint,2,opt,name=asked,proto3" json:"asked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTime) Reset() {
+	*x = GetTime{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTime) ProtoMessage() {}
+
+func (x *GetTime) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTime.ProtoReflect.Descriptor instead.
+func (*GetTime) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetTime) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GetTime) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+type Time struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Question *GetTime               `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
+	// Logical time, in nanoseconds since 1970.
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Time) Reset() {
+	*x = Time{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Time) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Time) ProtoMessage() {}
+
+func (x *Time) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Time.ProtoReflect.Descriptor instead.
+func (*Time) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Time) GetQuestion() *GetTime {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *Time) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // To the control lane: replace the topology with this next version. Its leader answers with the
 // topology in force, and other replicas with a Leader.
 type SetTopology struct {
@@ -1286,7 +1454,7 @@ type SetTopology struct {
 
 func (x *SetTopology) Reset() {
 	*x = SetTopology{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1466,7 @@ func (x *SetTopology) String() string {
 func (*SetTopology) ProtoMessage() {}
 
 func (x *SetTopology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1479,7 @@ func (x *SetTopology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTopology.ProtoReflect.Descriptor instead.
 func (*SetTopology) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetTopology) GetTopology() *journalpb.Topology {
@@ -1331,7 +1499,7 @@ type ControlDevice struct {
 
 func (x *ControlDevice) Reset() {
 	*x = ControlDevice{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1511,7 @@ func (x *ControlDevice) String() string {
 func (*ControlDevice) ProtoMessage() {}
 
 func (x *ControlDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1524,7 @@ func (x *ControlDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDevice.ProtoReflect.Descriptor instead.
 func (*ControlDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlDevice) GetRequest() *reprisev1.ControlDeviceRequest {
@@ -1375,7 +1543,7 @@ type DeviceControlled struct {
 
 func (x *DeviceControlled) Reset() {
 	*x = DeviceControlled{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1555,7 @@ func (x *DeviceControlled) String() string {
 func (*DeviceControlled) ProtoMessage() {}
 
 func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1568,7 @@ func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceControlled.ProtoReflect.Descriptor instead.
 func (*DeviceControlled) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeviceControlled) GetError() string {
@@ -1487,13 +1655,24 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
-	"\tGetSealed\"\xb5\x01\n" +
+	"\tGetSealed\"\xf5\x01\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rchained_epoch\x18\x02 \x01(\x04R\fchainedEpoch\x12\x1a\n" +
 	"\bproblems\x18\x03 \x03(\tR\bproblems\x128\n" +
 	"\btopology\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x1a\n" +
-	"\bshortage\x18\x05 \x01(\tR\bshortage\"G\n" +
+	"\bshortage\x18\x05 \x01(\tR\bshortage\x12>\n" +
+	"\fwrong_clocks\x18\x06 \x03(\v2\x1b.reprise.mesh.v1.WrongClockR\vwrongClocks\"6\n" +
+	"\n" +
+	"WrongClock\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
+	"\x05ahead\x18\x02 \x01(\x03R\x05ahead\"A\n" +
+	"\aGetTime\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05asked\x18\x02 \x01(\x03R\x05asked\"P\n" +
+	"\x04Time\x124\n" +
+	"\bquestion\x18\x01 \x01(\v2\x18.reprise.mesh.v1.GetTimeR\bquestion\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"G\n" +
 	"\vSetTopology\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"K\n" +
 	"\rControlDevice\x12:\n" +
@@ -1514,7 +1693,7 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
@@ -1539,33 +1718,38 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*TakeCheckpoint)(nil),                 // 20: reprise.mesh.v1.TakeCheckpoint
 	(*GetSealed)(nil),                      // 21: reprise.mesh.v1.GetSealed
 	(*Sealed)(nil),                         // 22: reprise.mesh.v1.Sealed
-	(*SetTopology)(nil),                    // 23: reprise.mesh.v1.SetTopology
-	(*ControlDevice)(nil),                  // 24: reprise.mesh.v1.ControlDevice
-	(*DeviceControlled)(nil),               // 25: reprise.mesh.v1.DeviceControlled
-	(*reprisev1.Payload)(nil),              // 26: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 27: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 28: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 29: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 30: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 31: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 32: reprise.v1.ControlDeviceRequest
+	(*WrongClock)(nil),                     // 23: reprise.mesh.v1.WrongClock
+	(*GetTime)(nil),                        // 24: reprise.mesh.v1.GetTime
+	(*Time)(nil),                           // 25: reprise.mesh.v1.Time
+	(*SetTopology)(nil),                    // 26: reprise.mesh.v1.SetTopology
+	(*ControlDevice)(nil),                  // 27: reprise.mesh.v1.ControlDevice
+	(*DeviceControlled)(nil),               // 28: reprise.mesh.v1.DeviceControlled
+	(*reprisev1.Payload)(nil),              // 29: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 30: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 31: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 32: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 33: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 34: reprise.journal.v1.Topology
+	(*reprisev1.ControlDeviceRequest)(nil), // 35: reprise.v1.ControlDeviceRequest
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
 	12, // 1: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	26, // 2: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	27, // 3: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	28, // 4: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	29, // 5: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	30, // 6: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	31, // 7: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	31, // 8: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	32, // 9: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	29, // 2: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	30, // 3: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	31, // 4: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	32, // 5: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	33, // 6: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	34, // 7: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	23, // 8: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
+	24, // 9: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	34, // 10: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	35, // 11: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }
@@ -1579,7 +1763,7 @@ func file_reprise_mesh_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

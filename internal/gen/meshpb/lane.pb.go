@@ -1232,10 +1232,13 @@ func (x *LaneReport) GetCellBytes() uint64 {
 	return 0
 }
 
-// Between control replicas.
+// To the control lane's replicas: from each of them every second, and from other nodes with their status.
 type ClockSample struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Now           int64                  `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's wall clock.
+	Now int64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
+	// Logical time as a control replica knows it; 0 if it does not.
+	Logical       int64 `protobuf:"varint,2,opt,name=logical,proto3" json:"logical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1276,13 @@ func (*ClockSample) Descriptor() ([]byte, []int) {
 func (x *ClockSample) GetNow() int64 {
 	if x != nil {
 		return x.Now
+	}
+	return 0
+}
+
+func (x *ClockSample) GetLogical() int64 {
+	if x != nil {
+		return x.Logical
 	}
 	return 0
 }
@@ -1378,9 +1388,10 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\vdivergences\x18\x06 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12\x1a\n" +
 	"\bbalances\x18\a \x03(\x06R\bbalances\x12\x1d\n" +
 	"\n" +
-	"cell_bytes\x18\b \x01(\x04R\tcellBytes\"\x1f\n" +
+	"cell_bytes\x18\b \x01(\x04R\tcellBytes\"9\n" +
 	"\vClockSample\x12\x10\n" +
-	"\x03now\x18\x01 \x01(\x03R\x03nowB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
+	"\alogical\x18\x02 \x01(\x03R\alogicalB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_lane_proto_rawDescOnce sync.Once

@@ -1,51 +1,113 @@
 package lane
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
+// Logical time never goes back, so whatever a wrong clock adds to it stays. It therefore runs on the
+// leader's monotonic clock, passes from leader to leader, and is only steered by the wall clocks.
+
 const (
-	// clockTolerance is how far the leader's clock may be from the replicas' median and still be used.
+	// clockTolerance is how far clocks may differ and still agree. So small a step forward is followed at once.
 	clockTolerance = 250 * time.Millisecond
-	// A reading is used for clockLife.
-	clockLife = 5 * time.Second
+	// handoverLeeway is how much a new leader may have been told too little, through delay.
+	handoverLeeway = 5 * time.Second
+	// While it is ahead of the wall clocks, logical time loses one part in steerOneIn. While it is behind, it waits
+	// for one part in steerOneIn of the gap and at least minJumpWait, and then jumps. Either way a wrong
+	// clock moves it by at most steerOneIn times as long as it was wrong.
+	steerOneIn  = 100
+	minJumpWait = 30 * time.Second
 )
 
-// clocks estimates the other control replicas' wall clocks, so that one wrong
-// clock cannot carry logical time, which never goes back, into the future.
-type clocks struct{ peers []*peerClock }
-
-type peerClock struct {
-	node model.NodeID
-	// offsets are the latest readings less this node's uptime. Delay only lowers them.
-	offsets []model.Time
-	heard   time.Duration
+// logicalClock is a control replica's idea of logical time. The leader's is exact, and the others' are never ahead of that.
+type logicalClock struct {
+	known bool
+	// offset is logical time less this node's uptime. It was last changed at that uptime.
+	offset model.Time
+	at     time.Duration
 }
 
-func (c *clocks) add(node model.NodeID, now model.Time, uptime time.Duration) {
-	at := slices.IndexFunc(c.peers, func(p *peerClock) bool { return p.node == node })
-	if at < 0 {
-		at, c.peers = len(c.peers), append(c.peers, &peerClock{node: node})
+// now returns 0 while the time is unknown.
+func (c *logicalClock) now(uptime time.Duration) model.Time {
+	if !c.known {
+		return 0
 	}
-	p := c.peers[at]
-	p.offsets, p.heard = append(p.offsets[max(0, len(p.offsets)-2):], now-model.Time(uptime)), uptime
+	return c.offset + model.Time(uptime)
 }
 
-// now returns the time to seal with, and false until a majority of the replicas' clocks is known.
-func (c *clocks) now(self model.NodeID, own model.Time, uptime time.Duration, replicas int) (model.Time, bool) {
-	readings := []model.Time{own}
-	for _, p := range c.peers {
-		if p.node != self && uptime-p.heard < clockLife {
-			readings = append(readings, slices.Max(p.offsets)+model.Time(uptime))
-		}
+func (c *logicalClock) set(now model.Time, uptime time.Duration) {
+	c.known, c.offset, c.at = true, now-model.Time(uptime), uptime
+}
+
+// hear takes another replica's time, which delay has made too early. Steering cannot have lost more than is allowed for here.
+func (c *logicalClock) hear(told model.Time, uptime time.Duration) {
+	c.set(max(told, c.now(uptime)-model.Time(2*(uptime-c.at)/steerOneIn)), uptime)
+}
+
+// wallTime is what the control replicas' wall clocks say.
+type wallTime struct {
+	own model.Time
+	// If known, a majority reads least or later, and a majority reads most or earlier.
+	known       bool
+	least, most model.Time
+}
+
+// nearest returns the time that a majority bears out and that is nearest to t, or the leader's own if that agrees with it.
+func (w wallTime) nearest(t model.Time) model.Time {
+	if !w.known {
+		return t
 	}
-	slices.Sort(readings)
-	median := readings[(len(readings)-1)/2]
-	if time.Duration(own-median).Abs() <= clockTolerance {
-		median = own
+	if t = min(max(t, w.least), max(w.least, w.most)); time.Duration(w.own-t).Abs() <= clockTolerance {
+		return w.own
 	}
-	return median, len(readings) > replicas/2
+	return t
+}
+
+// helm steers the logical clock for one term.
+type helm struct {
+	*logicalClock
+	// leeway is how far it may step forward at once. It is wider until the wall clocks have first agreed.
+	leeway time.Duration
+	// steered says that it has set the time, and behind that it has been waiting to jump since that uptime.
+	steered, behind bool
+	behindSince     time.Duration
+}
+
+// steer returns the time to seal with, which is after the last seal's. It fails only while no running replica
+// knows logical time and most clocks are unknown. Nothing but those clocks can then say how long the cluster was down.
+func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (model.Time, bool) {
+	switch {
+	case h.steered:
+	case h.known:
+		h.leeway, h.at = handoverLeeway, uptime
+	case wall.known:
+		h.leeway = math.MaxInt64
+		h.set(wall.nearest(wall.least), uptime)
+	default:
+		return 0, false
+	}
+	now := h.now(uptime)
+	gap := time.Duration(wall.nearest(now) - now)
+	if gap <= h.leeway || !h.behind {
+		h.behind, h.behindSince = gap > h.leeway, uptime
+	}
+	switch {
+	case gap < 0:
+		now += model.Time(max(gap, -(uptime-h.at)/steerOneIn))
+	case gap <= h.leeway || h.jumpsIn(gap, uptime) <= 0:
+		now += model.Time(gap)
+	}
+	if wall.known && time.Duration(wall.most-wall.least) <= clockTolerance {
+		h.leeway = clockTolerance
+	}
+	h.steered = true
+	h.set(max(now, last+1), uptime)
+	return h.now(uptime), true
+}
+
+func (h *helm) jumpsIn(gap, uptime time.Duration) time.Duration {
+	return h.behindSince + max(minJumpWait, gap/steerOneIn) - uptime
 }

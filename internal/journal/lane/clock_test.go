@@ -7,27 +7,110 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-func TestOneWrongClockCannotSetLogicalTime(t *testing.T) {
-	const right, hour = model.Time(100 * time.Hour), model.Time(time.Hour)
-	for name, c := range map[string]struct {
-		own   model.Time
-		peers []model.Time
-		want  model.Time
-		known bool
-	}{
-		"alone":                  {right, nil, right, false},
-		"a little ahead":         {right + 1000, []model.Time{right, right}, right + 1000, true},
-		"far ahead":              {right + hour, []model.Time{right, right}, right, true},
-		"far behind":             {right - hour, []model.Time{right, right}, right, true},
-		"far ahead of one peer":  {right + hour, []model.Time{right}, right, true},
-		"the only peer is ahead": {right, []model.Time{right + hour}, right, true},
-	} {
-		var known clocks
-		for i, reading := range c.peers {
-			known.add(model.NodeID(i+2), reading, 0)
+const (
+	trueStart = model.Time(50 * year)
+	year      = 365 * 24 * time.Hour
+	// unheard stands for the skew of a replica that is down.
+	unheard = time.Duration(1)
+)
+
+// timeRig is a leader, the first of three replicas, that seals twice a second.
+type timeRig struct {
+	*testing.T
+	clocks wallClocks
+	helm   helm
+	uptime time.Duration
+	last   model.Time
+}
+
+func newTimeRig(t *testing.T) *timeRig {
+	return &timeRig{T: t, clocks: wallClocks{}, helm: helm{logicalClock: &logicalClock{}}}
+}
+
+// run goes on with these skews, and returns how far logical time is then ahead of true time.
+func (r *timeRig) run(d time.Duration, skews ...time.Duration) time.Duration {
+	r.Helper()
+	for end := r.uptime + d; r.uptime < end; {
+		r.uptime += idleEpoch
+		now := trueStart + model.Time(r.uptime)
+		for i, skew := range skews {
+			if skew != unheard {
+				r.clocks.add(model.NodeID(i+1), now+model.Time(skew), r.helm.now(r.uptime), r.uptime)
+			}
 		}
-		if got, ok := known.now(1, c.own, 0, 3); got != c.want || ok != c.known {
-			t.Errorf("%s: got %d, %t", name, got, ok)
+		r.clocks.expire(r.uptime)
+		first := !r.helm.steered
+		sealed, ok := r.helm.steer(r.clocks.read([]uint32{1, 2, 3}, 1, now+model.Time(skews[0]), r.uptime), r.last, r.uptime)
+		if !ok || !first && time.Duration(sealed-r.last) < idleEpoch*99/100 {
+			r.Fatalf("at %v, logical time went from %d to %d", r.uptime, r.last, sealed)
+		}
+		r.last = sealed
+	}
+	return time.Duration(r.last-trueStart) - r.uptime
+}
+
+func TestLogicalTimeGoesOnThroughWrongClocks(t *testing.T) {
+	const hour, minute = time.Hour, time.Minute
+	for name, c := range map[string]struct {
+		lasts time.Duration
+		skews []time.Duration
+		want  time.Duration
+	}{
+		"the leader is a little ahead":     {minute, []time.Duration{time.Millisecond, 0, 0}, time.Millisecond},
+		"the leader is far ahead":          {hour, []time.Duration{hour, 0, 0}, 0},
+		"the leader is far behind":         {hour, []time.Duration{-hour, 0, 0}, 0},
+		"one is behind, and one down":      {hour, []time.Duration{0, -hour, unheard}, 0},
+		"one is ahead, and one down":       {hour, []time.Duration{0, hour, unheard}, 0},
+		"the leader is ahead, one down":    {hour, []time.Duration{hour, 0, unheard}, 0},
+		"the leader is behind, one down":   {hour, []time.Duration{-hour, 0, unheard}, 0},
+		"no other is heard":                {hour, []time.Duration{hour, unheard, unheard}, 0},
+		"all are a year ahead for 3 days":  {72 * hour, []time.Duration{year, year, year}, 0},
+		"all are an hour ahead, briefly":   {35 * time.Second, []time.Duration{hour, hour, hour}, 0},
+		"all are an hour ahead, and stay":  {37 * time.Second, []time.Duration{hour, hour, hour}, hour},
+		"all are seconds ahead, briefly":   {29 * time.Second, []time.Duration{2e9, 2e9, 2e9}, 0},
+		"all are an hour behind":           {101 * time.Second, []time.Duration{-hour, -hour, -hour}, -time.Second},
+		"all are seconds behind, and stay": {hour, []time.Duration{-2e9, -2e9, -2e9}, -2e9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newTimeRig(t)
+			r.run(time.Second, 0, 0, 0)
+			if got := r.run(c.lasts, c.skews...); got != c.want {
+				t.Errorf("logical time is %v ahead, not %v", got, c.want)
+			}
+			if got := r.run(5*minute, 0, 0, 0); c.want < hour && got != 0 {
+				t.Errorf("once the clocks are right, it stays %v ahead", got)
+			}
+		})
+	}
+}
+
+func TestAClusterThatWasDownStartsFromWhatMostClocksBearOut(t *testing.T) {
+	r := newTimeRig(t)
+	if _, ok := r.helm.steer(r.clocks.read([]uint32{1, 2, 3}, 1, trueStart, 0), 0, 0); ok {
+		t.Error("one clock of three set the time")
+	}
+	if got := r.run(time.Second, year, 0, unheard); got != 0 {
+		t.Errorf("with one of two clocks ahead, it began %v ahead", got)
+	}
+	r = newTimeRig(t)
+	r.run(time.Second, 0, -year, unheard)
+	if got := r.run(time.Second, 0, -year, 0); got != 0 {
+		t.Errorf("once the third clock is heard, it is %v ahead", got)
+	}
+	r = newTimeRig(t)
+	r.last = trueStart + model.Time(year)
+	if got := r.run(time.Minute, 0, 0, 0); got < year-2*time.Second {
+		t.Errorf("after a seal a year ahead, it is %v ahead", got)
+	}
+}
+
+func TestANewLeaderKeepsItsPredecessorsTime(t *testing.T) {
+	for skew, want := range map[time.Duration]time.Duration{year: -400 * time.Millisecond, 0: 0} {
+		r := newTimeRig(t)
+		r.helm.hear(trueStart-model.Time(400*time.Millisecond), 0)
+		r.helm.hear(trueStart-model.Time(time.Hour), 0)
+		if got := r.run(time.Second, skew, skew, skew); got != want {
+			t.Errorf("with all clocks %v ahead, logical time is %v ahead, not %v", skew, got, want)
 		}
 	}
 }

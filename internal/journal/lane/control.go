@@ -30,6 +30,7 @@ type controlDuties struct {
 	*leader
 	topology *journalpb.Topology
 	seal     model.Seal
+	helm     helm
 	// sealedAt is when the latest seal was due, and timerAt when the timer will next fire.
 	sealedAt, timerAt time.Duration
 
@@ -51,6 +52,7 @@ type controlDuties struct {
 func newControlDuties(l *leader) *controlDuties {
 	c := &controlDuties{
 		leader: l, topology: l.ledger.Topology, seal: l.ledger.Seal, checkpointTime: l.ledger.CheckpointTime,
+		helm:  helm{logicalClock: &l.logical},
 		chain: chain{epoch: l.ledger.Chained, hash: l.ledger.Hash, divergences: l.ledger.Divergences},
 	}
 	if c.topology == nil {
@@ -64,6 +66,9 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 	if m, ok := msg.(*meshpb.Enlist); ok && from.Node.Role() == model.Worker {
 		c.enlist(from.Node, m)
 	}
+	if m, ok := msg.(*meshpb.GetTime); ok && c.helm.steered {
+		c.env.Send(from, &meshpb.Time{Question: m, Time: int64(c.logical.now(c.env.Uptime()))})
+	}
 	if from.Node.Role() != model.Journal {
 		return
 	}
@@ -74,6 +79,7 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 		c.env.Send(from, &meshpb.Sealed{
 			Epoch: uint64(c.ledger.Seal.Epoch), ChainedEpoch: uint64(c.ledger.Chained), Problems: c.problems(), Topology: c.ledger.Topology,
 			Shortage: c.shortage(),
+			WrongClocks: c.wrongClocks(),
 		})
 	case *meshpb.SetTopology:
 		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil {
@@ -112,12 +118,17 @@ func (c *controlDuties) busy(now time.Duration) bool {
 }
 
 func (c *controlDuties) trySeal() bool {
-	now, known := c.clocks.now(c.env.Self().Node, c.env.Now(), c.env.Uptime(), len(c.topology.Lanes[0].Replicas))
+	wall, uptime := c.wallTime()
+	first := !c.helm.steered
+	now, known := c.helm.steer(wall, c.seal.Time, uptime)
 	if !known {
 		return false
 	}
+	if first {
+		c.tellClocks()
+	}
 	next := model.Seal{
-		Epoch: c.epoch + 1, Time: max(now, c.seal.Time+1), Lanes: len(c.topology.Lanes) - 1,
+		Epoch: c.epoch + 1, Time: now, Lanes: len(c.topology.Lanes) - 1,
 		Semantics: cmp.Or(c.topology.Semantics, 1), Settled: max(c.seal.Settled, c.settled()), Chained: c.chain.epoch,
 	}
 	if c.checkpointTime == 0 {

@@ -57,7 +57,8 @@ type Lane struct {
 	wakeAt time.Duration
 
 	// What the control lane's replicas hear from others, so that any can take over at once.
-	clocks  clocks
+	clocks  wallClocks
+	logical logicalClock
 	reports []*laneReport
 	// chainNews says that a report has come since the leader last tried to extend the hash chain.
 	chainNews bool
@@ -78,7 +79,7 @@ const (
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
-	l := &Lane{Config: cfg, env: env, reach: reach{}}
+	l := &Lane{Config: cfg, env: env, reach: reach{}, clocks: wallClocks{}}
 	l.ledger = l.loadLedger()
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
@@ -135,6 +136,10 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	if from.Node == l.env.Self().Node && l.receiveLocal(from, msg) {
 		return
 	}
+	if m, ok := msg.(*meshpb.ClockSample); ok {
+		l.noteClock(from.Node, m)
+		return
+	}
 	if from.Node.Role() != model.Agent && l.receiveFromNode(from, msg) {
 		return
 	}
@@ -148,7 +153,7 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	case *meshpb.Offer:
 		l.env.Send(from, l.notLeader(m.Id))
 	case *meshpb.WhoLeads, *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
-		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.SetTopology:
+		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.GetTime, *meshpb.SetTopology:
 		l.env.Send(from, &meshpb.Leader{Node: uint32(l.knownLeader), Term: l.raft.Term()})
 	}
 }
@@ -165,7 +170,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.expireFeeds()
 		l.reach.expire(l.env.Uptime())
 		if l.ID == model.ControlLane {
-			l.toControlReplicas(from.Port, &meshpb.ClockSample{Now: int64(l.env.Now())})
+			l.clocks.expire(l.env.Uptime())
+			l.tellClocks()
 		}
 		actor.OnBeat(l.env, slowTickEvery, slowTick{})
 	case wakeUp:
@@ -203,10 +209,6 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 		l.subscribe(from, m)
 	case *meshpb.FindCheckpoint:
 		l.findCheckpoint(from, m)
-	case *meshpb.ClockSample:
-		if from.Node.Role() == model.Journal {
-			l.clocks.add(from.Node, model.Time(m.Now), l.env.Uptime())
-		}
 	case *meshpb.Stranded:
 		if from.Node.Role() == model.Journal {
 			l.setReach(model.NodeID(m.Node), m.Unreached)

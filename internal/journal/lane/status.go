@@ -55,5 +55,5 @@ func (c *controlDuties) problems() (problems []string) {
 	if c.verifier.shards[0].Disputed != nil {
 		problems = append(problems, "two copies of the grid disagree, and no third has decided yet")
 	}
-	return problems
+	return append(problems, c.clockProblems()...)
 }

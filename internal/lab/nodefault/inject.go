@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // Injector fails the nodes of one cluster.
@@ -30,15 +31,19 @@ type Injector struct {
 }
 
 // Attach prepares a cluster that has not started: its nodes will dial through
-// proxies, and watch a file that slows their disks. Close the injector after the cluster.
+// proxies, and watch files that slow their disks and skew their clocks. Close the injector after the cluster.
 func Attach(cluster *local.Cluster) *Injector {
 	in := &Injector{cluster: cluster, network: newNetwork()}
 	cluster.Dial = in.Route
 	cluster.Flags = func(id model.NodeID) []string {
-		if !in.may(workload.SlowDisk, id) {
-			return nil
+		var flags []string
+		if in.may(workload.SlowDisk, id) {
+			flags = append(flags, "--slow-disk-while", in.slowDiskFile(id))
 		}
-		return []string{"--slow-disk-while", in.slowDiskFile(id)}
+		if in.planned == nil {
+			flags = append(flags, "--skew-clock-by", in.skewFile(id))
+		}
+		return flags
 	}
 	return in
 }
@@ -88,8 +93,21 @@ func (in *Injector) slowDiskFile(id model.NodeID) string {
 
 // Cut breaks the link between two nodes, which both still reach all others, until mend is called.
 func (in *Injector) Cut(a, b model.NodeID) (mend func()) {
-	mendA, mendB := in.network.set(&in.network.cut[0], a), in.network.set(&in.network.cut[1], b)
-	return func() { mendA(); mendB() }
+	return in.network.sever(func(from, to model.NodeID) bool { return from == a && to == b })
+}
+
+// CutFrom breaks a node's links to all nodes of one role, until mend is called.
+func (in *Injector) CutFrom(id model.NodeID, role model.Role) (mend func()) {
+	return in.network.sever(func(from, to model.NodeID) bool { return from == id && to != Outside && to.Role() == role })
+}
+
+func (in *Injector) skewFile(id model.NodeID) string {
+	return in.cluster.Resolve(id.String() + ".skew")
+}
+
+// Skew makes a node's clock that far ahead, within a few tenths of a second. No real clock changes.
+func (in *Injector) Skew(id model.NodeID, ahead time.Duration) error {
+	return disk.WritePath(in.skewFile(id), []byte(ahead.String()), 0o600)
 }
 
 // Inject keeps a node failed in one way until the context ends, and then restores it.

@@ -27,8 +27,8 @@ type network struct {
 	oneWay, slowBy time.Duration
 	slow           model.NodeID
 	isolated       model.NodeID
-	// cut holds the two ends of a broken link.
-	cut       [2]model.NodeID
+	// cut, if set, says whether the link from one node to another is broken, in both directions.
+	cut       func(a, b model.NodeID) bool
 	closed    bool
 	listeners map[link]net.Listener
 }
@@ -92,7 +92,16 @@ func (n *network) close() {
 
 func (n *network) broken(from, to model.NodeID) bool {
 	return n.isolated != Outside && (n.isolated == from || n.isolated == to) ||
-		n.cut == [2]model.NodeID{from, to} || n.cut == [2]model.NodeID{to, from}
+		n.cut != nil && (n.cut(from, to) || n.cut(to, from))
+}
+
+// sever breaks the links that pass a test, until the returned function is called.
+func (n *network) sever(cut func(a, b model.NodeID) bool) (mend func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut = cut
+	n.changed.Broadcast()
+	return func() { n.sever(nil) }
 }
 
 // admit waits until a link is whole, and returns the delay of what a node sends on it.

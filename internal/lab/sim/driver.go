@@ -83,6 +83,7 @@ func (d *driver) Start(_ model.Time, command *agent.Command) {
 }
 
 func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
+	d.world.checkAgentTime(now)
 	if now < d.nextPoll && now >= d.nextPoll-pollEvery {
 		return agent.Progress{Through: now, Next: d.nextPoll}
 	}

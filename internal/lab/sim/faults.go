@@ -33,6 +33,7 @@ var faults = []fault{
 	{"flip a bit", (*world).flipBit},
 	{"bad network", (*world).badNetwork},
 	{"clock skew", (*world).skewClock},
+	{"clocks jump", (*world).jumpClocks},
 	{"bad memory", (*world).badMemory},
 }
 

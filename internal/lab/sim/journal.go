@@ -71,6 +71,9 @@ func (j *journal) note(node model.NodeID, lane model.LaneID, e wal.Entry) {
 		j.world.violated(Saved, "%v", err)
 	}
 	for in := range model.Inputs(e.Data) {
+		if in.Kind == model.KindSeal {
+			j.world.checkTime(j.ledgers[lane].Seal.Time)
+		}
 		if in.Kind.ForMachines() && in.Kind != model.KindSeal && in.Kind != model.KindMarker {
 			j.lastActive = max(j.lastActive, j.ledgers[lane].Seal.Epoch+1)
 		}

@@ -49,6 +49,7 @@ type world struct {
 	// operator is nil in a run whose topology stays the same.
 	operator *operator
 	devices  deviceLog
+	clocks   clocks
 	journal  *journal
 	// faultsEnd is when the last fault runs out.
 	faultsEnd time.Duration
@@ -148,7 +149,9 @@ func (w *world) addJournal(cfg server.Config) {
 	m := &journalMachine{}
 	w.journals = append(w.journals, m)
 	m.Node = w.net.Add(cfg.ID, func(n *simnet.Node) {
-		cfg.Disk = n.Disk()
+		if cfg.Disk = n.Disk(); m.running != nil {
+			w.clocks.noteRestart()
+		}
 		running, err := server.Open(cfg)
 		if err != nil {
 			w.violated(Progress, "%s cannot start: %v", cfg.ID, err)

@@ -67,6 +67,11 @@ func (*exchange) Flush() {}
 func (e *exchange) send(status *reprisev1.NodeStatus) {
 	topology := e.Members.Topology()
 	targets := topology.Lanes[model.ControlLane].Replicas
+	if !slices.Contains(targets, uint32(e.Mesh.ID())) { // a replica sends its own
+		for _, node := range targets {
+			e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(model.ControlLane)}, &meshpb.ClockSample{Now: int64(e.env.Now())})
+		}
+	}
 	// The control lane may have moved while this node was away.
 	if !e.notedWithin(silentAfter) {
 		e.learn(topology)

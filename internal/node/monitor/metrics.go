@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -112,6 +113,11 @@ func (c collector) collectReplica(ctx context.Context, s samples, replica *repri
 		s.gauge("sealed_epoch", "The latest epoch.", sealed.Epoch)
 		s.gauge("verified_epoch", "Hashes of the whole grid are saved through this epoch.", sealed.ChainedEpoch)
 		s.gauge("semantics_in_force", "The semantics version that seals carry.", uint64(max(sealed.Topology.GetSemantics(), 1)))
+		s.gauge("wrong_clocks", "How many nodes' clocks are more than a second from logical time.", uint64(len(sealed.WrongClocks)))
+		for _, clock := range sealed.WrongClocks {
+			s.with("clock", model.NodeID(clock.Node)).add(prometheus.GaugeValue, "wrong_clock_ahead_seconds",
+				"How far such a clock is ahead of logical time.", time.Duration(clock.Ahead).Seconds())
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ type Feed struct {
 	floor, epoch uint64
 	advanced     time.Time
 	gapSince     time.Time
+	// sealed is the time of the latest epoch.
+	sealed time.Time
 	// grown is closed and replaced whenever there is news for After.
 	grown   chan struct{}
 	waiters map[JobKey][]chan *reprisev1.Job
@@ -53,7 +55,7 @@ type update struct {
 }
 
 func newFeed(tokensChanged func()) *Feed {
-	return &Feed{tokensChanged: tokensChanged, advanced: time.Now(), grown: make(chan struct{}), waiters: map[JobKey][]chan *reprisev1.Job{}}
+	return &Feed{tokensChanged: tokensChanged, advanced: time.Now(), sealed: time.Now(), grown: make(chan struct{}), waiters: map[JobKey][]chan *reprisev1.Job{}}
 }
 
 // Epoch returns the latest epoch heard of. It trails the grid's by up to half a second.
@@ -61,6 +63,13 @@ func (f *Feed) Epoch() uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.epoch
+}
+
+// Now returns logical time, in which windows are stated. This node's clock may be far from it.
+func (f *Feed) Now() time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.sealed.Add(time.Since(f.advanced))
 }
 
 // Stalled returns an error if epochs have stopped coming, so that streams can move to another node.
@@ -101,6 +110,7 @@ func (f *Feed) add(msg *meshpb.GridUpdate) bool {
 		f.updates, f.bytes, f.floor = nil, 0, msg.Since
 	}
 	f.epoch, f.advanced, f.gapSince = msg.Epoch, now, time.Time{}
+	f.sealed = time.Unix(0, msg.Time)
 	for len(f.updates) > 0 && (f.bytes > keptBytes || now.Sub(f.updates[0].at) > keptTime) {
 		f.floor, f.bytes = f.updates[0].msg.Epoch, f.bytes-f.updates[0].size
 		f.updates[0] = update{}

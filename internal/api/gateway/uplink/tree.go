@@ -16,7 +16,7 @@ const (
 	treeFanout = 2
 	childLease = 4 * renewEvery
 	// staleAfter is the age of its latest seal at which a source is taken to have stopped. An idle cluster
-	// seals twice a second. A wrong clock only makes a gateway listen to more sources than it needs.
+	// seals twice a second. The wall clock may be wrong, so a source that brings no later seal for as long has stopped too.
 	staleAfter = 1600 * time.Millisecond
 )
 
@@ -46,7 +46,7 @@ func (c *carrier) watchJobs() {
 	watch := &meshpb.WatchGrid{Epoch: c.uplink.Jobs.Epoch()}
 	c.source = sourceOf(c.router.Topology(), c.env.Self().Node)
 	c.env.Send(c.source, watch)
-	if time.Duration(c.env.Now()-c.sourceTime) < staleAfter && !c.uplink.Jobs.missing() {
+	if max(time.Duration(c.env.Now()-c.sourceTime), c.env.Uptime()-c.sourceAt) < staleAfter && !c.uplink.Jobs.missing() {
 		return
 	}
 	for _, replica := range c.router.Replicas(model.ControlLane) {
@@ -63,8 +63,8 @@ func (c *carrier) adoptChild(addr actor.Addr) {
 }
 
 func (c *carrier) takeUpdate(from actor.Addr, update *meshpb.GridUpdate) {
-	if from == c.source {
-		c.sourceTime = max(c.sourceTime, model.Time(update.Time))
+	if from == c.source && model.Time(update.Time) > c.sourceTime {
+		c.sourceTime, c.sourceAt = model.Time(update.Time), c.env.Uptime()
 	}
 	if !c.uplink.Jobs.add(update) {
 		return

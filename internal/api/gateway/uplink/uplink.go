@@ -75,6 +75,8 @@ type carrier struct {
 	// source passes on changed jobs, and sourceTime is that of the latest seal that it has told of.
 	source     actor.Addr
 	sourceTime model.Time
+	// sourceAt is the uptime at which it did.
+	sourceAt time.Duration
 }
 
 type renew struct{}

@@ -46,6 +46,8 @@ type Config struct {
 	Pinned map[model.NodeID]string
 	// Allow, if set, sees each message from another node, and drops it by returning an error.
 	Allow func(from pki.Identity, to actor.Port, msg proto.Message) error
+	// Skew, if set, is added to the wall clock that actors see, to rehearse a wrong one.
+	Skew func() time.Duration
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 }

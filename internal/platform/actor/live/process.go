@@ -166,7 +166,7 @@ func (p *process) run(start func(actor.Env) actor.Actor) {
 	if !p.alive() {
 		return
 	}
-	p.actor = start(p)
+	p.actor = start(p.env())
 	p.actor.Flush()
 	var later errands
 	deferred := &later

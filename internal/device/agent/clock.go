@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// plausibleLag is more than an idle cluster's latest seal can be old.
+const plausibleLag = time.Second
+
+// clock is logical time as the agent knows it. Windows are stated in that, so the agent's wall clock is only its first guess.
+type clock struct {
+	// set says that the grid has answered. offset is then logical time less the uptime.
+	set    bool
+	offset model.Time
+	// asking says that the latest question has had no answer.
+	asking bool
+}
+
+// now is the time by which windows open and end.
+func (a *Agent) now() model.Time {
+	if !a.clock.set {
+		return a.env.Now()
+	}
+	return a.clock.offset + model.Time(a.env.Uptime())
+}
+
+func (a *Agent) askTime() {
+	if a.clock.asking {
+		a.outbox.producer.Suspect(model.ControlLane)
+	}
+	a.clock.asking = true
+	a.outbox.producer.Send(model.ControlLane, &meshpb.GetTime{Incarnation: a.outbox.source, Asked: int64(a.env.Uptime())})
+}
+
+// setTime changes the clock only as far as the answer proves it wrong. The leader read its own between the question and now.
+func (a *Agent) setTime(m *meshpb.Time) {
+	if m.GetQuestion().GetIncarnation() != a.outbox.source {
+		return
+	}
+	offset := a.clock.offset
+	if !a.clock.set {
+		offset = a.env.Now() - model.Time(a.env.Uptime())
+	}
+	least, most := model.Time(m.GetTime())-model.Time(a.env.Uptime()), model.Time(m.GetTime()-m.GetQuestion().GetAsked())
+	a.clock = clock{set: true, offset: min(max(offset, least), most)}
+	a.due = a.due || a.clock.offset != offset
+}
+
+// mayBegin reports whether the clock is good enough to take up a first schedule. Journal nodes of the first release tell no time.
+func (a *Agent) mayBegin(sealed model.Time) bool {
+	return a.clock.set || time.Duration(a.env.Now()-sealed).Abs() <= plausibleLag
+}

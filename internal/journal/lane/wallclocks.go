@@ -1,0 +1,126 @@
+package lane
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// A reading is used for clockLife.
+	clockLife = 5 * time.Second
+	// A clock is named once it has been wrongBy from logical time at readings that came wrongFor apart. A pause delays many at once.
+	wrongBy  = time.Second
+	wrongFor = 500 * time.Millisecond
+)
+
+// wallClocks holds the latest readings of other nodes' clocks.
+type wallClocks map[model.NodeID]*wallClock
+
+type wallClock struct {
+	// offsets are the latest readings less this node's uptime. Delay only lowers them.
+	offsets []model.Time
+	heard   time.Duration
+	// rightAt is when the first reading came of those that have all been wrong, or else the latest.
+	rightAt time.Duration
+	wrong   bool
+}
+
+func (c wallClocks) add(node model.NodeID, reading, logical model.Time, uptime time.Duration) {
+	if c[node] == nil {
+		c[node] = &wallClock{}
+	}
+	w := c[node]
+	w.offsets, w.heard = append(w.offsets[max(0, len(w.offsets)-2):], reading-model.Time(uptime)), uptime
+	wrong := logical != 0 && time.Duration(reading-logical).Abs() > wrongBy
+	if !wrong || !w.wrong {
+		w.rightAt = uptime
+	}
+	w.wrong = wrong
+}
+
+func (c wallClocks) expire(uptime time.Duration) {
+	maps.DeleteFunc(c, func(_ model.NodeID, w *wallClock) bool { return uptime-w.heard >= clockLife })
+}
+
+// read returns what the replicas' clocks say now.
+func (c wallClocks) read(replicas []uint32, self model.NodeID, own model.Time, uptime time.Duration) wallTime {
+	var readings []model.Time
+	for _, node := range replicas {
+		if w := c[model.NodeID(node)]; model.NodeID(node) == self {
+			readings = append(readings, own)
+		} else if w != nil {
+			readings = append(readings, slices.Max(w.offsets)+model.Time(uptime))
+		}
+	}
+	majority := len(replicas)/2 + 1
+	if len(readings) < majority {
+		return wallTime{own: own}
+	}
+	slices.Sort(readings)
+	return wallTime{own: own, known: true, least: readings[len(readings)-majority], most: readings[majority-1]}
+}
+
+func (l *Lane) tellClocks() {
+	l.toControlReplicas(actor.LanePort(l.ID), &meshpb.ClockSample{Now: int64(l.env.Now()), Logical: int64(l.logical.now(l.env.Uptime()))})
+}
+
+func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
+	uptime := l.env.Uptime()
+	if m.Logical != 0 && node.Role() == model.Journal && (!l.logical.known || l.leader == nil && node == l.knownLeader) {
+		l.logical.hear(model.Time(m.Logical), uptime)
+	}
+	l.clocks.add(node, model.Time(m.Now), l.logical.now(uptime), uptime)
+}
+
+func (c *controlDuties) wallTime() (wallTime, time.Duration) {
+	own, uptime := c.env.Now(), c.env.Uptime()
+	return c.clocks.read(c.topology.Lanes[model.ControlLane].Replicas, c.env.Self().Node, own, uptime), uptime
+}
+
+// wrongClocks lists the clocks that differ from logical time, in order of node.
+func (c *controlDuties) wrongClocks() (wrong []*meshpb.WrongClock) {
+	for _, node := range slices.Sorted(maps.Keys(c.clocks)) {
+		w := c.clocks[node]
+		if ahead := w.offsets[len(w.offsets)-1] - c.logical.offset; w.wrong && w.heard-w.rightAt >= wrongFor && time.Duration(ahead).Abs() > wrongBy {
+			wrong = append(wrong, &meshpb.WrongClock{Node: uint32(node), Ahead: int64(ahead)})
+		}
+	}
+	return wrong
+}
+
+// clockProblems says once what most clocks have in common, and names each clock that differs from that too.
+func (c *controlDuties) clockProblems() (problems []string) {
+	if !c.helm.steered {
+		return nil
+	}
+	wall, uptime := c.wallTime()
+	now := c.logical.now(uptime)
+	common := time.Duration(wall.nearest(now) - now)
+	switch {
+	case common > wrongBy && c.helm.behind:
+		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; set them right, or it jumps to them in %v",
+			aheadOrBehind(common), max(0, c.helm.jumpsIn(common, uptime)).Round(time.Second)))
+	case common < -wrongBy:
+		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; it runs %d%% slow until they are set right or catch up",
+			aheadOrBehind(common), 100/steerOneIn))
+	}
+	for _, w := range c.wrongClocks() {
+		if ahead := time.Duration(w.Ahead); (ahead - common).Abs() > wrongBy {
+			problems = append(problems, fmt.Sprintf("%s: its clock is %s logical time; check its time service", model.NodeID(w.Node), aheadOrBehind(ahead)))
+		}
+	}
+	return problems
+}
+
+func aheadOrBehind(ahead time.Duration) string {
+	if ahead < 0 {
+		return ahead.Abs().Round(time.Second).String() + " behind"
+	}
+	return ahead.Round(time.Second).String() + " ahead of"
+}

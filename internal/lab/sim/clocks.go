@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+const (
+	year = 365 * 24 * time.Hour
+	// mostAhead is how far logical time may be ahead of true time. No run is long enough for it to follow a wrong clock further.
+	mostAhead = 6 * time.Second
+	// frozenSeals in a row that are next to no time apart mean that logical time stands still.
+	frozenSeals = 4
+)
+
+// clocks is what a run knows of its logical time.
+type clocks struct {
+	last   model.Time
+	frozen int
+	// restarted says that a journal node has been started again, and endJump ends a jump forward, if there is one.
+	restarted bool
+	endJump   func()
+}
+
+func (w *world) trueTime() model.Time { return simnet.Origin + model.Time(w.net.Now()) }
+
+func (w *world) setClocks(skew time.Duration, nodes []*simnet.Node) {
+	for _, n := range nodes {
+		n.Skew = skew
+	}
+}
+
+// jumpClocks steps every clock, or those of the journal nodes or of the agents. A cluster that starts has
+// nothing but those clocks to go by, so they jump only once it runs, and forward only until a journal node restarts.
+func (w *world) jumpClocks() (model.NodeID, func()) {
+	nodes := pick(w.rand, w.machines(), w.machines()[:len(w.journals)], w.agents)
+	skew := pick(w.rand, time.Hour, year) * pick[time.Duration](w.rand, 1, -1)
+	if w.clocks.last == 0 || w.clocks.endJump != nil || skew > 0 && w.clocks.restarted {
+		return 0, func() {}
+	}
+	w.setClocks(skew, nodes)
+	end := func() { w.setClocks(0, nodes) }
+	if skew > 0 {
+		w.clocks.endJump = end
+	}
+	return 0, end
+}
+
+func (c *clocks) noteRestart() {
+	if c.restarted = true; c.endJump != nil {
+		c.endJump()
+	}
+}
+
+// checkTime is given the time of the latest seal after each entry that has one.
+func (w *world) checkTime(sealed model.Time) {
+	c := &w.clocks
+	if c.frozen++; time.Duration(sealed-c.last) > time.Microsecond {
+		c.frozen = 0
+	}
+	if c.last = sealed; c.frozen >= frozenSeals {
+		w.violated(Progress, "logical time stands still at %v", w.net.Now())
+	}
+	if ahead := time.Duration(sealed - w.trueTime()); ahead > mostAhead {
+		w.violated(Progress, "logical time has jumped %v ahead", ahead)
+	}
+}
+
+// checkAgentTime is given the time by which an agent runs its devices. It may be behind only while it has yet to hear of a step.
+func (w *world) checkAgentTime(now model.Time) {
+	if ahead := time.Duration(now - w.trueTime()); ahead > mostAhead || w.calm && -ahead > mostAhead {
+		w.violated(Progress, "an agent runs its devices by a clock that is %v ahead", ahead)
+	}
+}

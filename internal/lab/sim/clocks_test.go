@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// wrongForGood steps every clock and never sets it right, and then restarts the control lane's leader.
+func wrongForGood(w *world, skew time.Duration) {
+	w.calm = true
+	w.net.After(1500*time.Millisecond, func() { w.setClocks(skew, w.machines()) })
+	w.net.After(3*time.Second, func() { w.journals[0].Kill() })
+	w.net.After(3100*time.Millisecond, func() { w.journals[0].Start() })
+}
+
+func TestJobsRunThroughWrongClocks(t *testing.T) {
+	for name, plant := range map[string]func(*world){
+		"all jump ahead": func(w *world) { wrongForGood(w, year) },
+		"all step back":  func(w *world) { wrongForGood(w, -time.Hour) },
+		"one is behind and one is down": func(w *world) {
+			w.net.After(1500*time.Millisecond, func() {
+				w.journals[2].Skew = -time.Hour
+				w.journals[1].Kill()
+			})
+			w.net.After(faultsFor+7*time.Second, func() { w.journals[1].Start() })
+			w.linger = 7 * time.Second
+		},
+		"agents are wrong from the start": func(w *world) {
+			w.net.After(0, func() { w.agents[0].Skew, w.agents[1].Skew = time.Hour, -time.Hour })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(1, nil)
+			w.calm = true
+			plant(w)
+			var results int
+			w.net.After(2*time.Second, func() { results = len(w.devices.acknowledged) })
+			if violations := w.run().Violations; len(violations) > 0 {
+				t.Fatal(violations)
+			}
+			if behind := time.Duration(w.trueTime() - w.clocks.last); behind.Abs() > time.Second {
+				t.Errorf("logical time ends %v behind", behind)
+			}
+			if len(w.devices.acknowledged) == results {
+				t.Errorf("no device gave a result while clocks were wrong, after %d before", results)
+			}
+		})
+	}
+}
+
+func TestWrongTimesAreNoticed(t *testing.T) {
+	for want, plant := range map[string]func(*world){
+		// Replicas do not tell each other logical time.
+		"has jumped": func(w *world) {
+			wrongForGood(w, time.Hour)
+			w.net.After(1600*time.Millisecond, func() { w.agents[0].Kill(); w.agents[1].Kill() })
+			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+				if sample, ok := msg.(*meshpb.ClockSample); ok {
+					sample.Logical = 0
+				}
+				return true
+			})
+		},
+		"stands still": func(w *world) {
+			w.net.After(2*time.Second, func() {
+				for range frozenSeals {
+					w.checkTime(w.clocks.last + 1)
+				}
+			})
+		},
+		// Agents go by their own clocks.
+		"runs its devices by a clock": func(w *world) {
+			w.net.After(2*time.Second, func() { w.setClocks(-time.Hour, w.agents) })
+			w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+				_, told := msg.(*meshpb.Time)
+				return !told || to.Node.Role() != model.Agent
+			})
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(1, nil)
+			w.calm = true
+			plant(w)
+			mustViolate(t, w, Progress, want)
+		})
+	}
+}

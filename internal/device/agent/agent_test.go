@@ -153,13 +153,27 @@ func TestClockSteppingBackReopensNothing(t *testing.T) {
 	w.grant(1, 0, 1000*ms, 1100*ms)
 	w.runTo(70 * ms)
 	w.command(1, 1)
-	w.node.Skew = 800 * ms
+	w.tellTime(800 * ms)
 	w.runTo(400 * ms)
-	w.node.Skew = 0
+	w.tellTime(0)
 	for w.sim.Now() < 1500*ms {
 		w.command(1, 1, 2)
 		w.sim.Run(20 * ms)
 	}
+	w.checkStarted("1:1")
+	w.checkJournal("1:1 1:closed")
+}
+
+func TestStepsOfTheWallClockMoveNoWindow(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grant(1, 0, 200*ms, 300*ms)
+	w.runTo(70 * ms)
+	w.command(1, 1)
+	w.node.Skew = time.Hour
+	w.runTo(190 * ms)
+	w.checkStarted()
+	w.node.Skew = -time.Hour
+	w.runTo(400 * ms)
 	w.checkStarted("1:1")
 	w.checkJournal("1:1 1:closed")
 }

@@ -12,7 +12,7 @@ const plausibleLag = time.Second
 
 // clock is logical time as the agent knows it. Windows are stated in that, so the agent's wall clock is only its first guess.
 type clock struct {
-	// set says that the grid has answered. offset is then logical time less the uptime.
+	// Once it is set, offset is logical time less the uptime.
 	set    bool
 	offset model.Time
 	// asking says that the latest question has had no answer.
@@ -49,7 +49,11 @@ func (a *Agent) setTime(m *meshpb.Time) {
 	a.due = a.due || a.clock.offset != offset
 }
 
-// mayBegin reports whether the clock is good enough to take up a first schedule. Journal nodes of the first release tell no time.
+// mayBegin reports whether the clock is good enough to take up a first schedule. Journal nodes of the first release
+// tell no time, so a wall clock that fits the schedule's will do. Its later steps are not followed.
 func (a *Agent) mayBegin(sealed model.Time) bool {
-	return a.clock.set || time.Duration(a.env.Now()-sealed).Abs() <= plausibleLag
+	if now := a.env.Now(); !a.clock.set && time.Duration(now-sealed).Abs() <= plausibleLag {
+		a.clock.set, a.clock.offset = true, now-model.Time(a.env.Uptime())
+	}
+	return a.clock.set
 }

@@ -158,6 +158,12 @@ func (w *world) takeDown(devices ...string) {
 
 func (w *world) post(msg any) { w.journal.Post(agentAddr, msg) }
 
+// tellTime steps the agent's clock, by saying that logical time is that far ahead.
+func (w *world) tellTime(ahead time.Duration) {
+	question := &meshpb.GetTime{Incarnation: w.schedule.Incarnation, Asked: int64(w.sim.Now())}
+	w.post(&meshpb.Time{Question: question, Time: int64(at(w.sim.Now() + ahead))})
+}
+
 func (w *world) window(id uint64, device int, start, end time.Duration) *journalpb.Window {
 	return &journalpb.Window{Cell: uint64(holder), Id: id, Device: deviceNames[device], Start: int64(at(start)), End: int64(at(end)), Epoch: w.epoch}
 }

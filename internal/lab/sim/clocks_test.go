@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -73,12 +72,13 @@ func TestWrongTimesAreNoticed(t *testing.T) {
 				}
 			})
 		},
-		// Agents go by their own clocks.
+		// Agents are told a wall clock's time.
 		"runs its devices by a clock": func(w *world) {
-			w.net.After(2*time.Second, func() { w.setClocks(-time.Hour, w.agents) })
-			w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
-				_, told := msg.(*meshpb.Time)
-				return !told || to.Node.Role() != model.Agent
+			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+				if told, ok := msg.(*meshpb.Time); ok {
+					told.Time -= int64(time.Hour)
+				}
+				return true
 			})
 		},
 	} {

@@ -34,7 +34,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	settings := o.Cluster.LaneSettings()
 	settings.AcceptLoss = o.AcceptLoss
 	journal, err := server.Open(server.Config{
-		ID: o.ID, Topology: members.Topology(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
+		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
 		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) },
 	})
 	if err != nil {

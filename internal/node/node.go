@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -131,6 +132,7 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	}
 	defer mesh.Close()
 	mesh.Spawn(actor.PortUsage, newMeter)
+	mesh.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, fs, members.Topology) })
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 		return worker.New(env, worker.Config{
 			Topology: members.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20,

@@ -50,6 +50,7 @@ func runJournalNode(t *testing.T, prepare func(c *nodetest.Cluster, folder strin
 	c := nodetest.New(t, local.Shape{Journals: 1})
 	id := c.Nodes()[0]
 	prepare(c, c.DataDir(id))
+	c.Start(c.Nodes()[1]) // a sole replica waits for a worker
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	return node.Run(ctx, node.Options{Cluster: c.Cluster, ID: id, Log: slog.New(slog.DiscardHandler)})

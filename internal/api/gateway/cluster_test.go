@@ -23,6 +23,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -66,6 +67,9 @@ func startCluster(t testing.TB) *testCluster {
 	}
 	for i := range 2 {
 		mesh, _ := c.startNode(pki.Identity{Node: model.NodeOf(model.Worker, i+1)}, nil)
+		mesh.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
+			return witness.New(env, disk.NewMem(1), func() *journalpb.Topology { return c.topology })
+		})
 		mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 			return worker.New(env, worker.Config{Topology: c.topology, Disk: disk.NewMem(1)})
 		})

@@ -612,7 +612,9 @@ type ReplicaReport struct {
 	Damaged bool               `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	Leader  bool               `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The sender finds its leader slow.
-	LeaderSlow    bool `protobuf:"varint,7,opt,name=leader_slow,json=leaderSlow,proto3" json:"leader_slow,omitempty"`
+	LeaderSlow bool `protobuf:"varint,7,opt,name=leader_slow,json=leaderSlow,proto3" json:"leader_slow,omitempty"`
+	// The version of the topology that the sender has its witnesses from.
+	Topology      uint64 `protobuf:"varint,8,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +696,13 @@ func (x *ReplicaReport) GetLeaderSlow() bool {
 		return x.LeaderSlow
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetTopology() uint64 {
+	if x != nil {
+		return x.Topology
+	}
+	return 0
 }
 
 // Asks for the entries from an index that the sender cannot read from its own disk.
@@ -885,7 +894,7 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x125\n" +
 	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"\x0e\n" +
-	"\fReplicaProbe\"\xf6\x01\n" +
+	"\fReplicaProbe\"\x92\x02\n" +
 	"\rReplicaReport\x12\x1f\n" +
 	"\vprobe_stamp\x18\x01 \x01(\x03R\n" +
 	"probeStamp\x12\x1b\n" +
@@ -896,7 +905,8 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\adamaged\x18\x05 \x01(\bR\adamaged\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\bR\x06leader\x12\x1f\n" +
 	"\vleader_slow\x18\a \x01(\bR\n" +
-	"leaderSlow\"%\n" +
+	"leaderSlow\x12\x1a\n" +
+	"\btopology\x18\b \x01(\x04R\btopology\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"y\n" +
 	"\x06Repair\x124\n" +

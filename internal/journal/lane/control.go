@@ -78,7 +78,7 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 	case *meshpb.GetSealed:
 		c.env.Send(from, &meshpb.Sealed{
 			Epoch: uint64(c.ledger.Seal.Epoch), ChainedEpoch: uint64(c.ledger.Chained), Problems: c.problems(), Topology: c.ledger.Topology,
-			Shortage: c.shortage(),
+			Shortage:    c.shortage(),
 			WrongClocks: c.wrongClocks(),
 		})
 	case *meshpb.SetTopology:

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -37,6 +38,8 @@ type Config struct {
 	Log      *wal.Log
 	Disk     disk.FS
 	View     *View
+	// Configured are the journal nodes that the node's configuration names, which may be newer than its disk.
+	Configured []model.NodeID
 }
 
 // Lane is the actor at a LanePort.
@@ -118,6 +121,7 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	replicas := nodeIDs(topology.Lanes[l.ID].Replicas)
 	l.raft.SetMembers(replicas)
 	l.raft.SetPreferred(replicas[0])
+	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
 }
 
 // announceTopology tells the relay, which tells every lane of the node.
@@ -209,6 +213,10 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 		l.subscribe(from, m)
 	case *meshpb.FindCheckpoint:
 		l.findCheckpoint(from, m)
+	case *journalpb.Topology:
+		if from.Node.Role() == model.Journal {
+			l.env.Send(l.local(actor.PortMain), m)
+		}
 	case *meshpb.Stranded:
 		if from.Node.Role() == model.Journal {
 			l.setReach(model.NodeID(m.Node), m.Unreached)

@@ -34,6 +34,7 @@ type cluster struct {
 	config     func(*Config)
 	started    func(*Group)
 	wanted     []model.NodeID
+	witnesses  []model.NodeID
 	pace       time.Duration // between a leader's proposals; 0 for none
 	entryBytes int
 
@@ -109,6 +110,9 @@ func (c *cluster) add(id model.NodeID) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
+		if c.witnesses != nil {
+			spawnWitness(n, log)
+		}
 		c.logs[id], c.hosts[id] = log, make([]*host, len(c.lanes))
 		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 			wal.Start(env, log)
@@ -127,6 +131,7 @@ func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
 	h.index, h.chain = config.Applied, h.truth.chain[config.Applied]
 	h.Group = New(env, config, h)
 	h.SetMembers(c.wanted)
+	h.SetWitnesses(c.witnesses, 0)
 	c.started(h.Group)
 	c.hosts[env.Self().Node][lane] = h
 	env.After(0, tick{})

@@ -98,6 +98,7 @@ type Group struct {
 	alarm  time.Duration // the earliest timer that is set
 	due    time.Duration // the earliest that this Flush needs
 	guard  guard
+	roll   rollCall
 	writes writes
 	lead   leadership
 	vote   election
@@ -122,6 +123,7 @@ func New(env actor.Env, config Config, machine Machine) *Group {
 		env: env, config: config, machine: machine, logger: env.Log().With("lane", config.Lane),
 		self: env.Self().Node, run: env.Rand().Uint64() ^ uint64(env.Now()) | 1,
 		delivered: config.Applied, now: env.Uptime(), alarm: never,
+		roll: rollCall{answers: map[model.NodeID]*meshpb.Testimony{}, seen: map[model.NodeID]span{}},
 	}
 	state, base := config.Log.State(config.Lane), config.Log.First(config.Lane)-1
 	g.writes.state = state
@@ -158,7 +160,12 @@ func (g *Group) durable(index uint64) position {
 // Receive handles a message if it is the Group's, and reports whether it was.
 func (g *Group) Receive(from actor.Addr, msg any) bool {
 	g.beginTurn()
+	if !g.guard.proven {
+		g.noteSender(from.Node)
+	}
 	switch msg := msg.(type) {
+	case *meshpb.Testimony:
+		g.receiveTestimony(from.Node, msg)
 	case *meshpb.ReplicaMessage:
 		if from.Node.Role() == model.Journal && from.Node != g.self && from.Port == actor.LanePort(g.config.Lane) {
 			g.now = g.env.Uptime()
@@ -203,6 +210,7 @@ func (g *Group) Flush() {
 	g.askReads()
 	g.drain()
 	g.answerReads()
+	g.attest()
 	if g.node.HasReady() && !g.store.stuck {
 		g.wakeBy(g.now)
 	}

@@ -37,6 +37,8 @@ const (
 
 	// eraTerms is how far the override moves the term, clear of any that an absent replica has used.
 	eraTerms = 1 << 32
+
+	overrideAdvice = "or accept that saved inputs may be lost, and restart the remaining replicas with the override, --accept-loss"
 )
 
 type guard struct {
@@ -76,13 +78,16 @@ type census struct {
 	led      bool // the leader of the highest term was heard
 }
 
-// newestMembers returns the latest membership that any replica has reported, as this one's own may be stale.
+// newestMembers returns the latest membership that any replica or witness has reported, as this one's own may be stale.
 func (g *Group) newestMembers() *journalpb.Members {
-	members, index := g.membersAt(g.committed.index), g.committed.index
+	members, at := g.membersAt(g.committed.index), g.committed
 	for _, p := range g.peers {
-		if p.report.GetCommittedIndex() > index {
-			members, index = p.report.GetReport().GetMembers(), p.report.GetCommittedIndex()
+		if p.report.GetCommittedIndex() > at.index {
+			members, at = p.report.GetReport().GetMembers(), position{p.report.GetCommittedTerm(), p.report.GetCommittedIndex()}
 		}
+	}
+	if at.before(g.witnessed()) {
+		return g.roll.record.Members
 	}
 	return members
 }
@@ -134,7 +139,7 @@ func (g *Group) checkGuard() {
 	}
 	g.wakeBy(gd.probeAt)
 
-	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.mayHaveGrown(c) && !g.sawOnlyLeavers(c) {
+	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.sawOnlyLeavers(c) && g.doubt(c) == "" {
 		if c.floor.log.index > 0 || g.found(c) {
 			g.fence(c.floor)
 		}
@@ -143,7 +148,7 @@ func (g *Group) checkGuard() {
 	// expires, so reports made after that tell of any election it won. An acknowledgement does not,
 	// so the newest leader must itself report how far its log goes.
 	if settled := gd.started + voteLifetime; g.now >= settled {
-		if c := g.takeCensus(settled); c.led && c.coversEveryMajority() {
+		if c := g.takeCensus(settled); c.led && c.coversEveryMajority() && g.doubt(c) == "" {
 			g.fence(c.floor)
 		} else if g.config.AcceptLoss && g.leader == 0 && g.now >= settled+slowProbeInterval {
 			g.override()
@@ -178,13 +183,6 @@ func (g *Group) unmarked(c census) []model.NodeID {
 	})
 }
 
-// mayHaveGrown reports whether this replica takes itself for the sole voter, while other wanted ones have
-// yet to say if the lane has grown since this disk's time. They may never have started, so it waits only so long.
-func (g *Group) mayHaveGrown(c census) bool {
-	return len(c.members.GetVoters()) == 1 && isVoter(c.members, g.self) && g.now < g.guard.started+voteLifetime &&
-		slices.ContainsFunc(g.wanted, func(node model.NodeID) bool { return node != g.self && g.peer(node).report == nil })
-}
-
 // sawOnlyLeavers reports whether a census found no entry of a lane that is known to have some.
 func (g *Group) sawOnlyLeavers(c census) bool { return g.config.Begun && c.floor.log.index == 0 }
 
@@ -199,6 +197,7 @@ func (g *Group) probeForFloor() {
 	for _, p := range g.peers {
 		g.probe(p)
 	}
+	g.callRoll()
 	gd.probeAt = g.now + probeInterval
 	if g.now-gd.started > patientAfter {
 		gd.probeAt = g.now + slowProbeInterval
@@ -236,7 +235,7 @@ func (g *Group) override() {
 	}
 	if !gd.overridden {
 		gd.overridden, gd.fenced = true, false
-		c.floor.term = (c.floor.term/eraTerms + 1) * eraTerms
+		c.floor.term = (max(c.floor.term, g.witnessed().term)/eraTerms + 1) * eraTerms
 		g.logger.Warn("going on by the operator's override; committed entries may be lost", "unheard", c.unheard, "last_index", c.floor.log.index)
 	}
 	g.fence(c.floor)
@@ -261,13 +260,15 @@ func (g *Group) Waiting() string {
 	if g.guard.fenced {
 		return fmt.Sprintf("catching up with its peers: at entry %d of %d", g.applied, g.guard.floor.log.index)
 	}
-	const override = "or accept that saved inputs may be lost, and restart the remaining replicas with the override, --accept-loss"
 	c := g.takeCensus(0)
+	if doubt := g.doubt(c); doubt != "" && len(c.unheard) == 0 {
+		return doubt
+	}
 	if c.lost >= majority(c.members) || len(c.unheard) == 0 && (!c.coversEveryMajority() || g.sawOnlyLeavers(c)) {
-		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), override)
+		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), overrideAdvice)
 	}
 	if len(c.unheard) > 0 {
-		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; start what is down, %s", names(c.unheard), override)
+		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; start what is down, %s", names(c.unheard), overrideAdvice)
 	}
 	if unmarked := g.unmarked(c); c.floor.log.index == 0 && len(unmarked) > 0 {
 		return fmt.Sprintf("the lane begins once every replica has written to its disk; check that %s can", names(unmarked))

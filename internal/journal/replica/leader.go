@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 const (
@@ -37,6 +38,10 @@ type leadership struct {
 	beatCommit        uint64 // the commit index at the last heartbeat
 	changeIndex       uint64 // of its latest change of members
 	toldHeld          uint64 // the last entry that followers may commit by themselves
+
+	// attested are the members that the witnesses were last told of.
+	attested *journalpb.Members
+	attestAt time.Duration
 
 	// leavers are removed, but still needed after a power cut.
 	leavers []model.NodeID

@@ -247,6 +247,7 @@ func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
 		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
 		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.speed.slow,
+		Topology: g.roll.topology,
 	}}}
 	g.describe(m)
 	return m

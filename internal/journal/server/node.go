@@ -22,9 +22,11 @@ type Config struct {
 	ID model.NodeID
 	// Topology founds a new cluster. Once the node has seen a later one, that is used.
 	Topology *journalpb.Topology
-	Disk     disk.FS
-	Lanes    lane.Settings
-	Log      wal.Options
+	// Configured are the journal nodes that the configuration names, founders or not.
+	Configured []model.NodeID
+	Disk       disk.FS
+	Lanes      lane.Settings
+	Log        wal.Options
 	// TelemetryBytes bounds the cache of the grid's records; 0 means the default.
 	TelemetryBytes int64
 	// OnTopology, if set, is told of each topology that the node adopts. It must not block.

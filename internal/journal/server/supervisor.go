@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -41,6 +42,7 @@ type tick struct{}
 func (n *Node) Start(env actor.Env) actor.Actor {
 	s := &supervisor{Node: n, env: env, relay: newRelay(env.Uptime()), departures: map[model.LaneID]departure{}}
 	wal.Start(env, n.log)
+	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log) })
 	s.adopt(n.Topology())
 	env.Send(env.Self(), tick{})
 	return s
@@ -94,7 +96,7 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 		if slices.Contains(running, id) {
 			s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, topology)
 		} else if s.mayBeMember(id, config) {
-			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id)}
+			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id), Configured: s.cfg.Configured}
 			s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
 			running = append(running, id)
 			delete(s.departures, id)

@@ -46,7 +46,7 @@ func (w *world) scheduleFaults() {
 		w.cutOneSideForGood()
 		return
 	}
-	kinds := slices.Clone(faults)
+	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == w.spared })
 	w.rand.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+w.rand.IntN(len(kinds))]
 	for range pick(w.rand, 1, 3, 6, 12) {
@@ -155,6 +155,9 @@ func (w *world) fullDisk() (model.NodeID, func()) {
 
 // forgetfulVictim is a node whose disk the promises allow to fail.
 func (w *world) forgetfulVictim() *simnet.Node {
+	if w.grows() {
+		return pick(w.rand, w.workers...)
+	}
 	return pick(w.rand, pick(w.rand, w.forgetful...).Node, pick(w.rand, w.forgetful...).Node, pick(w.rand, w.workers...))
 }
 

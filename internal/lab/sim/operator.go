@@ -44,6 +44,9 @@ type surveyTick struct{}
 
 func newOperator(w *world) *operator {
 	o, lanes := &operator{world: w, lanes: map[uint32]*reprisev1.LaneStatus{}}, len(w.topology.Lanes)
+	if w.grows() {
+		return o
+	}
 	for range pick(w.rand, 1, 3, 6) {
 		request := new(reprisev1.ChangeTopologyRequest)
 		switch w.rand.IntN(6) {
@@ -79,7 +82,7 @@ func (o *operator) Receive(_ actor.Addr, msg any) {
 	case *reprisev1.LaneStatus:
 		o.lanes[m.Lane] = m
 	case surveyTick:
-		if o.inForce != nil {
+		if o.inForce != nil && !o.done() {
 			o.step()
 		}
 		if !o.done() {

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
@@ -65,6 +66,9 @@ func measureWork(t *testing.T, lanes int) (w work) {
 	}
 	for i := range lanes * workersPerLane {
 		net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
+			n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
+				return witness.New(env, n.Disk(), func() *journalpb.Topology { return topology })
+			})
 			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 				return worker.New(env, worker.Config{Topology: topology, Disk: n.Disk()})
 			})

@@ -96,7 +96,9 @@ func (w *world) run() (result Result) {
 	w.start()
 	w.scheduleFaults()
 	w.net.Run(faultsFor)
-	w.heal()
+	if w.heal(); w.grows() {
+		w.growth.run()
+	}
 	if w.settle() {
 		w.result.Checksum = w.net.Checksum()
 		w.check()

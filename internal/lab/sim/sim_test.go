@@ -200,6 +200,7 @@ func TestMisjudgedResultsAreNoticed(t *testing.T) {
 
 func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
 	w := newWorld(1, nil)
+	w.spared = "bad memory" // which would make a second bad copy
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
 		if feed, ok := msg.(*meshpb.Feed); ok && to.Node.Number() == 2 && to.Node.Role() == model.Worker && w.net.Now() < faultsFor/2 {
 			corrupt(feed)
@@ -225,6 +226,7 @@ func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
 
 func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
 	w := newWorld(1, nil)
+	w.spared = "bad memory"
 	bad := model.NodeOf(model.Worker, 2)
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 		if w.net.Now() > faultsFor/2 {

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -48,9 +49,12 @@ type world struct {
 	client *client
 	// operator is nil in a run whose topology stays the same.
 	operator *operator
+	growth   *growth
 	devices  deviceLog
 	clocks   clocks
 	journal  *journal
+	// spared names a kind of fault that is not drawn.
+	spared string
 	// faultsEnd is when the last fault runs out.
 	faultsEnd time.Duration
 	healed    bool
@@ -110,7 +114,11 @@ func (w *world) start() {
 		host := [...]string{"localhost", id.String()}[w.seed%2]
 		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: fmt.Sprint(host, ":", i)}
 	}
-	w.topology = lane.FirstTopology(nodes, pick(w.rand, 1, 2, 2, 3), w.replicas)
+	lanes := pick(w.rand, 1, 2, 2, 3)
+	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas); w.grows() {
+		w.growth = newGrowth(w, nodes, lanes)
+		w.topology = lane.FirstTopology(nodes[:w.growth.founders], lanes, w.growth.founders)
+	}
 	w.journal = newJournal(w)
 	settings := lane.Settings{
 		Epoch:           pick[time.Duration](w.rand, 10, 20, 40, 40) * time.Millisecond,
@@ -120,11 +128,12 @@ func (w *world) start() {
 	for _, node := range nodes {
 		w.addJournal(server.Config{ID: model.NodeID(node.Id), Topology: w.topology, Lanes: settings, Log: log})
 	}
-	for _, i := range w.rand.Perm(len(nodes))[:w.replicas/2] {
+	for _, i := range w.rand.Perm(len(nodes))[:len(w.topology.Lanes[0].Replicas)/2] {
 		w.forgetful = append(w.forgetful, w.journals[i])
 	}
 	for i := range pick(w.rand, 3, 3, 4, 7) {
 		w.workers = append(w.workers, w.net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
+			n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.Disk(), w.latestTopology) })
 			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 				return worker.New(env, worker.Config{Topology: w.topology, Disk: spillCounter{n.Disk(), w}, MemoryBytes: w.workerMemory()})
 			})
@@ -137,7 +146,7 @@ func (w *world) start() {
 	}
 	w.client = &client{world: w}
 	w.net.Add(clientNode, func(n *simnet.Node) {
-		if n.Spawn(actor.PortGateway, w.client.start); w.reshapes() {
+		if n.Spawn(actor.PortGateway, w.client.start); w.reshapes() || w.grows() {
 			w.operator = newOperator(w)
 			n.Spawn(actor.PortMonitor, w.operator.start)
 		}
@@ -152,6 +161,7 @@ func (w *world) addJournal(cfg server.Config) {
 		if cfg.Disk = n.Disk(); m.running != nil {
 			w.clocks.noteRestart()
 		}
+		cfg.Configured = w.growth.configuredNodes()
 		running, err := server.Open(cfg)
 		if err != nil {
 			w.violated(Progress, "%s cannot start: %v", cfg.ID, err)

@@ -25,6 +25,8 @@ const (
 	PortMonitor
 	// PortLogSpare prepares the next segment of a journal node's log.
 	PortLogSpare
+	// PortWitness remembers how far the lanes have got, on journal nodes and workers.
+	PortWitness
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31

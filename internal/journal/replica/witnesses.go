@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// The guard assumes that a minority of the voters are stale, but learns who the voters are from those same
+// disks. If the lane has grown or moved since their time, all that they name may be stale, or empty as at a
+// founding. So leaders keep witnesses told, and a census that must trust a disk first hears from those.
+
+const (
+	// attestEvery is multiplied by the tens of witnesses, so that a larger cluster does not load each more.
+	attestEvery = time.Second
+	// rollCallFor is how long witnesses that are up may take to be heard after a start.
+	rollCallFor = 2 * time.Second
+	// enoughWorkers end the roll call early.
+	enoughWorkers = 2
+	// selfReliant voters are more than the stale disks of a lane of five.
+	selfReliant = 3
+)
+
+// rollCall is what a replica has heard from witnesses since it started.
+type rollCall struct {
+	witnesses []model.NodeID
+	topology  uint64 // the version that names them
+	answers   map[model.NodeID]*meshpb.Testimony
+	// seen is how long each node has been sending something without a break.
+	seen   map[model.NodeID]span
+	record *journalpb.LaneRecord // all answers merged
+}
+
+type span struct{ first, last time.Duration }
+
+// SetWitnesses names the nodes that run a [witness.Witness], as of a version of the topology. Workers among them
+// need not exist. A replica that hears of a later version asks that peer for it, and the answer is for its actor.
+func (g *Group) SetWitnesses(nodes []model.NodeID, topology uint64) {
+	g.roll.witnesses, g.roll.topology = nodes, topology
+}
+
+func (g *Group) toWitness(node model.NodeID, m *meshpb.Attest) {
+	g.env.Send(actor.Addr{Node: node, Port: actor.PortWitness}, m)
+}
+
+// attest tells the workers among the witnesses of a leader's progress, and all at once of a new term or new members.
+func (g *Group) attest() {
+	if !g.lead.established || g.lead.attested == g.members && g.now < g.lead.attestAt {
+		return
+	}
+	news, every := g.lead.attested != g.members, attestEvery*time.Duration(max(len(g.roll.witnesses)/10, 1))
+	g.lead.attested, g.lead.attestAt = g.members, g.now.Truncate(every)+every
+	record := &journalpb.LaneRecord{Term: g.committed.term, Index: g.committed.index, Members: g.membersAt(g.committed.index)}
+	for _, node := range g.roll.witnesses {
+		if news || node.Role() == model.Worker {
+			g.toWitness(node, &meshpb.Attest{Record: record})
+		}
+	}
+}
+
+func (g *Group) callRoll() {
+	for _, node := range g.roll.witnesses {
+		if g.roll.answers[node] != nil {
+			continue
+		}
+		if g.toWitness(node, &meshpb.Attest{Run: g.run}); node.Role() == model.Journal && node != g.self {
+			g.askTopology(node) // which every release answers
+		}
+	}
+	if p := g.betterInformed(); p != nil {
+		g.askTopology(p.node)
+	}
+}
+
+func (g *Group) askTopology(node model.NodeID) {
+	g.env.Send(actor.Addr{Node: node, Port: actor.PortMain}, new(meshpb.GetTopology))
+}
+
+// betterInformed returns a peer that may know of more witnesses, or nil.
+func (g *Group) betterInformed() *peer {
+	for _, p := range g.peers {
+		if p.report.GetReport().GetTopology() > g.roll.topology {
+			return p
+		}
+	}
+	return nil
+}
+
+func (g *Group) noteSender(node model.NodeID) {
+	now := g.env.Uptime()
+	seen, known := g.roll.seen[node]
+	if !known || now >= seen.last+rollCallFor {
+		seen.first = now
+	}
+	g.roll.seen[node] = span{seen.first, now}
+}
+
+func (g *Group) receiveTestimony(from model.NodeID, m *meshpb.Testimony) {
+	if m.Run != g.run || from.Role() == model.Agent || m.Record.GetIndex() > 0 && !validMembers(m.Record.Members) {
+		return
+	}
+	g.roll.answers[from], g.roll.record = m, witness.Merge(g.roll.record, m.Record)
+}
+
+// witnessed is the latest entry that a witness knows to be committed.
+func (g *Group) witnessed() position {
+	return position{g.roll.record.GetTerm(), g.roll.record.GetIndex()}
+}
+
+// answered also counts a node that stays in touch, but has nothing to say: it is no witness, or of a release without them.
+func (g *Group) answered(node model.NodeID) bool {
+	seen := g.roll.seen[node]
+	return g.roll.answers[node] != nil || seen.last >= seen.first+rollCallFor
+}
+
+// outsiders returns the journal nodes that the lane may have grown onto, and that have not answered.
+func (g *Group) outsiders(c census) []model.NodeID {
+	nodes := slices.Concat(g.roll.witnesses, g.wanted)
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node model.NodeID) bool {
+		return node.Role() != model.Journal || node == g.self || isVoter(c.members, node) || g.answered(node) || g.peer(node).report != nil
+	})
+}
+
+// doubt says why the voters of a census may not be the lane's, or their logs not its latest. It is empty if there is no reason.
+func (g *Group) doubt(c census) string {
+	if len(c.unheard)+c.unproven < majority(c.members) {
+		return "" // every majority has a voter that has been running, so no disk is trusted
+	}
+	if seen := g.witnessed(); c.floor.log.before(seen) {
+		return fmt.Sprintf("other nodes saw this lane commit entry %d, and the logs of %s end at %d; restore their disks, %s",
+			seen.index, names(convert(c.members.GetVoters(), nodeID)), c.floor.log.index, overrideAdvice)
+	}
+	if p := g.betterInformed(); p != nil {
+		return fmt.Sprintf("waiting for the later topology that %s has", p.node)
+	}
+	var workers, informed int
+	for node := range g.roll.seen {
+		if node.Role() == model.Worker && g.answered(node) {
+			workers++
+			informed += int(min(g.roll.answers[node].GetRecord().GetIndex(), 1))
+		}
+	}
+	// To outgrow its old disks a lane takes two more replicas, and both know. So one may go unheard.
+	outsiders, few := g.outsiders(c), len(c.members.GetVoters()) < selfReliant
+	switch hasWorkers := slices.ContainsFunc(g.roll.witnesses, func(node model.NodeID) bool { return node.Role() == model.Worker }); {
+	case len(outsiders) > 1:
+		return fmt.Sprintf("waiting to hear from %s, in case the lane has grown since this disk's time; start what is down", names(outsiders))
+	case hasWorkers && workers == 0 && (few || len(outsiders) > 0):
+		return "waiting to hear from a worker, in case the lane has grown since this disk's time; start one"
+	case g.now >= g.guard.started+rollCallFor:
+		return ""
+	case len(outsiders) > 0 || hasWorkers && (workers < enoughWorkers || few && informed < enoughWorkers):
+		return "asking other nodes whether the lane has grown since this disk's time"
+	}
+	return ""
+}

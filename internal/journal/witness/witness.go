@@ -1,0 +1,175 @@
+// Package witness remembers, beyond a lane's own disks, that the lane has begun, how far it has
+// got and who its members are. Replicas that start together ask before they believe their disks.
+//
+// Every journal node is a witness, and so are a few workers. What one says has been true, so any
+// answer may be believed. It may be out of date, so none shows that nothing else has happened.
+package witness
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+const (
+	fileName = "witness"
+	format   = 1
+
+	// workers is how many are witnesses. Each keeps a connection to every journal node.
+	workers   = 5
+	tickEvery = 500 * time.Millisecond
+	// callsPerTick is how many journal nodes a worker calls on, in turn, after its first round of all.
+	callsPerTick = 7
+	// saveEvery is how long mere progress may stay in memory. A new term or new members are saved at once.
+	saveEvery = 5 * time.Second
+)
+
+// Of lists the witnesses of a cluster: its journal nodes in service, among which may be
+// some that only the configuration names so far, and its first workers, which need not exist.
+func Of(topology *journalpb.Topology, configured []model.NodeID) []model.NodeID {
+	nodes := slices.Clone(configured)
+	for _, node := range topology.Nodes {
+		nodes = append(nodes, model.NodeID(node.Id))
+	}
+	gone := func(node model.NodeID) bool {
+		return slices.Contains(topology.Removed, uint32(node)) || slices.Contains(topology.Drained, uint32(node))
+	}
+	slices.Sort(nodes)
+	nodes = slices.DeleteFunc(slices.Compact(nodes), gone)
+	for number, found := 1, 0; found < workers; number++ {
+		if node := model.NodeOf(model.Worker, number); !gone(node) {
+			nodes, found = append(nodes, node), found+1
+		}
+	}
+	return nodes
+}
+
+// Merge returns all that two records say. Either may be nil, and neither is changed.
+func Merge(a, b *journalpb.LaneRecord) *journalpb.LaneRecord {
+	if a.GetTerm() < b.GetTerm() || a.GetTerm() == b.GetTerm() && a.GetIndex() < b.GetIndex() {
+		return b
+	}
+	return a
+}
+
+// Witness is the actor at PortWitness.
+type Witness struct {
+	env      actor.Env
+	disk     disk.FS
+	topology func() *journalpb.Topology
+	lanes    map[uint32]*journalpb.LaneRecord
+	log      *wal.Log
+
+	called int
+	dirty  bool
+	saveAt time.Duration
+}
+
+type tick struct{}
+
+// New starts a witness from what the node's disk holds. topology returns the latest that the node knows.
+func New(env actor.Env, files disk.FS, topology func() *journalpb.Topology) *Witness {
+	w := &Witness{env: env, disk: files, topology: topology, lanes: map[uint32]*journalpb.LaneRecord{}}
+	if saved, err := load(files); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		env.Log().Warn("cannot read what this node has witnessed; the lanes' leaders will tell it again", "error", err)
+	} else if saved.GetLanes() != nil {
+		w.lanes = saved.Lanes
+	}
+	env.Send(env.Self(), tick{})
+	return w
+}
+
+// Beside makes a journal node's witness also say what the node's own log shows.
+func (w *Witness) Beside(log *wal.Log) *Witness {
+	w.log = log
+	return w
+}
+
+// logged returns what the node's log shows of a lane whose members have changed, or nil.
+func (w *Witness) logged(lane model.LaneID) *journalpb.LaneRecord {
+	if w.log == nil {
+		return nil
+	}
+	index := w.log.State(lane).Commit
+	term, err := w.log.Term(lane, index)
+	if members := w.log.Members(lane, index); err == nil && members != nil {
+		return &journalpb.LaneRecord{Term: term, Index: index, Members: members}
+	}
+	return nil
+}
+
+func load(files disk.FS) (*journalpb.WitnessFile, error) {
+	data, err := disk.ReadChecked(files, fileName)
+	if err != nil {
+		return nil, err
+	}
+	saved := new(journalpb.WitnessFile)
+	if err = proto.Unmarshal(data, saved); err == nil && saved.Format != format {
+		err = errors.New("the file is of a later release")
+	}
+	return saved, err
+}
+
+// Receive implements actor.Actor.
+func (w *Witness) Receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.Attest:
+		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
+			w.note(uint32(lane), m.Record)
+			if m.Run != 0 {
+				w.env.Send(from, &meshpb.Testimony{Run: m.Run, Record: Merge(w.lanes[uint32(lane)], w.logged(lane))})
+			}
+		}
+	case tick:
+		w.showPresence()
+		actor.OnBeat(w.env, tickEvery, tick{})
+	}
+}
+
+func (w *Witness) note(lane uint32, told *journalpb.LaneRecord) {
+	known := w.lanes[lane]
+	merged := Merge(known, told)
+	if merged == known {
+		return
+	}
+	w.lanes[lane], w.dirty = merged, true
+	if merged.Term != known.GetTerm() || !proto.Equal(merged.Members, known.GetMembers()) {
+		w.saveAt = 0
+	}
+}
+
+func (w *Witness) showPresence() {
+	self, topology := w.env.Self().Node, w.topology()
+	if self.Role() != model.Worker || !slices.Contains(Of(topology, nil), self) {
+		return
+	}
+	calls := len(topology.Nodes)
+	if w.called > 0 {
+		calls = min(calls, callsPerTick)
+	}
+	for range calls {
+		w.called++
+		node := topology.Nodes[w.called%len(topology.Nodes)]
+		w.env.Learn(model.NodeID(node.Id), node.MeshAddress)
+		w.env.Send(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortWitness}, new(meshpb.WitnessPresent))
+	}
+}
+
+// Flush implements actor.Actor.
+func (w *Witness) Flush() {
+	if !w.dirty || w.env.Uptime() < w.saveAt {
+		return
+	}
+	err := disk.WriteChecked(w.disk, fileName, model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes}))
+	w.dirty, w.saveAt = err != nil, w.env.Uptime()+saveEvery
+}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -21,7 +24,12 @@ func recoverJournal(ctx context.Context, o Options, credentials *pki.Credentials
 		Serve: func(ctx context.Context, meanwhile func(context.Context, restore.Peers) error) error {
 			outcome := errors.New("the node stopped before its peers had answered")
 			o.AcceptLoss, o.meanwhile = false, func(ctx context.Context, peers restore.Peers) { outcome = meanwhile(ctx, peers) }
-			if err := runJournal(ctx, o, credentials, o.members(fs), fs); err != nil {
+			// The archive shows that the lanes have begun, so empty disks must not found them again meanwhile.
+			begun := proto.CloneOf(o.members(fs).Topology())
+			for _, config := range begun.Lanes {
+				config.Moved = true
+			}
+			if err := runJournal(ctx, o, credentials, access.NewMembers(begun), fs); err != nil {
 				return err
 			}
 			return outcome

@@ -38,7 +38,7 @@ type lostMajority struct {
 }
 
 // LostMajority destroys two of three journal nodes in a cluster of its own, whose third is behind the archive, and
-// follows the operator's manual. All that was archived must survive, and the archive must follow the cluster from there.
+// follows the operator's manual; then it destroys all three. All that was archived must survive, and the archive must follow the cluster from there.
 func LostMajority(ctx context.Context, r *trace.Recorder, dir, binary string) {
 	created, err := local.Create(dir, local.Shape{Archive: "archive", Lanes: 2, Workers: 2, CheckpointEvery: 300 * time.Millisecond})
 	if !r.Must(trace.Recovery, "making a cluster that will lose its majority", err) {
@@ -81,6 +81,12 @@ func (c *lostMajority) lose(ctx context.Context) error {
 			return c.Start(ctx)
 		},
 		func() error { return c.archiveJob(ctx, "new") },
+		c.Stop,
+		func() error {
+			return errors.Join(os.RemoveAll(c.DataDir(first)), os.RemoveAll(c.DataDir(second)), os.RemoveAll(c.DataDir(survivor)))
+		},
+		func() error { return c.Start(ctx) },
+		func() error { return c.archiveJob(ctx, "after every disk") },
 	} {
 		if err := step(); err != nil {
 			return err

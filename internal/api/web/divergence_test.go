@@ -31,12 +31,14 @@ func TestATamperedJournalDiverges(t *testing.T) {
 	c := startCluster(t)
 	sent, forged := twins()
 	job := c.Submit(`def main(args): emit("head", recv().value[:8])`, nil)
+	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
+	// The message is the first record of its epoch only once the job's start has been sealed.
+	b.sees(".event", "was spawned")
 	_, err := client.Call(t.Context(), c.Client, client.API.Send, &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{
 		{Job: job.Id, Seq: 1, Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: quote(string(sent))}}},
 	}})
 	must(t, err)
 	c.Wait(job)
-	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
 	b.click("button.primary", "Replay")
 	b.sees(".verdict.good", "Replay is identical")
 
@@ -55,6 +57,6 @@ func TestATamperedJournalDiverges(t *testing.T) {
 	c.Start(journal)
 
 	b.click("button.primary", "Replay")
-	b.sees(".verdict.bad", "Replay diverged", "record 0", "Recorded", "Replayed")
+	b.sees(".verdict.bad", "Replay diverged", "record 0", "Recorded", "Replayed", "MESSAGE_KIND_CLIENT")
 	b.shoot("diverged")
 }

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 )
 
 func TestPlotsShowWhatWasEmitted(t *testing.T) {
@@ -59,9 +61,16 @@ func TestTheExampleShowsItsEnergyFalling(t *testing.T) {
 func TestAJobThatQueuedOpensOnItsWork(t *testing.T) {
 	c := startCluster(t, "alpha")
 	submit(t, c.Client, "ahead", "def hold(): book('alpha/q0', 4); recv(kind = 'finish')\ndef main(args): spawn(hold, domain = 'quantum'); recv()")
+	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		booked, err := client.Call(t.Context(), c.Client, client.API.ListReservations, &reprisev1.ListReservationsRequest{})
+		if len(booked.GetReservations()) > 0 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the job ahead has not booked: %v", err)
+		}
+	}
 	job := finish(t, c.Client, "queued", `
 def work():
-    sleep(0.05)
     run(book("alpha/q0", 30), "qubit q; bit c = measure q;")
     emit("n", 1)
     sleep(0.02)

@@ -39,6 +39,8 @@ type Client struct {
 	retryFor time.Duration
 	user     string
 	waiting  func(reason string)
+	// newSince is set for a submission whose request id is new.
+	newSince string
 }
 
 // cluster is what the clients that derive from one New share.
@@ -53,6 +55,7 @@ type cluster struct {
 	// latency is a moving average of the time to an answer, in nanoseconds.
 	latency atomic.Int64
 	reached atomic.Bool
+	now     atomic.Pointer[reading]
 }
 
 // New returns a client. It connects on first use.
@@ -72,6 +75,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{cluster: shared, retryFor: defaultRetryFor}
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, ""}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
+	shared.now.Store(new(reading))
 	shared.preferred.Store(rand.Int32N(int32(len(config.Endpoints))))
 	return c, nil
 }
@@ -135,6 +139,9 @@ func request[T any](c *Client, message *T) *connect.Request[T] {
 	if c.user != "" {
 		r.Header().Set(UserHeader, c.user)
 	}
+	if c.newSince != "" {
+		r.Header().Set(newSinceHeader, c.newSince)
+	}
 	return r
 }
 
@@ -154,6 +161,7 @@ func (a authorizer) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := a.next.RoundTrip(r)
 	if err == nil {
 		a.reached.Store(true)
+		a.readNow(response.Header.Get(nowHeader))
 		a.learn(response.Header.Get(endpointsHeader))
 	}
 	return response, err

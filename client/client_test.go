@@ -37,6 +37,12 @@ func (n *node) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRe
 	return connect.NewResponse(&reprisev1.SubmitResponse{Job: &reprisev1.Job{Id: 7}}), n.submit(ctx, r)
 }
 
+func (*node) WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
+	response := connect.NewResponse(&reprisev1.WhoAmIResponse{})
+	response.Header().Set(nowHeader, "9000 77")
+	return response, nil
+}
+
 func (n *node) Send(_ context.Context, r *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error) {
 	if n.sendFrom != nil {
 		n.sendFrom(r.Peer().Addr)

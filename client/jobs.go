@@ -27,6 +27,12 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 	}
 	if req.RequestId == "" {
 		req.RequestId = rand.Text()
+		now, err := c.recent(ctx)
+		if err != nil {
+			return nil, err
+		}
+		fresh := *c
+		c, fresh.newSince = &fresh, now.time
 	}
 	response, err := awaitRoom(ctx, c, func() (*reprisev1.SubmitResponse, error) {
 		return CallSlow(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -188,14 +189,21 @@ type run struct {
 // drain sends one request after another while any stream is ready.
 func (s *Session) drain() {
 	for runs := s.take(); len(runs) > 0; runs = s.take() {
-		err := s.save(runs)
+		// Every attempt states the same epoch, or a retry could pass for a new message.
+		now, err := s.client.recent(s.ctx)
+		if err != nil {
+			s.settle(runs, cmp.Or(s.Err(), err))
+			continue
+		}
+		epoch := max(now.passed(), s.epoch.Load())
+		err = s.save(runs, epoch)
 		if err == nil || len(runs) == 1 || !connect.IsWireError(err) || transient(err) {
 			s.settle(runs, err)
 			continue
 		}
 		// One refused job must not fail the messages to others.
 		for i := range runs {
-			s.settle(runs[i:i+1], s.save(runs[i:i+1]))
+			s.settle(runs[i:i+1], s.save(runs[i:i+1], epoch))
 		}
 	}
 }
@@ -218,8 +226,8 @@ func (s *Session) take() []run {
 	return runs
 }
 
-func (s *Session) save(runs []run) error {
-	req := &reprisev1.SendRequest{Session: s.name, AfterEpoch: s.epoch.Load()}
+func (s *Session) save(runs []run, epoch uint64) error {
+	req := &reprisev1.SendRequest{Session: s.name, AfterEpoch: epoch}
 	for _, r := range runs {
 		for i, m := range r.messages {
 			req.Messages = append(req.Messages, &reprisev1.ClientMessage{

@@ -22,6 +22,7 @@ from, and *early trials* are the measurements behind it.
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
 | [mesh](mesh.md) | Connections between nodes: batching, backpressure and dead peers |
+| [late-retries](late-retries.md) | Recognising a retry at any age, with bounded memory |
 | [gateway](gateway.md) | Taking any request at any node, and telling slow from cut off |
 | [operations](operations.md) | Moving replicas and workers under load, and the scrub |
 

@@ -474,7 +474,7 @@ type JobSpec struct {
 	Parts   uint32  `protobuf:"varint,3,opt,name=parts,proto3" json:"parts,omitempty"`
 	OnFault OnFault `protobuf:"varint,4,opt,name=on_fault,json=onFault,proto3,enum=reprise.v1.OnFault" json:"on_fault,omitempty"`
 	Group   string  `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
-	// The project whose quota pays for device time. Empty means the owner's own.
+	// The project whose quota pays for device time. Empty means the owner's own, or the first that they belong to.
 	Project string `protobuf:"bytes,6,opt,name=project,proto3" json:"project,omitempty"`
 	// The name under which other jobs may link to this one.
 	Serves string `protobuf:"bytes,7,opt,name=serves,proto3" json:"serves,omitempty"`

@@ -76,10 +76,13 @@ func (e *exposure) noteJob(job *reprisev1.Job) {
 	if job.EndEpoch != 0 {
 		e.ended[id] = true
 	}
+	// A job that no quota covers can be given to a project later.
+	project := cmp.Or(spec.Project, job.Owner)
 	if _, known := e.projects[id]; known {
+		e.projects[id] = project
 		return
 	}
-	e.projects[id], e.settled = cmp.Or(spec.Project, job.Owner), -1
+	e.projects[id], e.settled = project, -1
 	e.specs[id] = &reprisev1.JobSpec{Links: spec.Links, Serves: spec.Serves}
 	for _, name := range append(slices.Clone(spec.Links), spec.Serves) {
 		if name != "" {

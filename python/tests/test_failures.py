@@ -102,6 +102,32 @@ def test_a_message_that_was_given_up_on_does_not_swallow_the_next(cluster, clien
     assert job.result(60) == 2
 
 
+def test_a_send_in_doubt_is_repeated_unchanged_and_a_refusal_is_passed_on(client, monkeypatch):
+    job = client.submit(source=ECHO)
+    call, sent = client._transport.call, []
+
+    def forgetful(method, request, *rest):
+        if method != "Send":
+            return call(method, request, *rest)
+        sent.append(request)
+        if len(sent) == 2:
+            raise reprise.ApiError("failed_precondition", "forgotten")
+        response = call(method, request)
+        if len(sent) == 1:
+            raise KeyboardInterrupt
+        return response
+
+    monkeypatch.setattr(client._transport, "call", forgetful)
+    with pytest.raises(KeyboardInterrupt):
+        job.send("interrupted")
+    monkeypatch.setattr(client._transport, "recently", lambda: (job.status().start_epoch, ""))
+    with pytest.raises(reprise.ApiError, match="too old to be repeated"):
+        job.send("never sent")
+    job.send("next")
+    job.finish()
+    assert (sent[1], job.result(60)) == (sent[0], 2)
+
+
 def test_lost_replies_are_read_from_the_log(cluster, client, proxied, proxy):
     job = client.submit(source=ECHO)
     # The stream of replies takes over the one open connection, and sending opens another.

@@ -51,7 +51,7 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1}}
+	c := &testCluster{t: t, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: model.Semantics}}
 	var ids []uint32
 	var meshes, apis []net.Listener
 	for i := range 3 {

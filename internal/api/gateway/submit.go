@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -29,7 +30,12 @@ const pushWait = 50 * time.Millisecond
 // Submit compiles a program and returns its job, admitted or refused.
 func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
 	req := r.Msg
-	req.RequestId, req.Filename = cmp.Or(req.RequestId, rand.Text()), cmp.Or(req.Filename, "main.star")
+	newSince := r.Header().Get(NewSinceHeader)
+	if req.RequestId == "" {
+		_, now := g.uplink.Jobs.Seal()
+		req.RequestId, newSince = rand.Text(), fmt.Sprint(now)
+	}
+	req.Filename = cmp.Or(req.Filename, "main.star")
 	req.Spec = cmp.Or(req.Spec, &reprisev1.JobSpec{})
 	req.Spec.ArgsJson = strings.TrimPrefix(req.Spec.ArgsJson, "\uFEFF")
 	if err := checkSubmission(req); err != nil {
@@ -57,13 +63,16 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 	if err := firstInvalid(atMost("the size of the compiled program with its spec", proto.Size(submit), grid.MaxSubmit)); err != nil {
 		return nil, err
 	}
-	job, err := g.admitOnce(ctx, submit, p)
+	job, err := g.earlierJob(ctx, submit, newSince)
+	if job == nil && err == nil {
+		job, err = g.admitOnce(ctx, submit, p)
+	}
+	if err == nil {
+		sameProgram := bytes.Equal(job.ProgramHash, p.hash) || g.programs.hasHash(ctx, req.Filename, req.Source, job.ProgramHash)
+		err = sameSubmission(submit, job, sameProgram)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if job.State != reprisev1.JobState_JOB_STATE_REFUSED && !bytes.Equal(job.ProgramHash, p.hash) &&
-		!g.programs.hasHash(ctx, req.Filename, req.Source, job.ProgramHash) {
-		return nil, refuse(connect.CodeAlreadyExists, "request_id %q belongs to job %d, which runs another program; use a new request_id", req.RequestId, job.Id)
 	}
 	g.known.note(job)
 	return respond(&reprisev1.SubmitResponse{Job: job}, nil)

@@ -58,6 +58,7 @@ func (g *Gateway) advertise(next http.Handler) http.Handler {
 		if topology := g.uplink.Topology(); topology.Version > 1 {
 			w.Header().Set(EndpointsHeader, fmt.Sprint(topology.Version, " ", strings.Join(reshape.Endpoints(topology), " ")))
 		}
+		g.stampNow(w.Header())
 		next.ServeHTTP(w, r)
 	})
 }

@@ -99,6 +99,7 @@ type job struct {
 	openCommands    int
 	credits         []credit
 	shared          btree.Map[uint64, *sharedWindow]
+	agents          agents
 
 	links    []*link
 	calls    table[incomingCall]
@@ -152,7 +153,7 @@ func (c *Cell) Apply(in *model.Input) {
 	c.causedBy(in)
 	if in.Kind == model.KindDecision {
 		c.decide(in)
-	} else {
+	} else if in.Kind != model.KindResults || !c.live || !c.agents.strange(model.SourceNode(in.Source)) {
 		c.input = *in
 	}
 }

@@ -72,6 +72,7 @@ func (w *chaos) submit(job int, seed uint64) {
 	for part := range 2 {
 		w.cells = append(w.cells, cellOf(job, part))
 		w.plan(cellOf(job, part), start)
+		w.plan(cellOf(job, part), &journalpb.Decision{Kind: &journalpb.Decision_Agent{Agent: uint32(agent)}}) // results overtake grants here
 	}
 }
 

@@ -36,6 +36,8 @@ func (c *Cell) decide(in *model.Input) {
 			c.moved(d.Moved)
 		case *journalpb.Decision_Shared:
 			c.share(d.Shared)
+		case *journalpb.Decision_Agent:
+			c.agents.add(model.NodeID(d.Agent))
 		case *journalpb.Decision_Refused:
 			c.refused(d.Refused)
 		case *journalpb.Decision_Waiting:
@@ -58,7 +60,7 @@ func (c *Cell) decide(in *model.Input) {
 
 func (c *Cell) start(s *journalpb.Start) {
 	spec := s.Spec
-	c.live = true
+	c.live, c.agents.complete = true, c.rules.IgnoresStrangeAgents()
 	c.settings = settings{
 		parts:      max(int(min(spec.GetParts(), model.MaxParts)), c.id.Part()+1),
 		lanes:      clampLanes(s.Lanes),

@@ -183,6 +183,7 @@ func (c *Cell) askAgain(r *reservation, claim bool) {
 }
 
 func (c *Cell) granted(g *journalpb.Granted) {
+	c.agents.add(model.NodeID(g.Agent))
 	r := c.current(g.Id)
 	if r == nil || !r.pending() {
 		return

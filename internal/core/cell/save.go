@@ -106,7 +106,7 @@ func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, err
 
 // walkShared covers what comes before the processes.
 func (c *Cell) walkShared(k *codec) {
-	bounded(k, &c.parts, c.id.Part()+1, model.MaxParts)
+	c.walkPartsAndAgents(k)
 	bounded(k, &c.lanes, 1, model.MaxLanes)
 	bounded(k, &c.millicores, 1, MaxMillicores)
 	bounded(k, &c.spawned, 1, 1<<pidNumberBits)

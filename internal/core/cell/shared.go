@@ -17,6 +17,7 @@ type sharedWindow struct {
 
 func (c *Cell) share(news *journalpb.Shared) {
 	c.spend(fuelRare)
+	c.agents.add(model.NodeID(news.Agent))
 	w, known := c.shared.Get(news.Id)
 	if !known {
 		w = &sharedWindow{id: news.Id}

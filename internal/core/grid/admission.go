@@ -63,7 +63,7 @@ func startSize(program *journalpb.Program, spec *reprisev1.JobSpec) int {
 }
 
 func (g *Grid) submit(s *journalpb.Submit) {
-	if g.isRetry(s) {
+	if g.isRetry(s) || g.mayBeForgotten(s) {
 		return
 	}
 	if s.Spec == nil {
@@ -91,6 +91,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 		return
 	}
 	g.makeParts(j)
+	g.choosePayer(j)
 	for _, link := range start.Links {
 		j.links = append(j.links, model.JobID(link.Job))
 	}
@@ -113,6 +114,11 @@ func (g *Grid) isRetry(s *journalpb.Submit) bool {
 	lackedProgram := earlier != nil && earlier.info.State == reprisev1.JobState_JOB_STATE_REFUSED &&
 		earlier.info.Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM
 	return seen && (!lackedProgram || s.Program == nil)
+}
+
+// mayBeForgotten reports whether the request id can have been used, and forgotten, since it was last known to be new.
+func (g *Grid) mayBeForgotten(s *journalpb.Submit) bool {
+	return s.NewSince != 0 && model.Time(s.NewSince) <= g.now()-retention
 }
 
 // admit checks a submission, and fills in the program and the links of its start.

@@ -31,6 +31,8 @@ type Grid struct {
 	devices  btree.Map[string, *device]
 	expiries expiryHeap
 	projects btree.Map[string, *journalpb.GridProject]
+	// firstProjects names the first project of each member. It is nil until it is needed.
+	firstProjects map[string]string
 
 	tokens btree.Map[string, *journalpb.Token]
 
@@ -188,6 +190,9 @@ const accepted = reprisev1.Reason_REASON_UNSPECIFIED
 func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	switch kind := in.control.Kind.(type) {
 	case *journalpb.Control_Submit:
+		if !g.Rules().DropsStaleSubmissions() {
+			kind.Submit.NewSince = 0
+		}
 		g.admissions = append(g.admissions, kind.Submit)
 		g.admitWaiting()
 	case *journalpb.Control_Cancel:

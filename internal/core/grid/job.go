@@ -68,6 +68,7 @@ type part struct {
 	bareBytes   int
 	answerBytes int
 	deferred    [][]byte
+	introduced  []model.NodeID
 }
 
 type groupKey struct{ owner, group string }

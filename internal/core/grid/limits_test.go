@@ -44,6 +44,9 @@ func TestAFloodDelaysOnlyItsOwnAnswers(t *testing.T) {
 				stopped = epoch == 1
 				continue
 			}
+			if decision.GetAgent() != 0 {
+				continue
+			}
 			if answered++; max(decision.GetGranted().GetId(), decision.GetRefused().GetId()) != answered {
 				t.Fatalf("answer %d is %v", answered, decision)
 			}

@@ -169,6 +169,7 @@ func (g *Grid) collectDecisions() []model.Input {
 			body = append(p.start, body[p.bareBytes:]...)
 		}
 		g.out.told[i].hashed, p.decisions, p.start, p.answerBytes = p.decisions, nil, nil, 0
+		p.introduced = nil
 		g.out.decisions = append(g.out.decisions, model.Input{Kind: model.KindDecision, Cell: p.cell, Epoch: g.Epoch(), Body: body})
 	}
 	return g.out.decisions

@@ -55,6 +55,11 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		}
 	case *journalpb.Query_Usage:
 		answer.Usage = g.listUsage(viewer)
+	case *journalpb.Query_EndedAmong:
+		answer.Ended = &journalpb.JobList{Jobs: slices.DeleteFunc(slices.Clone(kind.EndedAmong.GetJobs()), func(id uint64) bool {
+			j := g.job(model.JobID(id))
+			return model.JobID(id) > g.lastJob || j != nil && j.live()
+		})}
 	}
 	return answer
 }

@@ -3,6 +3,8 @@ package grid
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -13,6 +15,7 @@ func (g *Grid) setQuota(q *journalpb.Quota) reprisev1.Reason {
 	if q.Project == "" || len(q.Project) > maxName || q.Period < 0 {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
+	g.firstProjects = nil
 	project, known := g.projects.Get(q.Project)
 	switch {
 	case q.Allowance < 0:
@@ -38,6 +41,28 @@ func (g *Grid) projectOf(j *job) *journalpb.GridProject {
 	return project
 }
 
+// choosePayer gives a job that no quota covers to its owner's first project, for good.
+func (g *Grid) choosePayer(j *job) {
+	if g.projects.Len() == 0 || j.project != j.info.Owner || !g.Rules().ChargesMembers() || g.projectOf(j) != nil {
+		return
+	}
+	if g.firstProjects == nil {
+		g.firstProjects = map[string]string{}
+		g.projects.Reverse(func(name string, project *journalpb.GridProject) bool {
+			for _, member := range project.Quota.Members {
+				g.firstProjects[member] = name
+			}
+			return true
+		})
+	}
+	if name := g.firstProjects[j.info.Owner]; name != "" {
+		// Earlier outcomes and answers share the old message.
+		j.info.Spec = proto.CloneOf(j.info.Spec)
+		j.info.Spec.Project, j.project = name, name
+		g.touchJob(j)
+	}
+}
+
 // usage returns what a project has booked in the present period, and since when that counts.
 func (g *Grid) usage(project *journalpb.GridProject) (used, since int64) {
 	if period := project.Quota.Period; period > 0 {
@@ -51,6 +76,7 @@ func (g *Grid) usage(project *journalpb.GridProject) (used, since int64) {
 // charge pays for a booking, first from time that the job forfeited, and reports whether it could.
 func (g *Grid) charge(r *reservation) bool {
 	j := r.part.job
+	g.choosePayer(j)
 	prepaid := min(j.prepaid, r.Length())
 	if project, due := g.projectOf(j), int64(r.Length()-prepaid); project != nil && due > 0 {
 		project.Used, project.Since = g.usage(project)

@@ -202,6 +202,7 @@ func (g *Grid) grant(r *reservation) {
 	if r.spread {
 		g.tellSharers(r, &journalpb.Shared{End: int64(r.End)})
 	}
+	g.introduce(r)
 }
 
 // tellSharers tells the other parts of a job about a window whose results are spread.

@@ -41,6 +41,8 @@ const (
 	KindEviction
 	// KindTopology holds a journalpb.Topology.
 	KindTopology
+	// KindEnded holds a journalpb.JobList of jobs that have ended, whose clients the lane can forget.
+	KindEnded
 
 	kindLimit
 )

@@ -208,6 +208,8 @@ func (r *jsonReader) scalar() Value {
 	if !strings.ContainsAny(token, ".eE") {
 		if i, err := strconv.ParseInt(token, 10, 64); err == nil {
 			return Int(i)
+		} else if r.m.rules.RefusesHugeJSONInts() {
+			raise(CodeValue, "the JSON number %s does not fit an int; write it as a string, or with .0", String(token))
 		}
 	}
 	f, err := r.m.parseFloat(token)

@@ -413,7 +413,10 @@ type Submit struct {
 	// SHA-256 of the bytecode followed by the source.
 	ProgramHash []byte `protobuf:"bytes,4,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
 	// Left out when the grid is known to hold the program.
-	Program       *Program `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"`
+	Program *Program `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"`
+	// No job had this request id at this time. The grid drops a submission that is so much
+	// later that it may have forgotten such a job since. 0 leaves that unchecked.
+	NewSince      int64 `protobuf:"varint,6,opt,name=new_since,json=newSince,proto3" json:"new_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +484,13 @@ func (x *Submit) GetProgram() *Program {
 		return x.Program
 	}
 	return nil
+}
+
+func (x *Submit) GetNewSince() int64 {
+	if x != nil {
+		return x.NewSince
+	}
+	return 0
 }
 
 type Share struct {
@@ -1055,14 +1065,15 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aProgram\x12\x1a\n" +
 	"\bfilename\x18\x01 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
-	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\xc0\x01\n" +
+	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\xdd\x01\n" +
 	"\x06Submit\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12'\n" +
 	"\x04spec\x18\x03 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
 	"\fprogram_hash\x18\x04 \x01(\fR\vprogramHash\x125\n" +
-	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\"-\n" +
+	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
+	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +

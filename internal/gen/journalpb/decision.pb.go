@@ -848,6 +848,7 @@ type Decision struct {
 	//	*Decision_Offer
 	//	*Decision_Returned
 	//	*Decision_Survey
+	//	*Decision_Agent
 	Kind          isDecision_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1016,6 +1017,15 @@ func (x *Decision) GetSurvey() bool {
 	return false
 }
 
+func (x *Decision) GetAgent() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Agent); ok {
+			return x.Agent
+		}
+	}
+	return 0
+}
+
 type isDecision_Kind interface {
 	isDecision_Kind()
 }
@@ -1083,6 +1093,11 @@ type Decision_Survey struct {
 	Survey bool `protobuf:"varint,14,opt,name=survey,proto3,oneof"`
 }
 
+type Decision_Agent struct {
+	// This agent may send results, although the part has yet to hear of its window.
+	Agent uint32 `protobuf:"varint,15,opt,name=agent,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -1110,6 +1125,8 @@ func (*Decision_Offer) isDecision_Kind() {}
 func (*Decision_Returned) isDecision_Kind() {}
 
 func (*Decision_Survey) isDecision_Kind() {}
+
+func (*Decision_Agent) isDecision_Kind() {}
 
 type Start struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2054,7 +2071,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xe3\x04\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xfb\x04\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -2070,7 +2087,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06shared\x18\v \x01(\v2\x1a.reprise.journal.v1.SharedH\x00R\x06shared\x12\x16\n" +
 	"\x05offer\x18\f \x01(\x04H\x00R\x05offer\x12\x1c\n" +
 	"\breturned\x18\r \x01(\x04H\x00R\breturned\x12\x18\n" +
-	"\x06survey\x18\x0e \x01(\bH\x00R\x06surveyB\x06\n" +
+	"\x06survey\x18\x0e \x01(\bH\x00R\x06survey\x12\x16\n" +
+	"\x05agent\x18\x0f \x01(\rH\x00R\x05agentB\x06\n" +
 	"\x04kind\"\xfc\x02\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
@@ -2266,6 +2284,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Offer)(nil),
 		(*Decision_Returned)(nil),
 		(*Decision_Survey)(nil),
+		(*Decision_Agent)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -875,7 +875,10 @@ type Stream struct {
 	Cell   uint64                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	Seq    uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	// For crossings, the latest causal epoch; otherwise the time of the latest input.
-	Touched       int64 `protobuf:"varint,5,opt,name=touched,proto3" json:"touched,omitempty"`
+	Touched int64 `protobuf:"varint,5,opt,name=touched,proto3" json:"touched,omitempty"`
+	// For clients, from semantics 2: the epoch of the latest input. With source 0, the
+	// latest such epoch among the cell's streams that were forgotten while it lived.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +944,13 @@ func (x *Stream) GetSeq() uint64 {
 func (x *Stream) GetTouched() int64 {
 	if x != nil {
 		return x.Touched
+	}
+	return 0
+}
+
+func (x *Stream) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1022,13 +1032,14 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x0fcheckpoint_time\x18\x10 \x01(\x03R\x0echeckpointTime\x12\x1a\n" +
 	"\bbalances\x18\x11 \x03(\x06R\bbalances\x12\x16\n" +
 	"\x06format\x18\x12 \x01(\rR\x06format\x127\n" +
-	"\x06states\x18\x13 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"t\n" +
+	"\x06states\x18\x13 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"\x8a\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\x04R\x04cell\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x18\n" +
-	"\atouched\x18\x05 \x01(\x03R\atouchedB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
+	"\atouched\x18\x05 \x01(\x03R\atouched\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epochB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
 
 var (
 	file_reprise_journal_v1_lane_proto_rawDescOnce sync.Once

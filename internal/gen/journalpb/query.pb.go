@@ -38,6 +38,7 @@ type Query struct {
 	//	*Query_Tokens
 	//	*Query_AgentOf
 	//	*Query_Usage
+	//	*Query_EndedAmong
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,6 +169,15 @@ func (x *Query) GetUsage() bool {
 	return false
 }
 
+func (x *Query) GetEndedAmong() *JobList {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_EndedAmong); ok {
+			return x.EndedAmong
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -211,6 +221,11 @@ type Query_Usage struct {
 	Usage bool `protobuf:"varint,10,opt,name=usage,proto3,oneof"`
 }
 
+type Query_EndedAmong struct {
+	// Those of these jobs that have ended.
+	EndedAmong *JobList `protobuf:"bytes,11,opt,name=ended_among,json=endedAmong,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -229,25 +244,75 @@ func (*Query_AgentOf) isQuery_Kind() {}
 
 func (*Query_Usage) isQuery_Kind() {}
 
+func (*Query_EndedAmong) isQuery_Kind() {}
+
+type JobList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order.
+	Jobs          []uint64 `protobuf:"varint,1,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobList) Reset() {
+	*x = JobList{}
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobList) ProtoMessage() {}
+
+func (x *JobList) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobList.ProtoReflect.Descriptor instead.
+func (*JobList) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *JobList) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest job id given out. A lower one that the grid lacks is in the history.
-	LastJob       uint64                   `protobuf:"varint,2,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
-	Jobs          []*reprisev1.Job         `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Devices       []*reprisev1.Device      `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
-	Reservations  []*reprisev1.Reservation `protobuf:"bytes,5,rep,name=reservations,proto3" json:"reservations,omitempty"`
-	Faults        []*reprisev1.Fault       `protobuf:"bytes,6,rep,name=faults,proto3" json:"faults,omitempty"`
-	Tokens        []*Token                 `protobuf:"bytes,7,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	Agent         uint32                   `protobuf:"varint,8,opt,name=agent,proto3" json:"agent,omitempty"`
-	Usage         []*Usage                 `protobuf:"bytes,9,rep,name=usage,proto3" json:"usage,omitempty"`
+	LastJob      uint64                   `protobuf:"varint,2,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
+	Jobs         []*reprisev1.Job         `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Devices      []*reprisev1.Device      `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
+	Reservations []*reprisev1.Reservation `protobuf:"bytes,5,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	Faults       []*reprisev1.Fault       `protobuf:"bytes,6,rep,name=faults,proto3" json:"faults,omitempty"`
+	Tokens       []*Token                 `protobuf:"bytes,7,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Agent        uint32                   `protobuf:"varint,8,opt,name=agent,proto3" json:"agent,omitempty"`
+	Usage        []*Usage                 `protobuf:"bytes,9,rep,name=usage,proto3" json:"usage,omitempty"`
+	Ended        *JobList                 `protobuf:"bytes,10,opt,name=ended,proto3" json:"ended,omitempty"`
+	// From the catalog: the time of the epoch's seal.
+	Time          int64 `protobuf:"varint,11,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +324,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +337,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Answer) GetEpoch() uint64 {
@@ -338,6 +403,20 @@ func (x *Answer) GetUsage() []*Usage {
 	return nil
 }
 
+func (x *Answer) GetEnded() *JobList {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Answer) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -349,7 +428,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +440,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +453,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -402,7 +481,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x9e\x03\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xde\x03\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -415,8 +494,12 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x06tokens\x18\b \x01(\bH\x00R\x06tokens\x12\x1b\n" +
 	"\bagent_of\x18\t \x01(\tH\x00R\aagentOf\x12\x16\n" +
 	"\x05usage\x18\n" +
-	" \x01(\bH\x00R\x05usageB\x06\n" +
-	"\x04kind\"\xee\x02\n" +
+	" \x01(\bH\x00R\x05usage\x12>\n" +
+	"\vended_among\x18\v \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\n" +
+	"endedAmongB\x06\n" +
+	"\x04kind\"\x1d\n" +
+	"\aJobList\x12\x12\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xb5\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -426,7 +509,10 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x06faults\x18\x06 \x03(\v2\x11.reprise.v1.FaultR\x06faults\x121\n" +
 	"\x06tokens\x18\a \x03(\v2\x19.reprise.journal.v1.TokenR\x06tokens\x12\x14\n" +
 	"\x05agent\x18\b \x01(\rR\x05agent\x12/\n" +
-	"\x05usage\x18\t \x03(\v2\x19.reprise.journal.v1.UsageR\x05usage\"k\n" +
+	"\x05usage\x18\t \x03(\v2\x19.reprise.journal.v1.UsageR\x05usage\x121\n" +
+	"\x05ended\x18\n" +
+	" \x01(\v2\x1b.reprise.journal.v1.JobListR\x05ended\x12\x12\n" +
+	"\x04time\x18\v \x01(\x03R\x04time\"k\n" +
 	"\x05Usage\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x1d\n" +
@@ -445,39 +531,42 @@ func file_reprise_journal_v1_query_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_query_proto_rawDescData
 }
 
-var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*Query)(nil),                             // 0: reprise.journal.v1.Query
-	(*Answer)(nil),                            // 1: reprise.journal.v1.Answer
-	(*Usage)(nil),                             // 2: reprise.journal.v1.Usage
-	(*reprisev1.ListJobsRequest)(nil),         // 3: reprise.v1.ListJobsRequest
-	(*reprisev1.ListDevicesRequest)(nil),      // 4: reprise.v1.ListDevicesRequest
-	(*reprisev1.ListReservationsRequest)(nil), // 5: reprise.v1.ListReservationsRequest
-	(*reprisev1.ListFaultsRequest)(nil),       // 6: reprise.v1.ListFaultsRequest
-	(*reprisev1.Job)(nil),                     // 7: reprise.v1.Job
-	(*reprisev1.Device)(nil),                  // 8: reprise.v1.Device
-	(*reprisev1.Reservation)(nil),             // 9: reprise.v1.Reservation
-	(*reprisev1.Fault)(nil),                   // 10: reprise.v1.Fault
-	(*Token)(nil),                             // 11: reprise.journal.v1.Token
-	(*Quota)(nil),                             // 12: reprise.journal.v1.Quota
+	(*JobList)(nil),                           // 1: reprise.journal.v1.JobList
+	(*Answer)(nil),                            // 2: reprise.journal.v1.Answer
+	(*Usage)(nil),                             // 3: reprise.journal.v1.Usage
+	(*reprisev1.ListJobsRequest)(nil),         // 4: reprise.v1.ListJobsRequest
+	(*reprisev1.ListDevicesRequest)(nil),      // 5: reprise.v1.ListDevicesRequest
+	(*reprisev1.ListReservationsRequest)(nil), // 6: reprise.v1.ListReservationsRequest
+	(*reprisev1.ListFaultsRequest)(nil),       // 7: reprise.v1.ListFaultsRequest
+	(*reprisev1.Job)(nil),                     // 8: reprise.v1.Job
+	(*reprisev1.Device)(nil),                  // 9: reprise.v1.Device
+	(*reprisev1.Reservation)(nil),             // 10: reprise.v1.Reservation
+	(*reprisev1.Fault)(nil),                   // 11: reprise.v1.Fault
+	(*Token)(nil),                             // 12: reprise.journal.v1.Token
+	(*Quota)(nil),                             // 13: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
-	3,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
-	4,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
-	5,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
-	6,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
-	7,  // 4: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	8,  // 5: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	9,  // 6: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	10, // 7: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	11, // 8: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
-	2,  // 9: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
-	12, // 10: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
+	5,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
+	6,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
+	7,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
+	1,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
+	8,  // 5: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	9,  // 6: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	10, // 7: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	11, // 8: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	12, // 9: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	3,  // 10: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
+	1,  // 11: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
+	13, // 12: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -496,6 +585,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_Tokens)(nil),
 		(*Query_AgentOf)(nil),
 		(*Query_Usage)(nil),
+		(*Query_EndedAmong)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -503,7 +593,7 @@ func file_reprise_journal_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_query_proto_rawDesc), len(file_reprise_journal_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,8 @@ const (
 	OfferReply_STATUS_BUSY OfferReply_Status = 3
 	// The offer is malformed, or not the sender's to make.
 	OfferReply_STATUS_INVALID OfferReply_Status = 4
+	// A client's message may repeat one whose stream the lane has forgotten.
+	OfferReply_STATUS_FORGOTTEN OfferReply_Status = 5
 )
 
 // Enum value maps for OfferReply_Status.
@@ -45,6 +47,7 @@ var (
 		2: "STATUS_GAP",
 		3: "STATUS_BUSY",
 		4: "STATUS_INVALID",
+		5: "STATUS_FORGOTTEN",
 	}
 	OfferReply_Status_value = map[string]int32{
 		"STATUS_SAVED":      0,
@@ -52,6 +55,7 @@ var (
 		"STATUS_GAP":        2,
 		"STATUS_BUSY":       3,
 		"STATUS_INVALID":    4,
+		"STATUS_FORGOTTEN":  5,
 	}
 )
 
@@ -1585,7 +1589,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"/\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\fR\x06inputs\"\x9f\x02\n" +
+	"\x06inputs\x18\x02 \x01(\fR\x06inputs\"\xb5\x02\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
@@ -1593,14 +1597,15 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x17\n" +
-	"\ano_room\x18\x06 \x01(\bR\x06noRoom\"f\n" +
+	"\ano_room\x18\x06 \x01(\bR\x06noRoom\"|\n" +
 	"\x06Status\x12\x10\n" +
 	"\fSTATUS_SAVED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x0e\n" +
 	"\n" +
 	"STATUS_GAP\x10\x02\x12\x0f\n" +
 	"\vSTATUS_BUSY\x10\x03\x12\x12\n" +
-	"\x0eSTATUS_INVALID\x10\x04\"(\n" +
+	"\x0eSTATUS_INVALID\x10\x04\x12\x14\n" +
+	"\x10STATUS_FORGOTTEN\x10\x05\"(\n" +
 	"\bWhoLeads\x12\x1c\n" +
 	"\tunreached\x18\x01 \x03(\rR\tunreached\"<\n" +
 	"\bStranded\x12\x12\n" +

@@ -114,6 +114,9 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 				Detail: fmt.Sprintf("input %d for %s came before the one that it follows", in.Seq, in.Cell),
 			})
 			return
+		case ledger.Forgotten:
+			l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_FORGOTTEN, Detail: in.Cell.String()})
+			return
 		case ledger.Next:
 		}
 		l.streams.Note(in)

@@ -63,6 +63,8 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Markers:
 		d.gotMarkers(from, m)
+	case *meshpb.GridAnswer:
+		d.forgetEnded(from, m.Answer.GetEnded())
 	case *meshpb.Hello:
 		if from.Node.Role() == model.Worker {
 			d.hello(from, m)
@@ -84,6 +86,7 @@ func (d *dataDuties) tick() {
 	for shard, workers := range d.placement.Workers {
 		d.View.setWorkers(shard, workers)
 	}
+	d.askEnded()
 	if d.ticks%reportTicks == 0 {
 		d.report()
 	}

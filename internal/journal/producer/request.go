@@ -19,6 +19,7 @@ const (
 // The ways in which a request fails. After any of them, its inputs may yet be saved.
 var (
 	ErrGap        = errors.New("a message came before the one numbered before it")
+	ErrForgotten  = errors.New("the journal cannot tell whether it has this message already")
 	ErrBusy       = errors.New("the journal is not taking new inputs")
 	ErrNoMajority = errors.New("this node cannot reach a majority")
 	ErrUnwanted   = errors.New("the caller has gone")
@@ -60,6 +61,8 @@ func (r *Request) refusal(reply *meshpb.OfferReply) error {
 	switch reply.Status {
 	case meshpb.OfferReply_STATUS_GAP:
 		return ErrGap
+	case meshpb.OfferReply_STATUS_FORGOTTEN:
+		return fmt.Errorf("%w, since %s has had too many sessions to remember the idle ones", ErrForgotten, reply.Detail)
 	case meshpb.OfferReply_STATUS_BUSY:
 		if reply.NoRoom {
 			return NoRoomError(reply.Detail)

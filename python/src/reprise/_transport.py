@@ -9,7 +9,7 @@ import random
 import ssl
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 
 import httpx
@@ -25,6 +25,8 @@ _TRANSIENT_CODES = frozenset({"unavailable", "aborted", "deadline_exceeded", "ca
 # round of silence, so that a slow cluster still gets to finish.
 _FIRST_PATIENCE_S = 2.0
 _MIN_PAUSE_S, _MAX_PAUSE_S = 0.005, 0.25
+# A reading of the cluster's time is of use for this long. The slack keeps a message from waiting for a lane behind it.
+_READING_LIFE_S, _EPOCH_SLACK = 60, 500
 
 
 class Transient(Exception):
@@ -61,6 +63,7 @@ class Transport:
         self.preferred = 0
         self.reached = False
         self._topology_version = 0
+        self._now, self._heard_at = (0, ""), 0.0
 
     def close(self) -> None:
         self._http.close()
@@ -69,16 +72,24 @@ class Transport:
     def closed(self) -> bool:
         return self._http.is_closed
 
-    def call(self, method: str, request: Json, takes_s: float = 0) -> Json:
+    def call(self, method: str, request: Json, takes_s: float = 0, headers: Mapping[str, str] | None = None) -> Json:
         """Makes a unary call, for which a healthy node may need ``takes_s`` seconds."""
         body, attempts = _encode(request), Attempts(self, takes_s)
         while True:
             try:
-                with self._post(method, "application/json", body, attempts) as response:
+                with self._post(
+                    method, {"Content-Type": "application/json", **(headers or {})}, body, attempts
+                ) as response:
                     answer: Json = json.loads(response.read())
                     return answer
             except RETRYABLE as error:
                 attempts.failed(error)
+
+    def recently(self) -> tuple[int, str]:
+        """Returns a recent epoch and time, by which the cluster can tell new requests from late retries."""
+        if abs(time.time() - self._heard_at) > _READING_LIFE_S:  # The monotonic clock stops while a laptop sleeps.
+            self.call("WhoAmI", {})
+        return self._now
 
     def stream(self, method: str, request: Callable[[], Json], takes_s: float, resumes: bool = True) -> Iterator[Json]:
         """Yields a stream's responses. Whenever it breaks, ``request`` says where to go on.
@@ -103,15 +114,19 @@ class Transport:
     @contextmanager
     def open_stream(self, method: str, request: Json, attempts: "Attempts") -> Iterator[httpx.Response]:
         body = _encode(request)
-        with self._post(method, "application/connect+json", _FRAME_HEADER.pack(0, len(body)) + body, attempts) as got:
+        headers = {"Content-Type": "application/connect+json"}
+        with self._post(method, headers, _FRAME_HEADER.pack(0, len(body)) + body, attempts) as got:
             yield got
 
     @contextmanager
-    def _post(self, method: str, content_type: str, body: bytes, attempts: "Attempts") -> Iterator[httpx.Response]:
+    def _post(
+        self, method: str, headers: dict[str, str], body: bytes, attempts: "Attempts"
+    ) -> Iterator[httpx.Response]:
         url = f"{attempts.endpoint.rstrip('/')}/reprise.v1.RepriseService/{method}"
-        headers = {"Content-Type": content_type}
         with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
             self.reached = True
+            epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
+            self._now, self._heard_at = (max(int(epoch) - _EPOCH_SLACK, 0), now), time.time()
             self._learn(response.headers.get("Reprise-Endpoints", "0"))
             if response.status_code != httpx.codes.OK:
                 transient = NoRoom if "Reprise-No-Room" in response.headers else Transient

@@ -98,8 +98,9 @@ class Client:
             raise TypeError(f"{min(unknown)} is not an option; use {', '.join(JobOptions.__annotations__)}")
         spec: Json = {"name": Path(filename).stem, **options, "args_json": encode_json(dict(args))}
         spec["on_fault"] = "ON_FAULT_" + options.get("on_fault", "retry").upper()
+        headers = {} if request_id else {"Reprise-New-Since": self._transport.recently()[1]}
         request = {"requestId": request_id or secrets.token_hex(16), "filename": filename, "source": source}
-        status = Status._parse(self._transport.call("Submit", request | {"spec": spec})["job"])
+        status = Status._parse(self._transport.call("Submit", request | {"spec": spec}, headers=headers)["job"])
         if status.state == State.REFUSED:
             raise JobFailed(status)
         return Job(self._transport, status)

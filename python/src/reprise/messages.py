@@ -12,12 +12,14 @@ from typing import Any, Self
 from ._listener import Listener
 from ._transport import Transport
 from ._wire import Deadline, Json, Seconds, decode_payload, encode_payload
-from .errors import ApiError, JobEnded, Unavailable
+from .errors import ApiError, JobEnded
 from .records import LogReader
 from .views import Status
 
 _REQUEST_BYTES = 1 << 20
 _MESSAGE_OVERHEAD_BYTES = 128
+# Every attempt of a request gets these refusals, if one does.
+_NEVER_SAVED = frozenset({"invalid_argument", "not_found", "resource_exhausted"})
 # A lost push looks like a slow job, so a receiver that hears nothing looks in the log, ever more rarely.
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.25, 2.0
 
@@ -30,7 +32,7 @@ class Sender:
         self._job = job
         self._lock = threading.Lock()
         self._acknowledged: dict[int, int] = {}
-        self._in_doubt: dict[int, list[Json]] = {}
+        self._in_doubt: dict[int, Json] = {}
         self.session = secrets.token_hex(16)
         self.seen_epoch = 0
         """No later message is placed before this epoch."""
@@ -41,22 +43,39 @@ class Sender:
         with self._lock:
             # Their numbers may be taken, and a new message under one of them would be dropped as a repeat.
             if part in self._in_doubt:
-                self._save(part, self._in_doubt.pop(part))
+                self._settle(part)
             for group in _request_sized(payloads):
                 self._save(part, [common | {"payload": payload} for payload in group])
 
     def _save(self, part: int, messages: list[Json]) -> None:
         done = self._acknowledged.get(part, 0)
         numbered = [message | {"seq": seq, "acknowledged": done} for seq, message in enumerate(messages, done + 1)]
-        request = {"session": self.session, "messages": numbered, "afterEpoch": self.seen_epoch}
+        epoch = max(self.seen_epoch, self._transport.recently()[0])
+        # It is in doubt from here on, since KeyboardInterrupt can come at any line. A retry repeats it unchanged.
+        self._in_doubt[part] = {"session": self.session, "messages": numbered, "afterEpoch": epoch}
+        try:
+            self._settle(part)
+        except ApiError as error:
+            if error.code in _NEVER_SAVED:
+                del self._in_doubt[part]
+            raise
+
+    def _settle(self, part: int) -> None:
+        request = self._in_doubt[part]
         try:
             response = self._transport.call("Send", request)
-        except BaseException as error:  # KeyboardInterrupt leaves the same doubt as a dead cluster.
-            if isinstance(error, Unavailable) or not isinstance(error, ApiError):
-                self._in_doubt[part] = messages
-            raise
-        self._acknowledged[part] = done + len(messages)
+        except ApiError as error:
+            if error.code != "failed_precondition":
+                raise
+            self._pass(part)
+            advice = "the job's records show whether it arrived, and nothing after it has been sent"
+            raise ApiError(error.code, f"an interrupted send is too old to be repeated safely; {advice}") from error
+        self._pass(part)
         self.seen_epoch = max(self.seen_epoch, int(response.get("epoch", 0)))
+
+    def _pass(self, part: int) -> None:
+        self._acknowledged[part] = self._in_doubt[part]["messages"][-1]["seq"]
+        del self._in_doubt[part]
 
 
 def _request_sized(payloads: list[dict[str, str]]) -> Iterator[list[dict[str, str]]]:

@@ -65,6 +65,16 @@ func (f *Feed) Epoch() uint64 {
 	return f.epoch
 }
 
+// Seal returns Epoch, and the time at which it was sealed.
+func (f *Feed) Seal() (uint64, model.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.epoch == 0 {
+		return 0, 0
+	}
+	return f.epoch, model.Time(f.sealed.UnixNano())
+}
+
 // Now returns logical time, in which windows are stated. This node's clock may be far from it.
 func (f *Feed) Now() time.Time {
 	f.mu.Lock()

@@ -111,6 +111,11 @@ func (l *Ledger) apply(in *model.Input) error {
 			l.Topology = t
 			return CheckTopology(t)
 		})
+	case model.KindEnded:
+		return decoded(in, func(ended *journalpb.JobList) error {
+			l.Streams.ForgetEnded(ended.Jobs)
+			return nil
+		})
 	case model.KindDecision:
 	}
 	return nil

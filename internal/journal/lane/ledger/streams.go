@@ -7,15 +7,17 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 const (
-	// RetryWindow is how long a lane remembers an idle client or upload. A retry
-	// later than that could be saved twice, so senders give up far sooner.
+	// After RetryWindow without an input, the stream of a client or of an upload is idle.
 	RetryWindow = 10 * time.Minute
 	// agentMemory is the same for an agent's incarnation, which never gives up.
 	agentMemory = 30 * 24 * time.Hour
+	// The latest keptIncarnations of a node are remembered however idle. One before them is long fenced off.
+	keptIncarnations = 16
 	// sweepEvery is in epochs. A stream of crossings is also kept that long after
 	// it has settled, which covers a copy that numbered them wrongly.
 	sweepEvery = 512
@@ -29,13 +31,16 @@ const (
 	Next Verdict = iota
 	Duplicate
 	Gap
+	// Forgotten is a client's message that may or may not be a duplicate.
+	Forgotten
 )
 
 // Streams knows how far each producer's numbered inputs have come.
 type Streams struct {
-	last    map[streamKey]position
-	now     model.Time
-	settled model.Epoch
+	last           map[streamKey]position
+	now            model.Time
+	epoch, settled model.Epoch
+	rules          rules.Set
 }
 
 type streamKey struct {
@@ -48,6 +53,8 @@ type position struct {
 	seq uint64
 	// touched is the latest causal epoch for crossings, and otherwise a time.
 	touched int64
+	// epoch is that of a client's latest input, under rules that keep streams.
+	epoch model.Epoch
 }
 
 func keyOf(in *model.Input) streamKey {
@@ -71,6 +78,8 @@ func (s *Streams) Judge(in *model.Input) Verdict {
 	switch {
 	case known && in.Seq <= at.seq:
 		return Duplicate
+	case !known && in.Kind == model.KindClient && s.mayBeForgotten(in):
+		return Forgotten
 	case known && in.Seq == at.seq+1,
 		!known && crossing && model.Epoch(in.Prev) <= s.settled,
 		!known && !crossing && in.Seq == in.Prev+1:
@@ -87,23 +96,35 @@ func (s *Streams) Note(in *model.Input) {
 	at := position{seq: in.Seq, touched: int64(s.now)}
 	if in.Kind == model.KindCrossing {
 		at.touched = int64(in.Epoch)
+	} else if in.Kind == model.KindClient && s.rules.KeepsStreams() {
+		at.epoch = s.epoch
 	}
 	s.last[keyOf(in)] = at
 }
 
 // Advance moves to a new epoch, and now and then forgets finished streams.
 func (s *Streams) Advance(seal model.Seal) {
-	first := s.now == 0
-	s.now, s.settled = seal.Time, seal.Settled
-	if first {
+	first, kept := s.now == 0, s.rules.KeepsStreams()
+	s.now, s.epoch, s.settled = seal.Time, seal.Epoch, seal.Settled
+	s.rules, _ = rules.For(seal.Semantics) // A leader gets here before the ledger refuses an unknown version.
+	if first || kept != s.rules.KeepsStreams() {
 		for key, at := range s.last {
-			if model.Kind(key.kind) != model.KindCrossing {
-				s.last[key] = position{seq: at.seq, touched: int64(seal.Time)}
+			if first && model.Kind(key.kind) != model.KindCrossing {
+				at.touched = int64(seal.Time)
 			}
+			if model.Kind(key.kind) == model.KindClient && s.rules.KeepsStreams() {
+				at.epoch = seal.Epoch
+			}
+			s.last[key] = at
 		}
 	}
-	if seal.Epoch%sweepEvery == 0 {
-		maps.DeleteFunc(s.last, s.expired)
+	if seal.Epoch%sweepEvery != 0 {
+		return
+	}
+	maps.DeleteFunc(s.last, s.expired)
+	if s.rules.KeepsStreams() {
+		s.boundIdleClients()
+		s.boundIncarnations()
 	}
 }
 
@@ -111,23 +132,47 @@ func (s *Streams) expired(key streamKey, at position) bool {
 	switch model.Kind(key.kind) {
 	case model.KindCrossing:
 		return model.Epoch(at.touched)+sweepEvery <= s.settled
-	case model.KindClient, model.KindChunk:
+	case model.KindChunk:
 		return int64(s.now)-at.touched > int64(RetryWindow)
 	default:
-		return int64(s.now)-at.touched > int64(agentMemory)
+		return !s.rules.KeepsStreams() && (s.idleClient(key, at) || s.idleIncarnation(key, at))
+	}
+}
+
+func (s *Streams) idleIncarnation(key streamKey, at position) bool {
+	kind := model.Kind(key.kind)
+	return (kind == model.KindResults || kind == model.KindControl) && int64(s.now)-at.touched > int64(agentMemory)
+}
+
+func (s *Streams) boundIncarnations() {
+	idle := map[model.NodeID][]streamKey{}
+	for key, at := range s.last {
+		if node := model.SourceNode(key.source); s.idleIncarnation(key, at) {
+			idle[node] = append(idle[node], key)
+		}
+	}
+	for _, keys := range idle {
+		slices.SortFunc(keys, func(a, b streamKey) int {
+			return cmp.Or(cmp.Compare(s.last[b].touched, s.last[a].touched), cmp.Compare(a.source, b.source))
+		})
+		for _, key := range keys[min(len(keys), keptIncarnations):] {
+			delete(s.last, key)
+		}
 	}
 }
 
 // Clone returns a copy, which a leader advances ahead of what is committed.
 func (s *Streams) Clone() Streams {
-	return Streams{last: maps.Clone(s.last), now: s.now, settled: s.settled}
+	clone := *s
+	clone.last = maps.Clone(s.last)
+	return clone
 }
 
 func (s *Streams) save() []*journalpb.Stream {
 	saved := make([]*journalpb.Stream, 0, len(s.last))
 	for key, at := range s.last {
 		saved = append(saved, &journalpb.Stream{
-			Kind: uint32(key.kind), Source: key.source, Cell: uint64(key.cell), Seq: at.seq, Touched: at.touched,
+			Kind: uint32(key.kind), Source: key.source, Cell: uint64(key.cell), Seq: at.seq, Touched: at.touched, Epoch: uint64(at.epoch),
 		})
 	}
 	slices.SortFunc(saved, func(a, b *journalpb.Stream) int {
@@ -137,9 +182,9 @@ func (s *Streams) save() []*journalpb.Stream {
 }
 
 func loadStreams(saved []*journalpb.Stream, seal model.Seal) Streams {
-	s := Streams{last: make(map[streamKey]position, len(saved)), now: seal.Time, settled: seal.Settled}
+	s := Streams{last: make(map[streamKey]position, len(saved)), now: seal.Time, epoch: seal.Epoch, settled: seal.Settled, rules: rules.Of(seal)}
 	for _, st := range saved {
-		s.last[streamKey{st.Source, model.CellID(st.Cell), uint64(st.Kind)}] = position{st.Seq, st.Touched}
+		s.last[streamKey{st.Source, model.CellID(st.Cell), uint64(st.Kind)}] = position{st.Seq, st.Touched, model.Epoch(st.Epoch)}
 	}
 	return s
 }

@@ -97,6 +97,7 @@ func Access(ctx context.Context, recorder *trace.Recorder, operator *client.Clie
 	recorder.Must(trace.Access, "the owner shares the job", call(ctx, owner.Client, client.API.Share, share))
 	recorder.Try(trace.Access, "a colleague shares the job", connect.CodePermissionDenied, codeOf(call(ctx, other.Client, client.API.Share, share)))
 	other.tryJob(ctx, recorder, job.Id, "a colleague", allowed)
+	other.trySubmitting(ctx, recorder, operator)
 	return tokens
 }
 

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+const (
+	// NowHeader, on a response, holds the latest epoch that the node has heard of, and its time in nanoseconds.
+	NowHeader = "Reprise-Now"
+	// NewSinceHeader, on a submission, holds a time from NowHeader that its sender had before it made up the request id.
+	NewSinceHeader = "Reprise-New-Since"
+
+	// newFor is well within the grid's memory of request ids.
+	newFor = model.Time(5 * time.Minute)
+	// catalogSlack in epochs spares a look-up the wait for a replica that is a little behind.
+	catalogSlack = 100
+)
+
+// stampNow lets clients say how old a request is by the cluster's time, whatever their own clocks show.
+func (g *Gateway) stampNow(header http.Header) {
+	if epoch, now := g.uplink.Jobs.Seal(); epoch > 0 {
+		header[NowHeader] = []string{strconv.FormatUint(epoch, 10) + " " + strconv.FormatInt(int64(now), 10)}
+	}
+}
+
+// earlierJob returns the job that has a submission's request id, if the grid may have forgotten
+// it. Otherwise it sets NewSince, by which the grid can tell whether its own memory covers the rest.
+func (g *Gateway) earlierJob(ctx context.Context, submit *journalpb.Submit, claimed string) (*reprisev1.Job, error) {
+	epoch, now := g.uplink.Jobs.Seal()
+	if since, err := strconv.ParseInt(claimed, 10, 64); err == nil && since > 0 && epoch > 0 && since > int64(now-newFor) {
+		submit.NewSince = since
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	query := &journalpb.Query{Viewer: submit.Owner, Kind: &journalpb.Query_RequestId{RequestId: submit.RequestId}}
+	past, err := g.history.Catalog(ctx, query, model.Epoch(max(epoch, catalogSlack)-catalogSlack))
+	if err != nil {
+		return nil, err
+	}
+	submit.NewSince = past.Time
+	if len(past.Jobs) == 0 || past.Jobs[0].Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
+		return nil, nil
+	}
+	return g.job(ctx, past.Jobs[0].Id)
+}
+
+// sameSubmission refuses a request id that belongs to a job with other content.
+func sameSubmission(submit *journalpb.Submit, job *reprisev1.Job, sameProgram bool) error {
+	what := "another program"
+	if sameProgram {
+		if what = differingField(submit, job); what == "" {
+			return nil
+		}
+		what = "another value of " + what
+	}
+	return refuse(connect.CodeAlreadyExists, "request_id %q belongs to job %d, which has %s; use a new request_id", submit.RequestId, job.Id, what)
+}
+
+// differingField names a field of the spec in which they differ, but for what the grid changes in a job's spec.
+func differingField(submit *journalpb.Submit, job *reprisev1.Job) string {
+	if job.State == reprisev1.JobState_JOB_STATE_REFUSED && job.Reason == reprisev1.Reason_REASON_LIMIT || proto.Equal(submit.Spec, job.Spec) {
+		return ""
+	}
+	asked, has := plainSpec(submit.Spec), plainSpec(job.Spec)
+	if asked.Project == "" || asked.Project == submit.Owner {
+		asked.Project = has.Project
+	}
+	if !slices.ContainsFunc(asked.SharedWith, func(name string) bool { return !slices.Contains(has.SharedWith, name) }) {
+		asked.SharedWith = has.SharedWith
+	}
+	fields := asked.ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); !asked.ProtoReflect().Get(field).Equal(has.ProtoReflect().Get(field)) {
+			return string(field.Name())
+		}
+	}
+	return ""
+}
+
+// plainSpec returns a copy without the differences that only the choice of a client makes.
+func plainSpec(spec *reprisev1.JobSpec) *reprisev1.JobSpec {
+	spec = proto.CloneOf(cmp.Or(spec, &reprisev1.JobSpec{}))
+	var args bytes.Buffer
+	if json.Compact(&args, []byte(cmp.Or(spec.ArgsJson, "{}"))) == nil {
+		spec.ArgsJson = args.String()
+	}
+	spec.Parts = max(spec.Parts, 1)
+	return spec
+}

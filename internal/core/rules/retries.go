@@ -1,0 +1,8 @@
+package rules
+
+// KeepsStreams says that a lane remembers a client's stream while its job lives, and an agent's
+// while it may still be running. Before, it forgot each after a time, and saved a later retry again.
+func (s Set) KeepsStreams() bool { return s.Version() >= 2 }
+
+// DropsStaleSubmissions says that the grid heeds Submit.new_since.
+func (s Set) DropsStaleSubmissions() bool { return s.Version() >= 2 }

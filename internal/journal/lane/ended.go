@@ -1,0 +1,31 @@
+package lane
+
+import (
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// askEndedTicks apart, a data lane asks the grid which of its clients' jobs have ended.
+const askEndedTicks = 300
+
+func (d *dataDuties) askEnded() {
+	if d.ticks%askEndedTicks != 0 {
+		return
+	}
+	if jobs := d.streams.IdleJobs(); len(jobs) > 0 {
+		hosts := d.Topology.Lanes[model.ControlLane].Replicas
+		host := model.NodeID(hosts[d.ticks/askEndedTicks%len(hosts)])
+		query := &journalpb.Query{Kind: &journalpb.Query_EndedAmong{EndedAmong: &journalpb.JobList{Jobs: jobs}}}
+		d.env.Send(actor.Addr{Node: host, Port: actor.PortGrid}, &meshpb.GridQuery{Query: query})
+	}
+}
+
+// forgetEnded journals the answer, so that every replica forgets the same streams at the same entry.
+func (d *dataDuties) forgetEnded(from actor.Addr, ended *journalpb.JobList) {
+	if from.Node.Role() == model.Journal && len(ended.GetJobs()) > 0 {
+		d.streams.ForgetEnded(ended.Jobs)
+		d.record(model.KindEnded, ended)
+	}
+}

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// A client may retry at any age, and need not say that it is retrying. So its stream is kept until
+// its job has ended, after which a repeat can only be rejected. If too many are idle before that, the cells
+// with the most lose theirs, and get a horizon: the last epoch in which one of those was used.
+
+// maxIdleClients bounds a lane's idle streams of clients.
+const maxIdleClients = 1 << 16
+
+// horizonKey names a cell's horizon, which is kept like a stream. No session has its source.
+func horizonKey(cell model.CellID) streamKey {
+	return streamKey{cell: cell, kind: uint64(model.KindClient)}
+}
+
+// mayBeForgotten reports whether a message of an unknown stream can have been saved before. Every copy
+// of a message lies at or after its causal epoch, so one past the horizon would still be remembered.
+func (s *Streams) mayBeForgotten(in *model.Input) bool {
+	horizon, set := s.last[horizonKey(in.Cell)]
+	return set && in.Epoch <= horizon.epoch
+}
+
+func (s *Streams) idleClient(key streamKey, at position) bool {
+	return model.Kind(key.kind) == model.KindClient && int64(s.now)-at.touched > int64(RetryWindow)
+}
+
+// IdleJobs lists the jobs of which something could be forgotten, if they have ended.
+func (s *Streams) IdleJobs() (jobs []uint64) {
+	if !s.rules.KeepsStreams() {
+		return nil
+	}
+	for key, at := range s.last {
+		if s.idleClient(key, at) {
+			jobs = append(jobs, uint64(key.cell.Job()))
+		}
+	}
+	slices.Sort(jobs)
+	return slices.Compact(jobs)
+}
+
+// ForgetEnded forgets the idle streams and the horizons of jobs, which are in order.
+func (s *Streams) ForgetEnded(jobs []uint64) {
+	maps.DeleteFunc(s.last, func(key streamKey, at position) bool {
+		if !s.idleClient(key, at) {
+			return false
+		}
+		_, ended := slices.BinarySearch(jobs, uint64(key.cell.Job()))
+		return ended
+	})
+}
+
+func (s *Streams) boundIdleClients() {
+	idle, total := map[model.CellID][]streamKey{}, 0
+	for key, at := range s.last {
+		if key.source != 0 && s.idleClient(key, at) {
+			idle[key.cell], total = append(idle[key.cell], key), total+1
+		}
+	}
+	if total <= maxIdleClients {
+		return
+	}
+	mostFirst := func(a, b model.CellID) int { return cmp.Or(len(idle[b])-len(idle[a]), cmp.Compare(a, b)) }
+	for _, cell := range slices.SortedFunc(maps.Keys(idle), mostFirst) {
+		horizon := s.last[horizonKey(cell)]
+		for _, key := range idle[cell] {
+			horizon.epoch = max(horizon.epoch, s.last[key].epoch)
+			delete(s.last, key)
+		}
+		s.last[horizonKey(cell)] = horizon
+		if total -= len(idle[cell]); total <= maxIdleClients {
+			return
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// age lets a long time and a sweep pass under the latest rules, and goes on from what the ledger then saves.
+func age(t *testing.T, l *Ledger, by time.Duration) {
+	t.Helper()
+	for range sweepEvery {
+		next := model.Seal{Epoch: l.Seal.Epoch + 1, Time: l.Seal.Time + model.Time(by/sweepEvery), Lanes: 1, Semantics: model.Semantics}
+		apply(t, l, next.Input(model.KindMarker))
+	}
+	loaded, err := Load(l.Lane, l.Save())
+	if err != nil || !bytes.Equal(loaded.Save(), l.Save()) {
+		t.Fatalf("the ledger changes when it is loaded: %v", err)
+	}
+	*l = *loaded
+}
+
+func first(job model.JobID, session uint64, after model.Epoch) model.Input {
+	return model.Input{Kind: model.KindClient, Cell: model.CellOf(job, 0, 1), Source: model.SessionAddress(session << 2), Seq: 1, Epoch: after}
+}
+
+const year = 365 * 24 * time.Hour
+
+func TestAClientIsRememberedUntilItsJobHasEnded(t *testing.T) {
+	l := New(1)
+	pass(t, l, 1, time.Second, false)
+	apply(t, l, first(1, 1, 0))
+	age(t, l, time.Minute)
+	apply(t, l, first(2, 1, 0))
+	age(t, l, year)
+	want(t, l, first(1, 1, 0), Duplicate)
+	want(t, l, first(2, 1, 0), Duplicate)
+
+	apply(t, l, first(2, 2, 0))
+	if jobs := l.Streams.IdleJobs(); !slices.Equal(jobs, []uint64{1, 2}) {
+		t.Fatalf("the idle jobs are %v", jobs)
+	}
+	apply(t, l, model.Input{Kind: model.KindEnded, Body: model.Marshal(&journalpb.JobList{Jobs: []uint64{2}})})
+	want(t, l, first(1, 1, 0), Duplicate)
+	want(t, l, first(2, 2, 0), Duplicate)
+	if n := len(l.Streams.last); n != 2 {
+		t.Errorf("%d streams are left", n)
+	}
+}
+
+func TestACrowdedCellRefusesWhatItMayHaveForgotten(t *testing.T) {
+	l := New(1)
+	pass(t, l, 5, time.Second, false)
+	apply(t, l, first(1, 1, 0))
+	for session := range uint64(maxIdleClients) {
+		apply(t, l, first(2, session, 5))
+	}
+	age(t, l, time.Hour)
+	age(t, l, time.Hour)
+	if n := len(l.Streams.last); n != 2 {
+		t.Fatalf("%d streams are left", n)
+	}
+	want(t, l, first(1, 1, 0), Duplicate)
+	want(t, l, first(1, 2, 0), Next)
+	want(t, l, first(2, 7, 5), Forgotten)
+	want(t, l, first(2, 7, 6), Forgotten) // Streams from before the rules count as used when those began.
+	want(t, l, first(2, 7, 7), Next)
+	apply(t, l, first(2, 7, 7))
+	want(t, l, first(2, 7, 5), Duplicate)
+
+	apply(t, l, model.Input{Kind: model.KindEnded, Body: model.Marshal(&journalpb.JobList{Jobs: l.Streams.IdleJobs()})})
+	if n := len(l.Streams.last); n != 1 {
+		t.Errorf("%d streams outlive their jobs", n)
+	}
+}
+
+func TestAnAgentIsRememberedUntilItHasLongBeenReplaced(t *testing.T) {
+	l := New(1)
+	results := func(incarnation uint32) model.Input {
+		return model.Input{Kind: model.KindResults, Source: model.SourceOf(model.NodeOf(model.Agent, 1), incarnation), Seq: 1}
+	}
+	for incarnation := range uint32(keptIncarnations + 1) {
+		age(t, l, time.Hour)
+		apply(t, l, results(incarnation))
+	}
+	age(t, l, year)
+	want(t, l, results(keptIncarnations), Duplicate)
+	want(t, l, results(1), Duplicate)
+	if n := len(l.Streams.last); n != keptIncarnations {
+		t.Errorf("%d incarnations are remembered", n)
+	}
+}

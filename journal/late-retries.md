@@ -1,0 +1,42 @@
+# Retries of any age
+
+## Problem
+
+A Python send was interrupted, and the next one came eleven minutes later. The client repeated the message in doubt, the lane had forgotten
+its stream, and 100 and 1 totalled 201. A request id had the same ten minutes, and an agent's stream thirty days.
+
+## Messages
+
+A plain HTTP caller sends a session, `seq: 1` and nothing else. Its retry and a new session look alike, so a lane must remember the one, or refuse both.
+
+| Option | Fault |
+|---|---|
+| The client gives up after ten minutes | Rests on every client, and on its clock, which stops while a laptop sleeps |
+| Refuse an unknown stream unless `after_epoch` is recent | Every documented `curl` call to a job older than ten minutes would fail |
+| Search the job's inputs in the history | A new session's first message would cost as much as the job is old |
+| The cell remembers | It can refuse only after the acknowledgement, and strangers' sessions would count against its memory |
+| Remember for ever | A lane's state grows with every job that it ever had |
+| Remember while the job lives, and refuse only past a bound (chosen) | A data lane must learn which jobs have ended |
+
+The lane's leader asks the grid every 30 s about jobs with idle streams, and journals the answer. The bound falls on the cells with the most
+sessions, so a busy service cannot make a neighbour's retries fail. Refusal needs no clock: a message is never placed before its `after_epoch`, so if that is later than
+all that the cell has forgotten, no earlier copy can be among those. It does need the retry to be unchanged, and the Python client used to raise the epoch.
+
+## Submissions
+
+The catalog has every job, so the gateway looks the id up there, and passes on the time that the catalog had reached. The grid remembers
+the ten minutes after that time, and drops the submission if it arrives later, as it could from a paused gateway.
+
+That makes a submission wait for a catalog, and all catalogs can be rebuilding at once. So the clients, which make up most ids themselves, state
+a time of the cluster's at which the id was unused, and skip the look-up. It is a header, since the first release refuses an unknown field in JSON.
+
+The content is compared with the job's spec, not with a stored hash, so that it works for jobs of the first release. Sharing and
+the choice of a project change a spec, so a retry may name fewer researchers than the job has, or no project.
+
+## Agents that write into others' jobs
+
+Any agent could put results in any cell, which logged them as rejected: a way to fill a stranger's log and change its hash. A lane knows nothing of
+windows, so the cell decides: it ignores an agent that it has never heard of. Our first version broke promise 3, which the chaos test showed. An honest
+result can overtake a deferred grant, and the other parts of a finishing job are never told of a spread window. The grid now names the agent to such a part at once.
+
+A part that has ended keeps no state, so it still logs a stranger's results, and they show in the job's log if other parts live on.

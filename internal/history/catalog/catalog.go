@@ -214,7 +214,7 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 
 // answer has the catalog built again if it meets damage.
 func (c *Catalog) answer(query *journalpb.Query) (_ *journalpb.Answer, sound bool) {
-	answer := &journalpb.Answer{Epoch: uint64(c.seal.Epoch)}
+	answer := &journalpb.Answer{Epoch: uint64(c.seal.Epoch), Time: int64(c.seal.Time)}
 	v := &view{store: c.store}
 	if v.answer(query, answer); v.err != nil {
 		c.abandon(v.err)

@@ -120,7 +120,7 @@ func wantGridsAnswers(t *testing.T, c *Catalog, j *journaltest.Journal) {
 	t.Helper()
 	for _, query := range queries() {
 		got, want := ask(t, c, query, j.Epoch()), j.Grid.Query(query)
-		if got.LastJob = want.LastJob; !proto.Equal(got, want) {
+		if got.LastJob, got.Time = want.LastJob, 0; !proto.Equal(got, want) {
 			t.Fatalf("%v:\ngot  %v\nwant %v", query, got, want)
 		}
 	}
@@ -186,6 +186,8 @@ func TestDerivesOnlyWhatTheLiveGridDoesNotPassOn(t *testing.T) {
 
 func TestRemembersWhatTheGridForgets(t *testing.T) {
 	j := busyJournal(t)
+	j.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{Owner: "user0", RequestId: "once"}}})
+	j.Run(1)
 	query := &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{}}}
 	want := j.Grid.Query(query).Jobs
 	j.CheckpointEvery = 1 << 20
@@ -196,6 +198,14 @@ func TestRemembersWhatTheGridForgets(t *testing.T) {
 	c, _ := run(t, disk.NewMem(1), &lane{Journal: j, end: j.Epoch()})
 	if got := ask(t, c, query, j.Epoch()).Jobs; !slices.EqualFunc(got, want, func(a, b *reprisev1.Job) bool { return proto.Equal(a, b) }) {
 		t.Fatalf("got %d jobs that differ from the %d wanted", len(got), len(want))
+	}
+	ended := want[0]
+	retry := &journalpb.Query{Viewer: ended.Owner, Kind: &journalpb.Query_RequestId{RequestId: ended.RequestId}}
+	if got := ask(t, c, retry, j.Epoch()); len(j.Grid.Query(retry).Jobs) != 0 || len(got.Jobs) != 1 || got.Jobs[0].Id != ended.Id || got.Time == 0 {
+		t.Errorf("the request id of job %d gives %v", ended.Id, got)
+	}
+	if retry.Viewer = "guest"; len(ask(t, c, retry, j.Epoch()).Jobs) != 0 {
+		t.Error("a request id is found under another owner")
 	}
 }
 

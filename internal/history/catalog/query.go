@@ -17,6 +17,13 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 		if job := v.job(kind.Job); job != nil && grid.Visible(job, viewer) {
 			answer.Jobs = append(answer.Jobs, job)
 		}
+	case *journalpb.Query_RequestId:
+		for id := range v.descending(requestTable(viewer, kind.RequestId), maps.Keys(v.jobs), 0) {
+			if job := v.job(id); job != nil && job.Owner == viewer && job.RequestId == kind.RequestId {
+				answer.Jobs = append(answer.Jobs, job)
+				break
+			}
+		}
 	case *journalpb.Query_Jobs:
 		answer.Jobs = v.listJobs(viewer, kind.Jobs)
 	case *journalpb.Query_Faults:

@@ -14,7 +14,7 @@ import (
 
 const (
 	folder = "catalog"
-	// Jobs and faults are stored by id. Every other table is a researcher's; see readerTable.
+	// Jobs and faults are stored by id. Every other table is an index, named by a hash.
 	jobsTable, faultsTable = 0, 1
 	// idsAtOnce is how many ids a listing reads at a time.
 	idsAtOnce = 256
@@ -23,6 +23,9 @@ const (
 // readerTable has an empty value for each job that a researcher owns or that was ever shared
 // with them. Two names that share a hash only cost a look at each other's jobs.
 func readerTable(name string) uint64 { return model.Checksum([]byte(name)) | 1<<63 }
+
+// requestTable has an empty value for each job that its owner submitted under that request id.
+func requestTable(owner, requestID string) uint64 { return readerTable(owner + "\x00" + requestID) }
 
 // Delete removes a catalog's files. It must not be running.
 func Delete(fs disk.FS) error { return runs.Delete(fs, folder) }
@@ -55,7 +58,7 @@ func (s *store) save(seal model.Seal) error {
 	var rows []runs.Row
 	for id, job := range s.jobs {
 		rows = append(rows, runs.Row{Key: runs.Key{Table: jobsTable, ID: id}, Value: model.Marshal(job)})
-		readers := map[uint64]bool{readerTable(job.Owner): true}
+		readers := map[uint64]bool{readerTable(job.Owner): true, requestTable(job.Owner, job.RequestId): true}
 		for _, name := range job.GetSpec().GetSharedWith() {
 			readers[readerTable(name)] = true
 		}

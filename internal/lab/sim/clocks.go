@@ -19,12 +19,16 @@ const (
 type clocks struct {
 	last   model.Time
 	frozen int
+	// skipped is time that a test has let pass without simulating it.
+	skipped time.Duration
 	// restarted says that a journal node has been started again, and endJump ends a jump forward, if there is one.
 	restarted bool
 	endJump   func()
 }
 
-func (w *world) trueTime() model.Time { return simnet.Origin + model.Time(w.net.Now()) }
+func (w *world) trueTime() model.Time {
+	return simnet.Origin + model.Time(w.net.Now()+w.clocks.skipped)
+}
 
 func (w *world) setClocks(skew time.Duration, nodes []*simnet.Node) {
 	for _, n := range nodes {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
@@ -22,14 +23,14 @@ func TestARetryAfterALongBreakIsRecognised(t *testing.T) {
 	service.ending = true
 	w.client.finish()
 	w.net.Run(5 * time.Second)
-	for _, n := range w.net.Nodes() {
-		n.Skew = 2 * ledger.RetryWindow
-	}
+	w.clocks.skipped = 2 * ledger.RetryWindow
+	w.setClocks(w.clocks.skipped, w.net.Nodes())
+	w.net.RunUntil(time.Minute, func() bool { return w.trueTime()-w.clocks.last < model.Time(time.Second) })
 	// Lanes sweep their streams every 512 epochs, and ask about ended jobs every 30 s.
 	swept := late.Cell.Lane()
 	through := w.journal.ledgers[swept].Seal.Epoch + 600
 	w.net.RunUntil(10*time.Minute, func() bool { return w.journal.ledgers[swept].Seal.Epoch > through })
-	w.net.Run(max(0, 35*time.Second-w.net.Now()))
+	w.net.Run(31 * time.Second)
 	var remembered []uint64
 	for _, l := range w.journal.ledgers {
 		remembered = append(remembered, l.Streams.IdleJobs()...)

@@ -231,6 +231,11 @@ func (r *Report) writeMeasured(w io.Writer) {
 		fmt.Fprintln(w)
 	}
 	fmt.Fprintf(w, "\ncalm\troute p99 %s ms\n", wait(r.CalmRouteP99MS))
+	fmt.Fprint(w, "by second\troute p99")
+	for _, p99 := range r.RouteP99BySecondMS {
+		fmt.Fprintf(w, " %.0f", p99)
+	}
+	fmt.Fprintln(w)
 	for _, f := range r.NodeFaults {
 		fmt.Fprintf(w, "node fault\troute p99 %s ms (%s after a second) in the %s", wait(f.RouteP99MS), wait(f.SettledRouteP99MS), &f)
 		if f.Events {

@@ -17,6 +17,7 @@ func (w *world) check() {
 	}
 	past := newPast(w)
 	w.checkSaved(past)
+	w.checkOutputs(past)
 	w.checkDelivery(past)
 	w.checkWindows(past)
 	w.checkResults(past)

@@ -209,7 +209,7 @@ func (w *world) badMemory() (model.NodeID, func()) {
 	n, armed := w.workers[0].ID(), true
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
 		if feed, ok := msg.(*meshpb.Feed); ok && armed && to.Node == n {
-			armed = !corrupt(feed)
+			armed = !w.corrupt(feed)
 		}
 		return true
 	})
@@ -217,11 +217,11 @@ func (w *world) badMemory() (model.NodeID, func()) {
 }
 
 // corrupt flips a bit in the payload of each client message in a feed, and reports whether there was one.
-func corrupt(feed *meshpb.Feed) (found bool) {
+func (w *world) corrupt(feed *meshpb.Feed) (found bool) {
 	for in := range model.Inputs(feed.Inputs) {
 		if in.Kind == model.KindClient {
 			in.Body[len(in.Body)-1] ^= 1
-			found = true
+			found, w.corrupted = true, true
 		}
 	}
 	return found

@@ -33,6 +33,7 @@ type past struct {
 	// What the machines derive from inputs.
 	blocks    []block
 	crossings []model.Input
+	outputs   map[outputID]*meshpb.Output
 	faults    []*reprisev1.Fault
 }
 
@@ -75,6 +76,7 @@ func newPast(w *world) *past {
 	p := &past{
 		world: w, head: history.Head{Chained: control.Chained, Topology: w.latestTopology(), Divergences: control.Divergences},
 		inputs: make([][]placed, lanes), digests: make([][]model.CellDigest, lanes), checkpoints: map[shardID][]savedCheckpoint{},
+		outputs: map[outputID]*meshpb.Output{},
 	}
 	for lane, entries := range w.journal.entries {
 		p.read(model.LaneID(lane), entries)
@@ -167,6 +169,6 @@ func (p *past) Block(digest model.CellDigest, data []byte) {
 
 func (p *past) Crossing(in *model.Input, _ bool) { p.crossings = append(p.crossings, *in) }
 
-func (*past) Output(*meshpb.Output) {}
+func (p *past) Output(out *meshpb.Output) { p.outputs[idOf(out)] = out }
 
 func (*past) Checkpoint(model.Epoch, shard.State) {}

@@ -53,6 +53,7 @@ type Coverage struct {
 	Changes      int `json:"topology_changes"`
 	Jobs         int `json:"jobs"`
 	Inputs       int `json:"inputs_checked"`
+	Outputs      int `json:"outputs_checked"`
 	Epochs       int `json:"epochs_replayed"`
 	DeviceFaults int `json:"faults_deleted"`
 	Outsiders    int `json:"outsiders_compared"`
@@ -71,6 +72,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Changes += other.Changes
 	c.Jobs += other.Jobs
 	c.Inputs += other.Inputs
+	c.Outputs += other.Outputs
 	c.Epochs += other.Epochs
 	c.DeviceFaults += other.DeviceFaults
 	c.Outsiders += other.Outsiders

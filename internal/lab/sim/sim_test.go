@@ -25,7 +25,7 @@ func TestSeeds(t *testing.T) {
 		t.Errorf("seed %d breaks %s: %s\nrerun with: reprise sim --first-seed %d --seeds 1 --verbose", v.Seed, v.Promise, v.Detail, v.Seed)
 	}
 	c := summary.Coverage
-	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Spilled, c.Waited, c.Moves, c.Spread}, 0) {
+	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Outputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Spilled, c.Waited, c.Moves, c.Spread}, 0) {
 		t.Errorf("some check had nothing to check: %+v", c)
 	}
 }
@@ -95,7 +95,7 @@ var plantedBugs = map[Promise]func(*world){
 	Replay: func(w *world) {
 		w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
 			if feed, ok := msg.(*meshpb.Feed); ok {
-				corrupt(feed)
+				w.corrupt(feed)
 			}
 			return true
 		})
@@ -203,7 +203,7 @@ func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
 	w.spared = "bad memory" // which would make a second bad copy
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
 		if feed, ok := msg.(*meshpb.Feed); ok && to.Node.Number() == 2 && to.Node.Role() == model.Worker && w.net.Now() < faultsFor/2 {
-			corrupt(feed)
+			w.corrupt(feed)
 		}
 		return true
 	})
@@ -235,7 +235,7 @@ func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
 		switch m := msg.(type) {
 		case *meshpb.Feed:
 			if to.Node == bad {
-				corrupt(m)
+				w.corrupt(m)
 			}
 		case *meshpb.Report:
 			return from.Node != bad

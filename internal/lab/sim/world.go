@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -63,6 +64,9 @@ type world struct {
 	linger time.Duration
 	// tamper, if set, sees each message between nodes, may change it, and drops it by returning false.
 	tamper []func(from, to actor.Addr, msg any) bool
+	// corrupted says that some copy has been given a wrong input, and outputs are those that have left the cluster.
+	corrupted bool
+	outputs   []*meshpb.Output
 	// misread, if set, stands for a bug between the journal and its readers.
 	misread func(*past)
 	// misfile, if set, stands for damage that the catalog does not notice.
@@ -91,6 +95,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 				return false
 			}
 		}
+		w.noteOutputs(to, msg)
 		return true
 	}
 	return w

@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"bytes"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// outputID names a command or a reply, which is the same whichever copy sends it.
+type outputID struct{ cell, reservation, number uint64 }
+
+func idOf(out *meshpb.Output) outputID { return outputID{out.Cell, out.Reservation, out.Number} }
+
+// noteOutputs keeps the commands and replies that leave the cluster.
+func (w *world) noteOutputs(to actor.Addr, msg any) {
+	if m, ok := msg.(*meshpb.Outputs); ok && to.Node.Role() == model.Agent {
+		w.outputs = append(w.outputs, m.Outputs...)
+	}
+}
+
+// checkOutputs demands that all that left the cluster follows from the journal, and that the
+// journal records no divergence. Only a copy with bad memory may cause an exception to either.
+func (w *world) checkOutputs(p *past) {
+	if w.corrupted {
+		return
+	}
+	for _, d := range p.head.Divergences {
+		w.violated(Replay, "lane %d diverged in epochs %d to %d, though no copy was given a wrong input", d.Lane, d.FromEpoch, d.ThroughEpoch)
+	}
+	for _, out := range w.outputs {
+		if derived := p.outputs[idOf(out)]; derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(out)) {
+			w.violated(Saved, "%s sent out %v, but the journal gives %v", model.CellID(out.Cell), out, derived)
+		}
+	}
+	w.result.Coverage.Outputs = len(w.outputs)
+}

@@ -3,84 +3,50 @@ package golden
 import (
 	"bytes"
 	"flag"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/test/golden/tape"
 )
 
 var showRecords = flag.Bool("records", false, "print the records of each tape that TestCorpus plays")
 
-// eachTape runs a test on every tape of the release's corpus, side by side.
-func eachTape(t *testing.T, test func(t *testing.T, packed []byte, want []tape.Mark)) {
-	folder := t.TempDir()
-	unpack(t, filepath.Join("testdata", "corpus", released+suffix), folder)
-	paths, err := fs.Glob(os.DirFS(folder), "*/*"+tape.Suffix)
-	if err != nil || len(paths) == 0 {
+var readCorpus = sync.OnceValues(func() ([]tape.Tape, error) { return tape.ReadCorpus(filepath.Join("testdata", "corpus", released+suffix)) })
+
+func corpus(t *testing.T) []tape.Tape {
+	tapes, err := readCorpus()
+	if err != nil || len(tapes) == 0 {
 		t.Fatalf("no tapes: %v", err)
 	}
-	for _, path := range paths {
-		name := strings.TrimSuffix(path, tape.Suffix)
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			packed, err := os.ReadFile(filepath.Join(folder, path))
-			must(t, err)
-			saved, err := os.ReadFile(filepath.Join(folder, name+tape.MarksSuffix))
-			must(t, err)
-			want, err := tape.DecodeMarks(saved)
-			must(t, err)
-			test(t, packed, want)
-		})
-	}
-}
-
-// heavy tapes reach the large limits. They are played only once, and not with -short.
-func heavy(t *testing.T) bool { return strings.Contains(t.Name(), "/heavy/") }
-
-// difference describes the first epoch that the release played otherwise, or returns "".
-func difference(got, want []tape.Mark) (model.Epoch, string) {
-	for i := range min(len(got), len(want)) {
-		if got[i].Epoch != want[i].Epoch || got[i].Records != want[i].Records {
-			return min(got[i].Epoch, want[i].Epoch), "records or decisions"
-		} else if got[i].State != want[i].State {
-			return got[i].Epoch, "a checkpoint (its bytes, or the fuel or memory in it)"
-		}
-	}
-	if len(got) != len(want) {
-		return append(got, want...)[len(got)+len(want)-1].Epoch, "the number of epochs with records"
-	}
-	return 0, ""
-}
-
-func wantMarks(t *testing.T, packed []byte, manner tape.Manner, want []tape.Mark) {
-	t.Helper()
-	got, err := tape.Play(packed, manner)
-	must(t, err)
-	if epoch, what := difference(got, want); what != "" {
-		t.Fatalf("in epoch %d, this build differs from the release in %s; see this package's comment", epoch, what)
-	}
+	return tapes
 }
 
 func TestCorpus(t *testing.T) {
-	eachTape(t, func(t *testing.T, packed []byte, want []tape.Mark) {
-		if heavy(t) && testing.Short() {
-			t.Skip("heavy")
-		}
-		var manner tape.Manner
-		if *showRecords {
-			manner.Log = os.Stdout
-		}
-		if wantMarks(t, packed, manner, want); !heavy(t) && !*showRecords {
-			wantMarks(t, packed, tape.Manner{Restored: true, Watched: true, AskGrid: askEverything}, want)
-		}
-	})
+	for _, recorded := range corpus(t) {
+		t.Run(recorded.Name, func(t *testing.T) {
+			t.Parallel()
+			if recorded.Heavy() && testing.Short() {
+				t.Skip("heavy")
+			}
+			if *showRecords {
+				must(t, recorded.Check(tape.Manner{Log: os.Stdout}))
+				return
+			}
+			if must(t, recorded.Check(tape.Manner{})); !recorded.Heavy() {
+				must(t, recorded.Check(tape.Manner{Restored: true, Watched: true, AskGrid: askEverything}))
+			}
+		})
+	}
 }
 
 // askEverything puts every kind of question to a grid, now and then. None may change it.
@@ -105,14 +71,28 @@ func askEverything(g *grid.Grid) {
 	}
 }
 
+// Until the rules change, either release may compile a submission, and its retry.
+func TestCorpusCompilesToTheSameBytecode(t *testing.T) {
+	seen := map[string]bool{}
+	for _, recorded := range corpus(t) {
+		for in := range model.Inputs(recorded.Inputs) {
+			if p := starts.Of(in).GetProgram(); p.GetSource() != "" && !seen[p.Source] {
+				seen[p.Source] = true
+				if again, _, err := cell.CompileUnder(rules.Set{}, p.Filename, []byte(p.Source)); !bytes.Equal(again.GetBytecode(), p.Bytecode) {
+					t.Errorf("%s: the program compiles differently: %v", recorded.Name, err)
+				}
+			}
+		}
+	}
+	if len(seen) < 200 {
+		t.Errorf("only %d programs were found", len(seen))
+	}
+}
+
 func TestAChangedTapeIsCaught(t *testing.T) {
-	eachTape(t, func(t *testing.T, packed []byte, want []tape.Mark) {
-		if !strings.HasSuffix(t.Name(), "/grid/calendar") {
-			return
-		}
-		got, err := tape.Play(bytes.Replace(packed, []byte("ada"), []byte("adb"), 1), tape.Manner{})
-		if _, what := difference(got, want); err != nil || what == "" {
-			t.Errorf("no difference was found: %v", err)
-		}
-	})
+	tapes := corpus(t)
+	changed := tapes[slices.IndexFunc(tapes, func(t tape.Tape) bool { return t.Name == "grid/calendar" })]
+	if changed.Inputs = bytes.Replace(changed.Inputs, []byte("ada"), []byte("adb"), 1); changed.Check(tape.Manner{}) == nil {
+		t.Error("no difference was found")
+	}
 }

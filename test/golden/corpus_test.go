@@ -21,7 +21,9 @@ import (
 
 var showRecords = flag.Bool("records", false, "print the records of each tape that TestCorpus plays")
 
-var readCorpus = sync.OnceValues(func() ([]tape.Tape, error) { return tape.ReadCorpus(filepath.Join("testdata", "corpus", released+suffix)) })
+var readCorpus = sync.OnceValues(func() ([]tape.Tape, error) {
+	return tape.ReadCorpus(filepath.Join("testdata", "corpus", released+suffix))
+})
 
 func corpus(t *testing.T) []tape.Tape {
 	tapes, err := readCorpus()

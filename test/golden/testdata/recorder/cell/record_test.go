@@ -92,7 +92,8 @@ func TestRecordPrograms(t *testing.T) {
 				}
 			}
 			l.mark(0)
-			all(startOf(t, source, spec, &journalpb.Link{Name: "self", Job: 1, Parts: max(spec.Parts, 1), Lanes: 1}))
+			all(startOf(t, source, spec, &journalpb.Link{Name: "self", Job: 1, Parts: max(spec.Parts, 1), Lanes: 1},
+				&journalpb.Link{Name: "absent", Job: 2, Parts: model.MaxParts, Lanes: 1}))
 			for l.end(); epochs > 0 && (l.set.Wake() != 0 || len(l.crossings) > 0); l.end() {
 				epochs--
 				sent := l.crossings

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -21,12 +20,10 @@ import (
 
 var showRecords = flag.Bool("records", false, "print the records of each tape that TestCorpus plays")
 
-var readCorpus = sync.OnceValues(func() ([]tape.Tape, error) {
-	return tape.ReadCorpus(filepath.Join("testdata", "corpus", released+suffix))
-})
+const corpusFolder = "testdata/corpus"
 
-func corpus(t *testing.T) []tape.Tape {
-	tapes, err := readCorpus()
+func corpus(t *testing.T, name string) []tape.Tape {
+	tapes, err := tape.ReadCorpus(filepath.Join(corpusFolder, name+suffix))
 	if err != nil || len(tapes) == 0 {
 		t.Fatalf("no tapes: %v", err)
 	}
@@ -34,20 +31,27 @@ func corpus(t *testing.T) []tape.Tape {
 }
 
 func TestCorpus(t *testing.T) {
-	for _, recorded := range corpus(t) {
-		t.Run(recorded.Name, func(t *testing.T) {
-			t.Parallel()
-			if recorded.Heavy() && testing.Short() {
-				t.Skip("heavy")
-			}
-			if *showRecords {
-				must(t, recorded.Check(tape.Manner{Log: os.Stdout}))
-				return
-			}
-			if must(t, recorded.Check(tape.Manner{})); !recorded.Heavy() {
-				must(t, recorded.Check(tape.Manner{Restored: true, Watched: true, AskGrid: askEverything}))
-			}
-		})
+	eachVersion(t, corpusFolder, func(t *testing.T, name string) {
+		tapes := corpus(t, name)
+		t.Run("compiled", func(t *testing.T) { wantSameBytecode(t, tapes) })
+		t.Run("changed", func(t *testing.T) { wantAChangeCaught(t, tapes) })
+		for _, recorded := range tapes {
+			t.Run(recorded.Name, func(t *testing.T) { wantSameMarks(t, recorded) })
+		}
+	})
+}
+
+func wantSameMarks(t *testing.T, recorded tape.Tape) {
+	t.Parallel()
+	if recorded.Heavy() && testing.Short() {
+		t.Skip("heavy")
+	}
+	if *showRecords {
+		must(t, recorded.Check(tape.Manner{Log: os.Stdout}))
+		return
+	}
+	if must(t, recorded.Check(tape.Manner{})); !recorded.Heavy() {
+		must(t, recorded.Check(tape.Manner{Restored: true, Watched: true, AskGrid: askEverything}))
 	}
 }
 
@@ -74,13 +78,15 @@ func askEverything(g *grid.Grid) {
 }
 
 // Until the rules change, either release may compile a submission, and its retry.
-func TestCorpusCompilesToTheSameBytecode(t *testing.T) {
+func wantSameBytecode(t *testing.T, tapes []tape.Tape) {
 	seen := map[string]bool{}
-	for _, recorded := range corpus(t) {
+	for _, recorded := range tapes {
 		for in := range model.Inputs(recorded.Inputs) {
 			if p := starts.Of(in).GetProgram(); p.GetSource() != "" && !seen[p.Source] {
+				set, err := rules.For(starts.Of(in).Semantics)
+				must(t, err)
 				seen[p.Source] = true
-				if again, _, err := cell.CompileUnder(rules.Set{}, p.Filename, []byte(p.Source)); !bytes.Equal(again.GetBytecode(), p.Bytecode) {
+				if again, _, err := cell.CompileUnder(set, p.Filename, []byte(p.Source)); !bytes.Equal(again.GetBytecode(), p.Bytecode) {
 					t.Errorf("%s: the program compiles differently: %v", recorded.Name, err)
 				}
 			}
@@ -91,8 +97,7 @@ func TestCorpusCompilesToTheSameBytecode(t *testing.T) {
 	}
 }
 
-func TestAChangedTapeIsCaught(t *testing.T) {
-	tapes := corpus(t)
+func wantAChangeCaught(t *testing.T, tapes []tape.Tape) {
 	changed := tapes[slices.IndexFunc(tapes, func(t tape.Tape) bool { return t.Name == "grid/calendar" })]
 	if changed.Inputs = bytes.Replace(changed.Inputs, []byte("ada"), []byte("adb"), 1); changed.Check(tape.Manner{}) == nil {
 		t.Error("no difference was found")

@@ -9,12 +9,15 @@
 // grid or for cells, chosen to reach every rule, with what the release made of each
 // epoch. scripts/record-corpus records it. To see how a tape differs, compare
 //
-//	scripts/record-corpus grid/calendar
-//	go test ./test/golden -run 'TestCorpus/grid/calendar$' -records -v
+//	scripts/record-corpus 6c412bb grid/calendar
+//	go test ./test/golden -run 'TestCorpus/semantics1/grid/calendar$' -records -v
+//
+// testdata/folders holds the whole folder of a stopped cluster, but for its
+// credentials, with evidence files. The command in mutate tests the corpus itself.
 //
 // A failure here means that a stored format or the semantics have changed. Once a
 // version is released its fixture never changes: raise the version, keep reading
-// the old one, and record a fixture beside it with
+// the old one, and record the new one beside it, from the commit to be released, with
 //
-//	go test ./test/golden -update
+//	scripts/record-corpus --new
 package golden

@@ -69,13 +69,18 @@ func must(t testing.TB, err error) {
 
 // eachFixture runs a test on every golden journal.
 func eachFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	paths, err := filepath.Glob("testdata/*" + suffix)
+	eachVersion(t, "testdata", func(t *testing.T, name string) { test(t, open(t, name)) })
+}
+
+// eachVersion runs a test on the name of every packed file in a folder.
+func eachVersion(t *testing.T, folder string, test func(t *testing.T, name string)) {
+	paths, err := filepath.Glob(filepath.Join(folder, "*"+suffix))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no fixtures: %v", err)
 	}
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), suffix)
-		t.Run(name, func(t *testing.T) { test(t, open(t, name)) })
+		t.Run(name, func(t *testing.T) { test(t, name) })
 	}
 }
 
@@ -86,20 +91,25 @@ func open(t testing.TB, name string) *fixture {
 	must(t, err)
 	must(t, json.Unmarshal(text, &f.manifest))
 	unpack(t, filepath.Join("testdata", name+suffix), f.folder)
+	f.start(t, f.folder, t.TempDir())
+	return f
+}
 
-	dir, err := disk.OpenDir(f.folder)
+// start reads the log in a node's folder. What is derived from it lies in, or goes to, the other folder.
+func (f *fixture) start(t testing.TB, node, derived string) {
+	t.Helper()
+	dir, err := disk.OpenDir(node)
 	must(t, err)
 	t.Cleanup(func() { must(t, dir.Close()) })
 	f.log, err = wal.Open(dir, wal.Options{ReserveBytes: 1})
 	must(t, err)
 	t.Cleanup(func() { must(t, f.log.Close()) })
-	k, err := keeper.Start(keeper.Config{Dir: t.TempDir(), Journal: stoppedJournal{f.log}})
+	k, err := keeper.Start(keeper.Config{Dir: derived, Journal: stoppedJournal{f.log}})
 	must(t, err)
 	t.Cleanup(func() { must(t, k.Close()) })
 	_, err = k.Source().Await(t.Context(), f.Through)
 	must(t, err)
 	f.source = k.Source()
-	return f
 }
 
 // archived returns the history that the fixture's archive holds by itself.

@@ -3,8 +3,8 @@
 //
 //	go run ./test/golden/mutate [-only PATTERN] [-jobs N]
 //
-// Each number is raised by 1 and, if the corpus does not notice, doubled. The command fails
-// if one survives both and is not explained in survivors.txt. It takes about an hour of one core.
+// Each number is raised by 1, doubled and halved, until the corpus notices. The command fails
+// if one survives all three and is not explained in survivors.txt.
 package main
 
 import (
@@ -35,7 +35,7 @@ const (
 )
 
 // changes are tried in turn.
-var changes = []string{"+ 1", "* 2"}
+var changes = []string{"+ 1", "* 2", "/ 2"}
 
 //go:embed survivors.txt
 var survivors string
@@ -61,7 +61,7 @@ func playCorpus() error {
 	tapes, err := tape.ReadCorpus(corpusPath)
 	light := slices.DeleteFunc(slices.Clone(tapes), tape.Tape.Heavy)
 	for _, t := range append(light, slices.DeleteFunc(tapes, func(t tape.Tape) bool { return !t.Heavy() })...) {
-		if err := t.Check(tape.Manner{}); err != nil {
+		if err := t.Check(tape.Manner{Restored: !t.Heavy()}); err != nil {
 			return err
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/keep"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/grid"
-	"github.com/reprise-grid/reprise/internal/keep"
-	"github.com/reprise-grid/reprise/internal/model"
 )
 
 // These tapes meet each limit exactly, and miss it by one on either side.
@@ -34,7 +34,7 @@ func edge(name string, play func(d *driver)) {
 	if strings.HasPrefix(name, "heavy/") {
 		checkpoints = 3
 	}
-	keep.Tape(name, d.tape, checkpoints)
+	keep.Tape(name, lastTape, checkpoints)
 }
 
 func (d *driver) sealAround(at model.Time) {
@@ -65,14 +65,19 @@ func TestRecordEdgesOfTheCalendar(t *testing.T) {
 		})
 		for name, c := range map[string]struct{ before, gap model.Time }{"share": {2*second - grid.Lead + off, 10 * ms}, "length": {100 * second, 100*ms + off}} {
 			edge(fmt.Sprintf("grid/left-%s%+d", name, off), func(d *driver) {
-				movable := book(3, "p/0", 20*ms)
+				movable := book(3, "p/0", 50*ms)
 				movable.GetBook().Movable = true
 				d.apply(requests(cell1, book(1, "p/0", c.before), book(2, "p/0", c.gap), movable, giveUp(2, false)))
 				d.seal(ms)
 				d.sealAround(d.now + grid.Lead + c.before - 60*ms)
 			})
 		}
-		for _, wait := range []model.Time{second, second + grid.Lead, minute} {
+		edge(fmt.Sprintf("grid/unshared%+d", off), func(d *driver) {
+			spread := bookAt(1, d.now+ms+minute+off, ms)
+			spread.GetBook().Spread = true
+			d.apply(submit("ada", "", program, &reprisev1.JobSpec{Parts: 2}), requests(model.CellOf(2, 0, lanes), spread, giveUp(1, false)))
+		})
+		for _, wait := range []model.Time{second, second + grid.Lead} {
 			edge(fmt.Sprintf("grid/loan-in-%d%+d", wait/ms, off), func(d *driver) {
 				claim := &journalpb.Request{Kind: &journalpb.Request_Claim{Claim: book(2, "p/0", ms).GetBook()}}
 				d.apply(requests(cell1, bookAt(1, d.now+ms+wait+off, ms), giveUp(1, true), claim))
@@ -123,6 +128,7 @@ func TestRecordEdgesOfAdmission(t *testing.T) {
 				submit("ada", "", program, &reprisev1.JobSpec{Parts: uint32(256 + over)}),
 			)
 		}
+		d.apply(submit("ada", "", &journalpb.Program{Bytecode: make([]byte, 100_000)}, &reprisev1.JobSpec{Parts: 256, Links: []string{"s"}}))
 		d.apply(submit("", "", program, nil), submit("ada", "", program, &reprisev1.JobSpec{OnFault: 9}), submit("ada", "", nil, nil),
 			model.Input{Kind: model.KindControl, Source: journalSource, Body: []byte{0xff}}, requests(cell1, new(journalpb.Request)))
 	})

@@ -7,14 +7,28 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/reprise-grid/reprise/internal/keep"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/keep"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-var lastDriver *driver
+// The inputs of the driver that was last used. These methods hide those of its grid.
+var (
+	lastDriver *driver
+	lastTape   []model.Input
+)
 
-func kept(d *driver) *driver {
-	lastDriver = d
-	return d
+func (d *driver) Apply(in *model.Input) {
+	if d != lastDriver {
+		lastDriver, lastTape = d, nil
+	}
+	lastTape = append(lastTape, *in)
+	d.Grid.Apply(in)
+}
+
+func (d *driver) Seal(seal model.Seal) *grid.Outcome {
+	d.Apply(new(seal.Input(model.KindSeal))) // which the grid ignores
+	return d.Grid.Seal(seal)
 }
 
 func TestRecordTranscripts(t *testing.T) {
@@ -24,14 +38,14 @@ func TestRecordTranscripts(t *testing.T) {
 		script, err := os.ReadFile(file)
 		must(t, err)
 		play(t, string(script), false)
-		keep.Tape("grid/"+strings.TrimSuffix(filepath.Base(file), ".txt"), lastDriver.tape, 1000)
+		keep.Tape("grid/"+strings.TrimSuffix(filepath.Base(file), ".txt"), lastTape, 1000)
 	}
 }
 
 func TestRecordRandomLanes(t *testing.T) {
 	for seed := range uint64(40) {
 		playLane(randomLane(seed), func(*driver) {})
-		keep.Tape(fmt.Sprintf("grid/random%d", seed), lastDriver.tape, 12)
+		keep.Tape(fmt.Sprintf("grid/random%d", seed), lastTape, 12)
 	}
 }
 
@@ -40,6 +54,6 @@ func TestRecordLimits(t *testing.T) {
 		"flood": TestAFloodDelaysOnlyItsOwnAnswers, "large-submissions": TestLargeSubmissionsStartInTurn, "large-results": TestRequestIDOutlivesALargeJob,
 	} {
 		test(t)
-		keep.Tape("heavy/grid-"+name, lastDriver.tape, 3)
+		keep.Tape("heavy/grid-"+name, lastTape, 3)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/reprise-grid/reprise/internal/model"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // Tape writes the inputs under a name, unless that is taken. Up to about that many more epochs, evenly

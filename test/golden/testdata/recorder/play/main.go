@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/reprise-grid/reprise/internal/tape"
+	"github.com/reprise-grid/reprise/internal/core/tape"
 )
 
 func must[T any](v T, err error) T {

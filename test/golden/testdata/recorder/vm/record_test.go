@@ -43,6 +43,11 @@ def post(x): send(me(), x); return recv()
 	for seed := range uint64(150) {
 		write(fmt.Sprintf("language/generated%d", seed), stepped(2500)+blocking, generateProgram(seed))
 	}
+	var params []string
+	for i := range maxParams {
+		params = append(params, fmt.Sprint("p", i))
+	}
+	write("language/widest", "", fmt.Sprintf("def f(%s): return p254\nnote(f(%s1))\n", strings.Join(params, ", "), strings.Repeat("0, ", maxParams-1)))
 	posts := regexp.MustCompile(`(?m)(\w) = post\((?:x = )?(.*)\)$`)
 	for seed := range uint64(30) {
 		write(fmt.Sprintf("language/reuse%d", seed), stepped(2000)+blocking, posts.ReplaceAllString(reuseProgram(seed), "send(me(), $2); $1 = recv()"))

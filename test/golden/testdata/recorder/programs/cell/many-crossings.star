@@ -10,5 +10,5 @@ def main(args):
         request("absent", 0)
         for _ in range(520):
             book("p/q", 1, wait = False, spread = True)
-    sleep(0)
+    call("absent", 0)
     sleep(0)

@@ -12,7 +12,7 @@ def keeper(*kept):
 def main(args):
     cycle = []
     cycle.append(cycle)
-    kept = [values(), cycle, cycle.append, len, math, send, lambda: cycle]
+    kept = ["A long literal belongs to the program, so a checkpoint holds only its number there.", values(), cycle, cycle.append, len, math, send, lambda: cycle]
     spawn(keeper, *kept)
     for v in values():
         send(me(), v)

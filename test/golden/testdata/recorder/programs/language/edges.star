@@ -34,10 +34,11 @@ CASES = [
     (lambda n: [w.sum() for w in [words(n)]], [4096, 4097]), (lambda n: send(99, floats(n)), [8192, 8193]), (lambda n: mix(3, n), [32768, 32769, 70000]),
     (lambda n: [x + "" for x in ["s" * n] * 3], [64, 65]), (lambda n: {}["k" * n], [250, 260]), (lambda n: float("0" * n), [24, 25, 1000, 1001]),
     (lambda n: (round(0.1, n), "%.*f".replace("*", str(n)) % 0.1), [999, 1000]), (lambda n: struct(**{"f" * n: 1}), [255, 256]),
-    (lambda n: getattr(struct(**{"f" * n: 1}), "f" * n), [15, 16, 17, 100]), (lambda n: (lambda **k: len(k))(**{"k" * n: 1}), [15, 16, 17, 100]),
-    (lambda n: [[i] for i in range(n)] == [[i] for i in range(n)], [40000]), (long_search, [1, 2, 63, 64, 65, 200]),
+    (lambda n: getattr(struct(**{"f" * n: 1}), "f" * n), [15, 16, 17, 100]), (lambda n: (lambda a = 1, **k: len(k))(**{"k" * n: 1}), [15, 16, 17, 100]),
+    (lambda n: [[i] for i in range(n)] == [[i] for i in range(n)], [120000]), (long_search, [1, 2, 63, 64, 65, 200]),
     (lambda n: ("%e %.30f" % (math.pow(10, n), math.pow(10, n)), math.fmod(math.pow(10, n), 3)), [-305, -40, 0, 40, 305]),
     (lambda n: ["k" * n == "k" * n, "k" * n < "k" * n, {"k" * n: 1}["k" * n]], [9, 40, 64, 65, 500]),
+    (lambda n: (list(range(99))[::n], (b"ab" * 99)[::n]), [-17, -10, -9, -8, -7, 7, 8, 9]), (lambda n: ("%" + "1" * n) % 1, [16, 17]),
 ]
 
 def cases():

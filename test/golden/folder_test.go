@@ -1,0 +1,97 @@
+package golden
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/internal/replay/evidence"
+)
+
+// stoppedCluster is a cluster's folder, and what testdata/recorder/folder had its commands say.
+type stoppedCluster struct {
+	dir     string
+	Through model.Epoch `json:"through_epoch"`
+	Hash    string
+	Jobs    []struct {
+		ID    uint64 `json:"job"`
+		Owner string
+		Spec  struct{ Name string }
+	}
+}
+
+func (c *stoppedCluster) read(t *testing.T, name string) []byte {
+	data, err := os.ReadFile(filepath.Join(c.dir, name))
+	must(t, err)
+	return data
+}
+
+// The journal names the nodes' ports, so these nodes are only read. Package e2e starts a release's folder.
+func TestAStoppedClustersFolder(t *testing.T) {
+	const folders = "testdata/folders"
+	eachVersion(t, folders, func(t *testing.T, name string) {
+		c := &stoppedCluster{dir: t.TempDir()}
+		unpack(t, filepath.Join(folders, name+suffix), c.dir)
+		for _, said := range []string{"jobs.json", "replay.json"} {
+			must(t, json.Unmarshal(c.read(t, said), c))
+		}
+		cluster, err := config.Load(filepath.Join(c.dir, config.FileName))
+		if err != nil || len(c.Jobs) == 0 {
+			t.Fatalf("%d jobs: %v", len(c.Jobs), err)
+		}
+		for _, node := range cluster.Journals {
+			t.Run(node.Name, func(t *testing.T) { c.wantHistory(t, cluster.DataDir(config.ID(node.Name))) })
+		}
+		t.Run("evidence", c.wantEvidence)
+		t.Run("restore", c.wantRestored)
+	})
+}
+
+// wantHistory opens a journal node's log with the indexes and the catalog that lie beside it.
+func (c *stoppedCluster) wantHistory(t *testing.T, node string) {
+	f := &fixture{manifest: manifest{Through: c.Through, Hash: c.Hash}}
+	f.start(t, node, filepath.Join(node, "history"))
+	f.wantHash(t, f.source, replay.Options{}, f.end())
+	for _, saved := range c.Jobs {
+		answer, err := f.source.Catalog(t.Context(), &journalpb.Query{Kind: &journalpb.Query_Job{Job: saved.ID}}, c.Through)
+		if err != nil || len(answer.Jobs) != 1 || answer.Jobs[0].Owner != saved.Owner || answer.Jobs[0].Spec.Name != saved.Spec.Name {
+			t.Errorf("job %+v is now %v: %v", saved, answer, err)
+		}
+	}
+}
+
+func (c *stoppedCluster) wantEvidence(t *testing.T) {
+	key, err := base64.StdEncoding.AppendDecode(nil, c.read(t, "cluster.pub"))
+	must(t, err)
+	for _, job := range c.Jobs {
+		file := c.read(t, fmt.Sprintf("evidence/%d.evidence", job.ID))
+		verdict, err := evidence.Verify(t.Context(), bytes.NewReader(file), int64(len(file)), key, nil)
+		if err != nil || verdict.Divergence != nil || verdict.EpochsVerified == 0 || verdict.Job.Id != job.ID {
+			t.Errorf("job %d: %+v, %v", job.ID, verdict, err)
+		}
+	}
+}
+
+func (c *stoppedCluster) wantRestored(t *testing.T) {
+	node, dir := model.NodeOf(model.Journal, 1), t.TempDir()
+	end, err := restore.Node(t.Context(), restore.Options{
+		From: filepath.Join(c.dir, archiveFolder), Archive: t.TempDir(), Node: node, Dir: dir,
+		Topology: lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(node)}}, 2, 1),
+	})
+	must(t, err)
+	f := &fixture{manifest: manifest{Through: c.Through}}
+	f.start(t, filepath.Join(c.dir, "data", node.String()), t.TempDir())
+	if hashes, err := f.source.Hashes(t.Context(), end.Epoch, end.Epoch); err != nil || end.Epoch == 0 || hashes[0] != end.Hash {
+		t.Errorf("the restored history ends with %+v, and the log has %x there: %v", end, hashes, err)
+	}
+}

@@ -19,12 +19,22 @@ const ConfigEnv = "REPRISE_CONFIG"
 type Config struct {
 	// Endpoints are the journal nodes' API addresses, such as "https://host:7400".
 	Endpoints []string `json:"endpoints"`
-	// CA is the PEM certificate of the cluster's authority.
+	// CA is the PEM certificate of the cluster's authority, or while that is being replaced, those of both.
 	CA string `json:"ca"`
 	// Token identifies a researcher or an operator.
 	Token string `json:"token"`
 	// ClusterKey verifies the cluster's signed hashes. It is base64 in the file.
 	ClusterKey ed25519.PublicKey `json:"cluster_key"`
+	// FormerClusterKeys verify what the cluster signed before its key was replaced, the latest first.
+	FormerClusterKeys []ed25519.PublicKey `json:"former_cluster_keys,omitempty"`
+}
+
+// ClusterKeys returns every key whose signature counts as the cluster's, the present one first.
+func (c Config) ClusterKeys() (keys []ed25519.PublicKey) {
+	if len(c.ClusterKey) > 0 {
+		keys = append(keys, c.ClusterKey)
+	}
+	return append(keys, c.FormerClusterKeys...)
 }
 
 // LoadConfig reads a client.json. An empty path means the file that REPRISE_CONFIG names.
@@ -77,8 +87,10 @@ func (c Config) validate() error {
 			return fmt.Errorf(`endpoint %q is not of the form "https://host:port"`, endpoint)
 		}
 	}
-	if n := len(c.ClusterKey); n != 0 && n != ed25519.PublicKeySize {
-		return fmt.Errorf(`"cluster_key" has %d bytes, not the %d of an Ed25519 public key`, n, ed25519.PublicKeySize)
+	for _, key := range c.ClusterKeys() {
+		if len(key) != ed25519.PublicKeySize {
+			return fmt.Errorf(`"cluster_key", or a former one, has %d bytes, not the %d of an Ed25519 public key`, len(key), ed25519.PublicKeySize)
+		}
 	}
 	return nil
 }

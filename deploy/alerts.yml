@@ -47,3 +47,8 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} clocks differ from logical time; reprise cluster names them"}
+      - alert: RepriseCredentialsExpiring
+        expr: min by (holder) (reprise_credentials_expiry_timestamp_seconds) - time() < 60 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The credentials of {{ $labels.holder }} expire within 60 days"}

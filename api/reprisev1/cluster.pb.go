@@ -46,9 +46,14 @@ type NodeStatus struct {
 	// The lanes that a journal node runs.
 	Replicas []*LocalReplica `protobuf:"bytes,14,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// How many copies of shards a worker runs.
-	Copies        uint32 `protobuf:"varint,15,opt,name=copies,proto3" json:"copies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Copies uint32 `protobuf:"varint,15,opt,name=copies,proto3" json:"copies,omitempty"`
+	// The names of the authorities whose certificates it accepts, and of those that issued its own.
+	TrustedAuthorities []string `protobuf:"bytes,20,rep,name=trusted_authorities,json=trustedAuthorities,proto3" json:"trusted_authorities,omitempty"`
+	IssuingAuthorities []string `protobuf:"bytes,21,rep,name=issuing_authorities,json=issuingAuthorities,proto3" json:"issuing_authorities,omitempty"`
+	// When the first of its certificates, or their authority, expires.
+	CredentialsExpireAt *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=credentials_expire_at,json=credentialsExpireAt,proto3" json:"credentials_expire_at,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -184,6 +189,27 @@ func (x *NodeStatus) GetCopies() uint32 {
 		return x.Copies
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetTrustedAuthorities() []string {
+	if x != nil {
+		return x.TrustedAuthorities
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetIssuingAuthorities() []string {
+	if x != nil {
+		return x.IssuingAuthorities
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetCredentialsExpireAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CredentialsExpireAt
+	}
+	return nil
 }
 
 // One replica of a lane, as its own node sees it.
@@ -729,7 +755,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfd\x03\n" +
+	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -749,7 +775,10 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\fmesh_address\x18\f \x01(\tR\vmeshAddress\x12&\n" +
 	"\x0fdisk_free_bytes\x18\r \x01(\x04R\rdiskFreeBytes\x124\n" +
 	"\breplicas\x18\x0e \x03(\v2\x18.reprise.v1.LocalReplicaR\breplicas\x12\x16\n" +
-	"\x06copies\x18\x0f \x01(\rR\x06copies\"\xd5\x01\n" +
+	"\x06copies\x18\x0f \x01(\rR\x06copies\x12/\n" +
+	"\x13trusted_authorities\x18\x14 \x03(\tR\x12trustedAuthorities\x12/\n" +
+	"\x13issuing_authorities\x18\x15 \x03(\tR\x12issuingAuthorities\x12N\n" +
+	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\"\xd5\x01\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -814,15 +843,16 @@ var file_reprise_v1_cluster_proto_goTypes = []any{
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
 	8, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1, // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	3, // 2: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	4, // 3: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	5, // 4: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	6, // 5: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	3, // 3: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	4, // 4: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	5, // 5: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	6, // 6: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }

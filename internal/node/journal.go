@@ -55,7 +55,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, historyFolder), Journal: journal, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal), Term: journal.Log().Term,
-		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
+		Client: &http.Client{Transport: credentials.APITransport()},
 	})
 	if err != nil {
 		return err
@@ -72,13 +72,9 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	if err != nil {
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
-	signingKey, err := o.Cluster.SigningKey()
-	if err != nil {
-		return err
-	}
 	memory := MemoryBudget(o.Cluster)
 	api := gateway.Start(gateway.Config{
-		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: signingKey, History: history.Source(),
+		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
 		Problems: health.problems, Removed: members.Removed, Log: o.Log,
 		LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
 	})

@@ -48,6 +48,8 @@ type Options struct {
 	Release string
 	Log     *slog.Logger
 
+	keys *keyring
+
 	// meanwhile, if set, runs beside a journal node, which stops when it returns.
 	meanwhile func(context.Context, restore.Peers)
 }
@@ -56,6 +58,11 @@ type Options struct {
 func Run(ctx context.Context, o Options) error {
 	credentials, err := o.Cluster.NodeCredentials(o.ID)
 	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if o.keys, err = keepCredentials(ctx, o.Cluster, credentials, o.Log); err != nil {
 		return err
 	}
 	o.DataDir = cmp.Or(o.DataDir, o.Cluster.DataDir(o.ID))

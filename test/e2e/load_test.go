@@ -63,6 +63,8 @@ func (u user) cluster() *local.Cluster {
 	if err != nil {
 		u.Fatal(err)
 	}
+	// A node started from the default, this process, would run these tests again.
+	cluster.Binary = reprise
 	return cluster
 }
 

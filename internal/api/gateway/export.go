@@ -35,7 +35,7 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	out := bufio.NewWriterSize(&pieceWriter{send: func(offset uint64, data []byte) error {
 		return stream.Send(&reprisev1.ExportJobResponse{Offset: offset, Data: data})
 	}}, exportPieceBytes)
-	if err := evidence.Write(ctx, out, g.history, job, g.signer); err != nil {
+	if err := evidence.Write(ctx, out, g.history, job, g.signer()); err != nil {
 		return err
 	}
 	return out.Flush()

@@ -37,8 +37,8 @@ type Config struct {
 	// Bootstrap is the hash of the first operator's token, or zero for none.
 	Bootstrap pki.TokenHash
 	History   records.Source
-	// SigningKey signs exported evidence. Without it, exports are refused.
-	SigningKey ed25519.PrivateKey
+	// SigningKey returns the key that signs exported evidence. Without it, exports are refused.
+	SigningKey func() ed25519.PrivateKey
 	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
 	Problems func() []string
 	// Removed, if set, reports whether a node's certificate is to be refused.
@@ -59,7 +59,7 @@ type Gateway struct {
 	removed  func(model.NodeID) bool
 	log      *slog.Logger
 	metrics  callMetrics
-	signer   ed25519.PrivateKey
+	signer   func() ed25519.PrivateKey
 	uplink   *uplink.Uplink
 	tokens   *access.Tokens
 	door     *door
@@ -139,6 +139,10 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 		switch peer, err := pki.Peer(r.TLS); {
 		case err != nil || peer.Node.Role() != model.Journal:
 			forOperators.ServeHTTP(w, r)
+		case !g.node.Credentials().Trusts(r.TLS):
+			// The caller connects again, with the certificate that it has now.
+			w.Header().Set("Connection", "close")
+			refuseHTTP(w, r, refuse(connect.CodeUnavailable, "the authority that vouched for %s has been replaced", peer.Node))
 		case g.removed != nil && g.removed(peer.Node):
 			// Until it stops, the node passes this code on to its own clients, which must try another node.
 			refuseHTTP(w, r, refuse(connect.CodeUnavailable, "%s has been removed from the cluster", peer.Node))

@@ -29,6 +29,7 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(newWaitCommand(), newMayStopCommand(), newTargetsCommand(), newRestartCommand(), newSemanticsCommand())
 	command.AddCommand(newLaneCommands()...)
 	command.AddCommand(newMemberCommands()...)
+	command.AddCommand(newCredentialCommands()...)
 	return command
 }
 

@@ -219,7 +219,7 @@ func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
 	case old.Role() == model.Worker:
 		added, err = f.addWorker(ctx, true)
 	default:
-		err = fmt.Errorf("a provider's devices belong to %s; to move it, stop it and start it with the same credentials elsewhere", old)
+		err = fmt.Errorf("%s runs at its provider: issue its successor's credentials with `cluster add-agent`, remove it, and then start the successor", old)
 	}
 	if err != nil {
 		return "", err

@@ -73,6 +73,11 @@ func rememberEndpoints(out *printer, path string, loaded client.Config, api *cli
 		return
 	}
 	path = clientConfigPath(path)
+	// The command may have changed the file's other fields.
+	if saved, err := client.LoadConfig(path); err == nil {
+		saved.Endpoints = learned.Endpoints
+		learned = saved
+	}
 	if err := learned.Save(path); err != nil {
 		out.note("The journal nodes are now %s, but %s cannot be updated: %v", strings.Join(learned.Endpoints, ", "), path, err)
 	} else {

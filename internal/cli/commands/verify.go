@@ -28,7 +28,7 @@ func newVerifyCommand() *cobra.Command {
 	configPath, out := configFlag(command), newPrinter(command)
 	keyText := command.Flags().String("key", "", "the cluster's public key, as cluster_key in client.json gives it")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		key, err := trustedKey(command.Flags().Changed("key"), *keyText, *configPath)
+		keys, err := trustedKeys(command.Flags().Changed("key"), *keyText, *configPath)
 		if err != nil {
 			return err
 		}
@@ -43,7 +43,12 @@ func newVerifyCommand() *cobra.Command {
 		}
 		began := time.Now()
 		progress, end := out.progress("epochs verified")
-		verdict, err := evidence.Verify(command.Context(), file, info.Size(), key, progress)
+		var verdict *evidence.Verdict
+		for _, key := range keys {
+			if verdict, err = evidence.Verify(command.Context(), file, info.Size(), key, progress); !errors.Is(err, evidence.ErrSignature) {
+				break
+			}
+		}
 		if end(); err != nil {
 			return fmt.Errorf("%s is not verified: %w", args[0], err)
 		}
@@ -58,9 +63,10 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-func trustedKey(given bool, text, configPath string) (ed25519.PublicKey, error) {
+func trustedKeys(given bool, text, configPath string) ([]ed25519.PublicKey, error) {
 	if given {
-		return pki.ParseClusterKey(text)
+		key, err := pki.ParseClusterKey(text)
+		return []ed25519.PublicKey{key}, err
 	}
 	config, err := loadClientConfig(configPath)
 	if err == nil && len(config.ClusterKey) == 0 {
@@ -69,5 +75,5 @@ func trustedKey(given bool, text, configPath string) (ed25519.PublicKey, error) 
 	if err != nil {
 		return nil, fmt.Errorf("there is no key to trust; pass the cluster's with --key, or mend this: %w", err)
 	}
-	return config.ClusterKey, nil
+	return config.ClusterKeys(), nil
 }

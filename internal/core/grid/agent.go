@@ -137,6 +137,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		a = &agent{node: node}
 		g.agents.Set(node, a)
 	}
+	g.succeed(a, start.Provider)
 	if in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start)
 	}
@@ -174,7 +175,7 @@ func (g *Grid) checkStart(node model.NodeID, start *journalpb.AgentStart) repris
 			return reprisev1.Reason_REASON_MALFORMED
 		}
 	}
-	if slices.ContainsFunc(g.agents.Values(), func(a *agent) bool { return a.provider == start.Provider && a.node != node }) {
+	if slices.ContainsFunc(g.agents.Values(), func(a *agent) bool { return a.provider == start.Provider && a.node != node && !a.gone() }) {
 		return reprisev1.Reason_REASON_NAME_TAKEN
 	}
 	return accepted

@@ -209,6 +209,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.grantToken(kind.GrantToken)
 	case *journalpb.Control_RevokeToken:
 		g.revokeToken(kind.RevokeToken)
+	case *journalpb.Control_RemovedAgents:
+		return g.removeAgents(kind.RemovedAgents)
 	case *journalpb.Control_Quota:
 		return g.setQuota(kind.Quota)
 	case *journalpb.Control_Maintenance:

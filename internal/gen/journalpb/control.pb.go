@@ -41,6 +41,7 @@ type Control struct {
 	//	*Control_Quota
 	//	*Control_Maintenance
 	//	*Control_Shed
+	//	*Control_RemovedAgents
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -200,6 +201,15 @@ func (x *Control) GetShed() *Shed {
 	return nil
 }
 
+func (x *Control) GetRemovedAgents() *RemovedAgents {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_RemovedAgents); ok {
+			return x.RemovedAgents
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -256,6 +266,10 @@ type Control_Shed struct {
 	Shed *Shed `protobuf:"bytes,13,opt,name=shed,proto3,oneof"`
 }
 
+type Control_RemovedAgents struct {
+	RemovedAgents *RemovedAgents `protobuf:"bytes,20,opt,name=removed_agents,json=removedAgents,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -281,6 +295,8 @@ func (*Control_Quota) isControl_Kind() {}
 func (*Control_Maintenance) isControl_Kind() {}
 
 func (*Control_Shed) isControl_Kind() {}
+
+func (*Control_RemovedAgents) isControl_Kind() {}
 
 // A worker had no room for a job, which is therefore terminated. A repeat does nothing.
 // Only workers of the first release send it, and their journals must replay.
@@ -598,6 +614,51 @@ func (x *AgentStart) GetDevices() []*reprisev1.Device {
 	return nil
 }
 
+// These agents have left the cluster, so others may speak for their providers. A repeat does nothing. Since semantics 2.
+type RemovedAgents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedAgents) Reset() {
+	*x = RemovedAgents{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedAgents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedAgents) ProtoMessage() {}
+
+func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
+func (*RemovedAgents) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RemovedAgents) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type DevicesDown struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Devices []string               `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
@@ -613,7 +674,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +686,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +699,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -685,7 +746,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +758,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +771,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -740,7 +801,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +813,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +826,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -832,7 +893,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +905,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +918,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Token) GetId() string {
@@ -908,7 +969,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +981,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +994,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Quota) GetProject() string {
@@ -976,7 +1037,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1049,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1062,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1036,7 +1097,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\xc4\x05\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\x90\x06\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1056,7 +1117,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	" \x01(\tH\x00R\vrevokeToken\x121\n" +
 	"\x05quota\x18\v \x01(\v2\x19.reprise.journal.v1.QuotaH\x00R\x05quota\x12C\n" +
 	"\vmaintenance\x18\f \x01(\v2\x1f.reprise.journal.v1.MaintenanceH\x00R\vmaintenance\x12.\n" +
-	"\x04shed\x18\r \x01(\v2\x18.reprise.journal.v1.ShedH\x00R\x04shedB\x06\n" +
+	"\x04shed\x18\r \x01(\v2\x18.reprise.journal.v1.ShedH\x00R\x04shed\x12J\n" +
+	"\x0eremoved_agents\x18\x14 \x01(\v2!.reprise.journal.v1.RemovedAgentsH\x00R\rremovedAgentsB\x06\n" +
 	"\x04kind\"D\n" +
 	"\x04Shed\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
@@ -1080,7 +1142,9 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"AgentStart\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12,\n" +
-	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\x9c\x01\n" +
+	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"%\n" +
+	"\rRemovedAgents\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x9c\x01\n" +
 	"\vDevicesDown\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x16\n" +
@@ -1131,7 +1195,7 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_control_proto_rawDescData
 }
 
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Control)(nil),           // 0: reprise.journal.v1.Control
 	(*Shed)(nil),              // 1: reprise.journal.v1.Shed
@@ -1139,36 +1203,38 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Submit)(nil),            // 3: reprise.journal.v1.Submit
 	(*Share)(nil),             // 4: reprise.journal.v1.Share
 	(*AgentStart)(nil),        // 5: reprise.journal.v1.AgentStart
-	(*DevicesDown)(nil),       // 6: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 7: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 8: reprise.journal.v1.Divergence
-	(*Token)(nil),             // 9: reprise.journal.v1.Token
-	(*Quota)(nil),             // 10: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 11: reprise.journal.v1.Maintenance
-	(*reprisev1.JobSpec)(nil), // 12: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 13: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 14: reprise.v1.Reason
+	(*RemovedAgents)(nil),     // 6: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 7: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 8: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 9: reprise.journal.v1.Divergence
+	(*Token)(nil),             // 10: reprise.journal.v1.Token
+	(*Quota)(nil),             // 11: reprise.journal.v1.Quota
+	(*Maintenance)(nil),       // 12: reprise.journal.v1.Maintenance
+	(*reprisev1.JobSpec)(nil), // 13: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 14: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 15: reprise.v1.Reason
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	3,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
 	4,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
 	5,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	6,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	7,  // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	8,  // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	9,  // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	10, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	11, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	7,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	8,  // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	9,  // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	10, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	11, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	12, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	1,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	12, // 10: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	2,  // 11: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	13, // 12: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	14, // 13: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	13, // 11: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	2,  // 12: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	14, // 13: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	15, // 14: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1190,6 +1256,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Quota)(nil),
 		(*Control_Maintenance)(nil),
 		(*Control_Shed)(nil),
+		(*Control_RemovedAgents)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1197,7 +1264,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

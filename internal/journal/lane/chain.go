@@ -120,8 +120,5 @@ func (c *controlDuties) recordDivergence(d *journalpb.Divergence) {
 // outvoted makes a divergence a fault of the grid.
 func (c *controlDuties) outvoted(d *journalpb.Divergence) {
 	c.chain.divergences = append(slices.Clip(c.chain.divergences), d)
-	c.add(&model.Input{
-		Kind: model.KindControl, Source: model.SourceOf(c.env.Self().Node, 0),
-		Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Divergence{Divergence: d}}),
-	})
+	c.control(&journalpb.Control{Kind: &journalpb.Control_Divergence{Divergence: d}})
 }

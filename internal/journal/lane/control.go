@@ -85,9 +85,15 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil {
 			c.topology, c.unbalanced = next, true
 			c.record(model.KindTopology, next)
+			c.tellRemovedAgents()
 		}
 		c.answerOnCommit(from, c.topology)
 	}
+}
+
+// control adds an input for the grid in this node's own name.
+func (c *controlDuties) control(control *journalpb.Control) {
+	c.add(&model.Input{Kind: model.KindControl, Source: model.SourceOf(c.env.Self().Node, 0), Body: model.Marshal(control)})
 }
 
 func (c *controlDuties) flush() {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -69,4 +70,12 @@ func withReplicas(current *journalpb.LaneConfig, replicas []uint32) *journalpb.L
 		}
 	}
 	return next
+}
+
+// tellRemovedAgents names them all, so that those removed under earlier rules are freed when the rules change.
+func (c *controlDuties) tellRemovedAgents() {
+	agents := slices.DeleteFunc(slices.Clone(c.topology.Removed), func(id uint32) bool { return model.NodeID(id).Role() != model.Agent })
+	if next, err := rules.For(c.topology.Semantics); err == nil && next.FreesProviders() && len(agents) > 0 {
+		c.control(&journalpb.Control{Kind: &journalpb.Control_RemovedAgents{RemovedAgents: &journalpb.RemovedAgents{Nodes: agents}}})
+	}
 }

@@ -2,7 +2,6 @@ package config
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,10 +33,11 @@ func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
 }
 
 func (c *Cluster) writePair(name string, pair pki.Pair) error {
-	return errors.Join(
-		disk.WritePath(c.credential(name+".crt"), pair.Cert, 0o644),
-		disk.WritePath(c.credential(name+".key"), pair.Key, 0o600),
-	)
+	// The certificate comes last, so that a new one always has its key.
+	if err := disk.WritePath(c.credential(name+".key"), pair.Key, 0o600); err != nil {
+		return err
+	}
+	return disk.WritePath(c.credential(name+".crt"), pair.Cert, 0o644)
 }
 
 // Authority loads the cluster's certificate authority. Only whoever adds nodes needs its key.

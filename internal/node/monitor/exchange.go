@@ -38,6 +38,9 @@ type heard struct {
 // report is the node's own status, to be sent out.
 type report struct{ status *reprisev1.NodeStatus }
 
+// getHeard asks for a NodeStatuses without the node's own.
+type getHeard struct{}
+
 // ping asks the actor to answer with the same.
 type ping struct{}
 
@@ -46,6 +49,8 @@ func (e *exchange) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case ping:
 		e.env.Send(from, m)
+	case getHeard:
+		e.env.Send(from, e.others())
 	case report:
 		e.send(m.status)
 		maps.DeleteFunc(e.heard, func(_ model.NodeID, h heard) bool { return e.env.Uptime()-h.at > forgetAfter })
@@ -119,13 +124,18 @@ func (e *exchange) noted(m *meshpb.StatusNoted) {
 	}
 }
 
-func (e *exchange) answer(to actor.Addr) {
+func (e *exchange) others() *meshpb.NodeStatuses {
 	answer := new(meshpb.NodeStatuses)
 	for id, h := range e.heard {
 		status := proto.CloneOf(h.status)
 		status.Node, status.Up = id.String(), e.env.Uptime()-h.at < silentAfter
 		answer.Others = append(answer.Others, status)
 	}
+	return answer
+}
+
+func (e *exchange) answer(to actor.Addr) {
+	answer := e.others()
 	// Probing waits for other actors, which an actor must not.
 	go func() {
 		answer.Own = e.Status(context.Background())

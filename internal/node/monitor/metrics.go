@@ -68,6 +68,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("mesh_sent_messages", "Messages sent to other nodes.", mesh.FramesSent)
 	s.counter("mesh_received_messages", "Messages received from other nodes.", mesh.FramesReceived)
 	s.counter("mesh_dropped_messages", "Messages that met a full queue or had no way to their node.", mesh.Dropped)
+	c.collectExpiries(ctx, s, status)
 	if role == model.Agent {
 		return
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Address string
 	// Probe, if set, adds what the node's role knows, and clears Ready if it must.
 	Probe func(context.Context, *reprisev1.NodeStatus)
+	// Reloading, if set, says what keeps the node from taking up new credentials, if anything.
+	Reloading func() string
 	// Keep, if set, is given each newer topology.
 	Keep func(*journalpb.Topology)
 }
@@ -108,6 +110,12 @@ func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 	status := &reprisev1.NodeStatus{
 		Node: m.Mesh.ID().String(), Release: m.Release, Semantics: model.Semantics, StartedAt: timestamppb.New(m.started),
 		Up: true, Ready: true, TopologyVersion: m.Members.Topology().Version, MetricsAddress: m.Address,
+	}
+	describeCredentials(status, m.Mesh.Credentials().Summary(), time.Now())
+	if m.Reloading != nil {
+		if problem := m.Reloading(); problem != "" {
+			status.Problems = append(status.Problems, status.Node+": "+problem)
+		}
 	}
 	if m.Probe != nil {
 		m.Probe(ctx, status)

@@ -20,11 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-const (
-	lifetimeYears = 10
-	// backdate lets a host whose clock is behind accept a new certificate.
-	backdate = 24 * time.Hour
-)
+const lifetimeYears = 10
 
 // Pair is a certificate and its private key, in PEM.
 type Pair struct{ Cert, Key []byte }
@@ -32,7 +28,8 @@ type Pair struct{ Cert, Key []byte }
 // Authority issues a cluster's certificates. Nodes need only its Cert, never its Key.
 type Authority struct {
 	Pair
-	parsed tls.Certificate
+	parsed  tls.Certificate
+	bundled bool
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -47,16 +44,20 @@ func NewAuthority() (*Authority, error) {
 	return LoadAuthority(pair)
 }
 
-// LoadAuthority reads the Pair of an authority.
+// LoadAuthority reads the Pair of an authority. Of a bundle, it takes the one that the key belongs to.
 func LoadAuthority(pair Pair) (*Authority, error) {
-	parsed, err := pair.TLS()
-	if err != nil {
-		return nil, err
+	certs, err := certificates(pair.Cert)
+	for _, cert := range certs {
+		var parsed tls.Certificate
+		if parsed, err = (Pair{encodeCertificate(cert.Raw), pair.Key}).TLS(); err != nil {
+			continue
+		}
+		if !cert.IsCA {
+			return nil, fmt.Errorf("the certificate of %q cannot issue others; use the cluster's CA certificate", cert.Subject.CommonName)
+		}
+		return &Authority{Pair: pair, parsed: parsed, bundled: len(certs) > 1}, nil
 	}
-	if !parsed.Leaf.IsCA {
-		return nil, fmt.Errorf("the certificate of %q cannot issue others; use the cluster's CA certificate", parsed.Leaf.Subject.CommonName)
-	}
-	return &Authority{Pair: pair, parsed: parsed}, nil
+	return nil, err
 }
 
 // IssueNode makes a node's certificate. Only a journal node's can accept connections.
@@ -103,10 +104,11 @@ func issue(parent *tls.Certificate, template *x509.Certificate) (Pair, error) {
 		parent = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.BasicConstraintsValid = true
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().AddDate(lifetimeYears, 0, 0)
+	// It is valid from 1970, so that a host whose clock is behind, however far, can still connect.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().AddDate(lifetimeYears, 0, 0)
 	cert, certErr := x509.CreateCertificate(rand.Reader, template, parent.Leaf, key.Public(), parent.PrivateKey)
 	keyPEM, keyErr := encodeKey(key)
-	return Pair{Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), Key: keyPEM}, errors.Join(certErr, keyErr)
+	return Pair{Cert: encodeCertificate(cert), Key: keyPEM}, errors.Join(certErr, keyErr)
 }
 
 func encodeKey(key any) ([]byte, error) {

@@ -2,11 +2,15 @@ package pki
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"net/url"
+	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -79,10 +83,25 @@ func ClientTLS(caCert []byte) (*tls.Config, error) {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil
 }
 
-// Credentials let a node prove its identity, and check that of others.
+// Credentials let a node prove its identity, and check that of others. They are safe for concurrent use.
 type Credentials struct {
 	Identity
-	base *tls.Config
+	node atomic.Pointer[nodeKeys]
+	api  atomic.Pointer[tls.Certificate]
+}
+
+type nodeKeys struct {
+	base        *tls.Config
+	authorities []*x509.Certificate
+}
+
+func (c *Credentials) config() *tls.Config { return c.node.Load().base.Clone() }
+
+// following returns a server's configuration that is made anew for each connection.
+func following(current func() *tls.Config) *tls.Config {
+	config := current()
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return current(), nil }
+	return config
 }
 
 // LoadCredentials checks that the authority issued a node's certificate.
@@ -100,10 +119,16 @@ func LoadCredentials(caCert []byte, node Pair) (*Credentials, error) {
 		return nil, err
 	}
 	if _, err := cert.Leaf.Verify(x509.VerifyOptions{Roots: base.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
-		return nil, fmt.Errorf("the certificate of %s does not fit this cluster; issue a new one: %w", id.Node, err)
+		return nil, fmt.Errorf("the certificate of %s does not fit this cluster; issue a new one with `reprise cluster renew %[1]s`: %w", id.Node, err)
 	}
 	base.Certificates, base.ClientCAs = []tls.Certificate{cert}, base.RootCAs
-	return &Credentials{Identity: id, base: base}, nil
+	authorities, err := certificates(caCert)
+	if err != nil {
+		return nil, err
+	}
+	c := &Credentials{Identity: id}
+	c.node.Store(&nodeKeys{base, authorities})
+	return c, nil
 }
 
 // Credentials issues and loads a node's certificate in one step.
@@ -121,32 +146,57 @@ const MeshProtocol = "reprise-mesh/1"
 
 // MeshServer returns the configuration of a mesh port, which admits only the cluster's nodes.
 func (c *Credentials) MeshServer() *tls.Config {
-	config := c.base.Clone()
-	config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
-	config.DynamicRecordSizingDisabled, config.NextProtos = true, []string{MeshProtocol}
-	return config
+	return following(func() *tls.Config {
+		config := c.config()
+		config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
+		config.DynamicRecordSizingDisabled, config.NextProtos = true, []string{MeshProtocol}
+		return config
+	})
 }
 
 // MeshClient returns the configuration for dialling one journal node, and no other.
 func (c *Credentials) MeshClient(peer model.NodeID) *tls.Config {
-	config := c.base.Clone()
+	config := c.config()
 	config.ServerName, config.DynamicRecordSizingDisabled = meshName(peer), true
 	config.NextProtos = []string{MeshProtocol}
 	return config
 }
 
+// UseAPI sets the certificate of the node's API port.
+func (c *Credentials) UseAPI(api Pair) error {
+	cert, err := api.TLS()
+	if err != nil {
+		return err
+	}
+	if _, err := cert.Leaf.Verify(x509.VerifyOptions{Roots: c.node.Load().base.RootCAs}); err != nil {
+		return fmt.Errorf("the API certificate of %s does not fit this cluster; issue a new one with `reprise cluster renew %[1]s`: %w", c.Node, err)
+	}
+	c.api.Store(&cert)
+	return nil
+}
+
 // APIServer returns the configuration of an API port. Other nodes may show a
 // certificate there in place of a token.
 func (c *Credentials) APIServer(api Pair) (*tls.Config, error) {
-	cert, err := api.TLS()
-	if err != nil {
+	if err := c.UseAPI(api); err != nil {
 		return nil, err
 	}
-	config := c.base.Clone()
-	config.Certificates, config.ClientAuth = []tls.Certificate{cert}, tls.VerifyClientCertIfGiven
-	config.NextProtos = []string{"h2", "http/1.1"}
-	return config, nil
+	return following(func() *tls.Config {
+		config := c.config()
+		config.Certificates, config.ClientAuth = []tls.Certificate{*c.api.Load()}, tls.VerifyClientCertIfGiven
+		config.NextProtos = []string{"h2", "http/1.1"}
+		return config
+	}), nil
 }
 
-// APIClient returns the configuration with which a node calls another's API port.
-func (c *Credentials) APIClient() *tls.Config { return c.base.Clone() }
+// APIClient returns the configuration with which a node calls another's API port, as it is now.
+func (c *Credentials) APIClient() *tls.Config { return c.config() }
+
+// APITransport calls other nodes' API ports, each time with the latest credentials.
+func (c *Credentials) APITransport() *http.Transport {
+	return &http.Transport{ForceAttemptHTTP2: true, DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		config := c.APIClient()
+		config.NextProtos = []string{"h2"}
+		return (&tls.Dialer{Config: config}).DialContext(ctx, network, address)
+	}}
+}

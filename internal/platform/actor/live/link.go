@@ -33,10 +33,13 @@ const (
 	largeFrame = 1 << 20
 )
 
+var errDistrusted = errors.New("the authority that vouched for this connection has been replaced")
+
 // link is one connection to a peer.
 type link struct {
 	peer     *peer
 	identity pki.Identity
+	state    tls.ConnectionState
 	socket   *socket
 	tls      *tls.Conn
 	dialled  bool
@@ -96,8 +99,8 @@ func (l *link) shakeHands() (err error) {
 	if err = l.socket.SetWriteDeadline(time.Time{}); err != nil {
 		return err
 	}
-	state := l.tls.ConnectionState()
-	l.identity, err = pki.Peer(&state)
+	l.state = l.tls.ConnectionState()
+	l.identity, err = pki.Peer(&l.state)
 	return err
 }
 
@@ -137,6 +140,9 @@ func (l *link) write() error {
 		case <-l.ctx.Done():
 			return nil
 		case <-ticker.C:
+			if !l.peer.node.config.TLS.Trusts(&l.state) {
+				return errDistrusted
+			}
 			if !l.spoke.Swap(false) {
 				l.peer.enqueue(wire.Frame{}, nil, 0)
 			}

@@ -300,3 +300,22 @@ func BenchmarkCall(b *testing.B) {
 		})
 	}
 }
+
+func TestALinkEndsWithTheAuthorityThatVouchedForIt(t *testing.T) {
+	t.Parallel()
+	journal, worker := connected(t)
+	next := must(pki.NewAuthority())
+	replace := func(n *Node) {
+		if err := n.Credentials().Replace(must(next.Credentials(pki.Identity{Node: n.ID()}))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	replace(journal)
+	for began := time.Now(); reaches(worker, journal1, 3); time.Sleep(heartbeat / 10) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a certificate of the old authority still gets through")
+		}
+	}
+	replace(worker)
+	mustReach(t, worker, journal1)
+}

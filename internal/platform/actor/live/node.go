@@ -129,6 +129,9 @@ func (n *Node) uptime() time.Duration { return time.Since(n.began) }
 // ID returns the node that the certificate names.
 func (n *Node) ID() model.NodeID { return n.id }
 
+// Credentials returns those that the node connects with.
+func (n *Node) Credentials() *pki.Credentials { return n.config.TLS }
+
 // Done is closed once the node has failed or Close has been called.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 

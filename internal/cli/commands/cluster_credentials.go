@@ -1,0 +1,114 @@
+package commands
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node/config"
+)
+
+const updateClients = "Bring other client configurations up to date with `reprise cluster update-clients FILE...`"
+
+func newCredentialCommands() []*cobra.Command {
+	renew := withFolder(&cobra.Command{
+		Use:   "renew [NODE]...",
+		Short: "Give nodes new keys and certificates",
+		Long: "Give these nodes, or all, new keys and certificates, those of API ports included. A running node takes up its files\n" +
+			"within seconds, and the cluster need not be up. The old certificates stay valid: if one has leaked, remove its node\n" +
+			"or replace the authority.",
+	}, renewNodes)
+	signingKey := withFolder(&cobra.Command{
+		Use:   "replace-signing-key",
+		Short: "Sign evidence with a new key, and keep trusting what the old one signed",
+		Args:  cobra.NoArgs,
+	}, func(_ context.Context, f folder, _ []string) (string, error) {
+		return f.handOut("Evidence is now signed with a new key.", "signing.key to each journal node") + "\n" + updateClients + ".", f.ReplaceSigningKey()
+	})
+	update := withFolder(&cobra.Command{
+		Use:   "update-clients FILE...",
+		Short: "Put the present authority and cluster keys into client configurations",
+		Long:  "Copy ca, cluster_key and former_cluster_keys from the folder's client.json into these. Each keeps its token and endpoints.",
+		Args:  cobra.MinimumNArgs(1),
+	}, updateClientFiles)
+	return []*cobra.Command{renew, newReplaceAuthorityCommand(), signingKey, update}
+}
+
+// handOut adds what to copy, unless the nodes read this very folder.
+func (f folder) handOut(done, files string) string {
+	if f.Running() {
+		return done
+	}
+	return fmt.Sprintf("%s\nFrom %s, copy %s. Nodes need no restart.", done, f.Resolve(f.Credentials), files)
+}
+
+func renewNodes(_ context.Context, f folder, args []string) (string, error) {
+	nodes := make([]model.NodeID, len(args))
+	for i, name := range args {
+		var err error
+		if nodes[i], err = f.member(name); err != nil {
+			return "", err
+		}
+	}
+	nodes, err := f.Renew(nodes...)
+	return f.handOut(fmt.Sprintf("Renewed the credentials of %d nodes.", len(nodes)), "each one's .crt and .key files to it"), err
+}
+
+func newReplaceAuthorityCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace-authority",
+		Short: "Take the next of three steps that replace the certificate authority",
+		Long: "Replace the certificate authority while the cluster runs. Run this three times:\n\n" +
+			"  1. A new authority is trusted beside the old. Every client needs the new configuration before the next step.\n" +
+			"  2. The new authority issues every certificate.\n" +
+			"  3. The old authority, and all that it issued, is refused.\n\n" +
+			"Each step first waits until the nodes that are up have taken the one before.",
+		Args: cobra.NoArgs,
+	}
+	noWait := command.Flags().Bool("no-wait", false, "do not ask the nodes, as when the cluster is down")
+	return withFolder(command, func(ctx context.Context, f folder, _ []string) (string, error) {
+		step, name, err := f.NextAuthorityStep()
+		if err == nil && step != config.TrustNew && !*noWait {
+			err = f.live.AwaitAuthority(ctx, name, step == config.DistrustOld)
+		}
+		if err == nil {
+			err = f.TakeAuthorityStep(step)
+		}
+		switch step {
+		case config.TrustNew:
+			return f.handOut("Step 1 of 3: a new authority is trusted beside the old.", "ca.crt to every node") +
+				"\n" + updateClients + ", restart long-running clients, and run this again.", err
+		case config.IssueAnew:
+			return f.handOut("Step 2 of 3: the new authority has issued every certificate.", "each node's .crt and .key files to it") + "\nThen run this again.", err
+		default:
+			return f.handOut("Step 3 of 3: the old authority is no longer trusted.", "ca.crt to every node") + "\n" + updateClients + ".", err
+		}
+	})
+}
+
+func updateClientFiles(_ context.Context, f folder, paths []string) (string, error) {
+	own, err := client.LoadConfig(f.ClientPath())
+	if err != nil {
+		return "", err
+	}
+	var failures []error
+	for _, path := range paths {
+		other, err := client.LoadConfig(path)
+		if err == nil && other.CA != own.CA && !slices.ContainsFunc(own.ClusterKeys(), func(key ed25519.PublicKey) bool { return key.Equal(other.ClusterKey) }) &&
+			!slices.ContainsFunc(other.Endpoints, func(endpoint string) bool { return slices.Contains(own.Endpoints, endpoint) }) {
+			err = fmt.Errorf("%s is for another cluster, and is left as it is", path)
+		}
+		if err == nil {
+			other.CA, other.ClusterKey, other.FormerClusterKeys = own.CA, own.ClusterKey, own.FormerClusterKeys
+			err = other.Save(path)
+		}
+		failures = append(failures, err)
+	}
+	return fmt.Sprintf("Updated %d client configurations.", len(paths)), errors.Join(failures...)
+}

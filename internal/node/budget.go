@@ -35,10 +35,24 @@ func MemoryBudget(cluster *config.Cluster) int64 {
 
 func defaultBudget(cluster *config.Cluster, total int64) int64 {
 	budget := total / 4 * 3
-	if host, _, _ := net.SplitHostPort(cluster.Journals[0].Mesh); host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if onLoopback(cluster) {
 		return min(budget, max(leastLocalBudget, budget/int64(len(cluster.Journals)+cluster.Workers)))
 	}
 	return budget
+}
+
+// onLoopback reports whether all of the cluster's nodes share this machine.
+func onLoopback(cluster *config.Cluster) bool {
+	host, _, _ := net.SplitHostPort(cluster.Journals[0].Mesh)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// busyCores returns how many of the machine's cores a worker's busy jobs may take. The rest keep routes quick.
+func busyCores(cluster *config.Cluster, cores int) int {
+	if onLoopback(cluster) {
+		return max(1, cores*3/4/max(1, cluster.Workers))
+	}
+	return max(1, cores-1)
 }
 
 // LimitMemory has the collector keep this process within its budget, unless GOMEMLIMIT is set.

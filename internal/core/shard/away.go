@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -8,7 +10,7 @@ import (
 // yieldsPerTrip lets other cells have the thread, and the Set a say, every few milliseconds.
 const yieldsPerTrip = 16
 
-// trip is a cell's stay on another thread, for work that cannot be cut into slices. The cell
+// trip is a cell's stay on another thread. The cell
 // takes its stack and its Env along, and comes back for anything that involves the Set. It is
 // that Env's cell.Sink meanwhile. Where a cell runs changes none of its output.
 type trip struct {
@@ -18,20 +20,34 @@ type trip struct {
 	// fuel is the work that the Governor was told of.
 	fuel   int64
 	yields int
+	// A brief trip keeps what the cell sends until it ends. Any other ends for that.
+	brief bool
+	sent  []sending
 	// The Env's own functions.
 	yield func(allocating int64)
 	long  func(fuel int64)
 }
 
+// sending is an output, or else a crossing.
+type sending struct {
+	output   *meshpb.Output
+	crossing model.Input
+	last     bool
+}
+
 // long is called from deep within the running cell, and returns on the other thread.
 func (s *Set) long(fuel int64) {
-	sl := s.running
-	if sl == nil {
-		return
+	if sl := s.running; sl != nil {
+		sl.spent += sliceFuel
+		s.depart(sl, fuel, false)
 	}
+}
+
+// depart returns on the other thread.
+func (s *Set) depart(sl *slot, fuel int64, brief bool) {
 	s.fuel += turnFuel
-	sl.spent += sliceFuel
-	t := &trip{set: s, slot: sl, fuel: fuel, yield: s.env.Yield, long: s.env.Long}
+	sl.trips++
+	t := &trip{set: s, slot: sl, fuel: fuel, brief: brief, yield: s.env.Yield, long: s.env.Long}
 	t.place = s.stepAside(sl)
 	t.env.Sink, t.env.Yield, t.env.Long = t, t.yieldAway, t.longAway
 	sl.trip, sl.away = t, true
@@ -42,7 +58,13 @@ func (s *Set) long(fuel int64) {
 // sendAway starts the trips of the cells whose stacks have come to rest.
 func (s *Set) sendAway() {
 	for _, sl := range s.departing {
-		s.governor.Away(sl.trip.fuel, sl.resume, func() { s.comeBack(sl) })
+		timed := sl.inRun
+		s.governor.Away(Errand{Fuel: sl.trip.fuel, Rank: sl.rank(), Work: sl.resume, Back: func(took time.Duration) {
+			if timed {
+				sl.timed += took
+			}
+			s.comeBack(sl)
+		}})
 	}
 	s.departing = nil
 }
@@ -60,6 +82,13 @@ func (t *trip) end() {
 	t.stack.pause()
 	t.slot.trip, t.env.Sink, t.env.Yield, t.env.Long = nil, t.set.sink, t.yield, t.long
 	t.set.stepBack(t.slot, t.place)
+	for i := range t.sent {
+		if sent := &t.sent[i]; sent.output != nil {
+			t.set.sink.Output(sent.output)
+		} else {
+			t.set.sink.Crossing(&sent.crossing, sent.last)
+		}
+	}
 }
 
 // endRunning follows each call into a cell that may have gone away in it.
@@ -80,18 +109,20 @@ func (t *trip) yieldAway(allocating int64) {
 }
 
 func (t *trip) longAway(fuel int64) {
-	if fuel > 2*t.fuel {
+	if fuel > 2*t.fuel || len(t.sent) > 0 {
 		t.end()
 		t.long(fuel)
 	}
 }
 
 func (t *trip) Crossing(in *model.Input, last bool) {
-	t.end()
-	t.set.sink.Crossing(in, last)
+	t.send(sending{crossing: *in, last: last})
 }
 
-func (t *trip) Output(out *meshpb.Output) {
-	t.end()
-	t.set.sink.Output(out)
+func (t *trip) Output(out *meshpb.Output) { t.send(sending{output: out}) }
+
+func (t *trip) send(s sending) {
+	if t.sent = append(t.sent, s); !t.brief {
+		t.end()
+	}
 }

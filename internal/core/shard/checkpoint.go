@@ -37,6 +37,16 @@ func (s State) Bytes() []byte {
 	return state
 }
 
+// checkpoints is the part of a Set that saves it.
+type checkpoints struct {
+	cuts            []*cut
+	unsaved         queue[*slot]
+	spread          spread
+	skipCheckpoints bool
+	exceptAt        model.Epoch
+	overflow        stored.File // takes their pieces while memory is short
+}
+
 // cut is a checkpoint in the making. Each cell adds itself when it has finished
 // the epoch, and at the latest before it enters a later one.
 type cut struct {

@@ -16,14 +16,13 @@ type Governor interface {
 	// Start runs a task on a stack of its own until it ends or calls pause. After
 	// a pause, resume carries on in the same way. Only one stack runs at a time.
 	Start(task func(pause func())) (resume func())
-	// Away calls work, which stands for about that much fuel, on another thread if it can.
-	// Afterwards it has back called as a method of the Set would be, and never from within one.
-	Away(fuel int64, work, back func())
+	// Away does an errand, on another thread if it can.
+	Away(Errand)
 	// Keep returns the most bytes that are worth keeping of the checkpoint of an epoch.
 	Keep(epoch model.Epoch) int
 	// Short reports whether checkpoints had better be kept in files than in memory.
 	Short() bool
-	// Create returns a file for about that many bytes. It may be called from the work that is given to Away.
+	// Create returns a file for about that many bytes. It may be called from an errand's work.
 	Create(bytes int64) (stored.File, error)
 	// Lost says that a cell cannot be read back from its file. The Set will get no further.
 	Lost(id model.CellID, err error)
@@ -53,6 +52,19 @@ const (
 	reweighAfter = 20
 )
 
+// governing is the part of a Set that only a Governor brings into use.
+type governing struct {
+	governor         Governor // may be nil
+	spareEnv         *cell.Env
+	departing        []*slot // they leave for another thread when Run ends
+	stack            *stack  // the one that is running
+	turn             *slot   // the cell whose turn it is
+	running          *slot   // the same, while it may be suspended by Yield
+	held, throttled  []*slot
+	weighing, closed bool
+	spilled          int // slots with an image
+}
+
 // governed is the part of a slot that only a Set with a Governor uses.
 type governed struct {
 	account Account // nil until memory first matters to the cell
@@ -76,13 +88,6 @@ type governed struct {
 	spilling
 }
 
-// stack is one run of turns under Governor.Start.
-type stack struct {
-	pause func()
-	// owner is the cell that was suspended on it. The stack ends with that cell's turn.
-	owner *slot
-}
-
 // Govern makes the Set suspend long operations and keep to the Governor's
 // limits. Call it before the first Run, and call Close in the end.
 func (s *Set) Govern(governor Governor) {
@@ -95,95 +100,10 @@ func (s *Set) Govern(governor Governor) {
 	s.env.Yield, s.env.Long = s.yield, s.long
 }
 
-// runGoverned takes turns on a stack that can be left to a cell in mid-operation.
-func (s *Set) runGoverned(fuel int64) {
-	st := new(stack)
-	resume := s.governor.Start(func(pause func()) {
-		st.pause, s.stack = pause, st
-		s.takeTurns(fuel)
-	})
-	if s.stack = nil; st.owner != nil {
-		st.owner.resume = resume
-	}
-	s.env.Tidy()
-	s.sendAway()
-}
-
-// continueTurn gives a suspended cell a turn.
-func (s *Set) continueTurn(sl *slot) {
-	sl.queued = false
-	own := s.stack
-	sl.resume()
-	s.stack = own
-}
-
-// abandoned unwinds the stack of a cell that was suspended when its Set was closed.
-type abandoned struct{}
-
-// yield is called from deep within the running cell.
-func (s *Set) yield(allocating int64) {
-	sl := s.running
-	if sl == nil {
-		return
-	}
-	if allocating == 0 {
-		s.giveWay(sl)
-	}
-	for !s.weighing && !s.mayRun(sl, allocating, false) {
-		s.hold(sl)
-		s.suspend(sl)
-	}
-}
-
-// giveWay ends a cell's turn in the middle of its work.
-func (s *Set) giveWay(sl *slot) {
-	s.fuel += sliceFuel
-	sl.spent += sliceFuel
-	s.enqueue(sl)
-	s.suspend(sl)
-}
-
 // savesInTurns reports whether a parked cell must be saved in turns of its own, where it can be suspended.
 func (s *Set) savesInTurns(sl *slot) bool {
 	const large = 1 << 20
 	return s.governor != nil && (sl.away || sl.resume != nil || sl.cell.Footprint() > large)
-}
-
-func (s *Set) suspend(sl *slot) {
-	p := s.stepAside(sl)
-	p.stack.pause()
-	s.stepBack(sl, p)
-}
-
-// place is what a suspended cell needs to carry on. Its work in progress stays in its Env.
-type place struct {
-	stack    *stack
-	env      *cell.Env
-	running  *slot
-	weighing bool
-}
-
-// stepAside readies the Set to go on without the cell whose turn it is.
-func (s *Set) stepAside(sl *slot) place {
-	p := place{s.stack, s.env, s.running, s.weighing}
-	if s.env, s.spareEnv = s.spareEnv, nil; s.env == nil {
-		s.env = &cell.Env{Programs: p.env.Programs, Sink: s.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long}
-	}
-	p.stack.owner, s.turn, s.running, s.weighing = sl, nil, nil, false
-	return p
-}
-
-// stepBack undoes stepAside, once the cell has its turn again.
-func (s *Set) stepBack(sl *slot, p place) {
-	if s.closed {
-		panic(abandoned{})
-	}
-	if s.spareEnv != nil {
-		*s.spareEnv = cell.Env{} // idle cells still point to it
-	}
-	s.env.Tidy()
-	s.spareEnv, s.env = s.env, p.env
-	s.stack, s.turn, s.running, s.weighing = p.stack, sl, p.running, p.weighing
 }
 
 // mayRun reports whether a cell may go on, and allocate that much at once. Only one at rest can be weighed.
@@ -320,13 +240,4 @@ func (s *Set) abandon(sl *slot) {
 		sl.resume()
 	}
 	s.drop(sl)
-}
-
-// endTurns must be deferred by takeTurns.
-func (s *Set) endTurns() {
-	if s.closed {
-		if cause := recover(); cause != (abandoned{}) {
-			panic(cause)
-		}
-	}
 }

@@ -26,6 +26,9 @@ func (q *queue[T]) push(item T) {
 	q.items = append(q.items, item)
 }
 
+// all is good until the next change.
+func (q *queue[T]) all() []T { return q.items[q.head:] }
+
 // first returns nil if the queue is empty. The pointer is good until the next change.
 func (q *queue[T]) first() *T {
 	if q.len() == 0 {

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"sort"
-
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
@@ -10,10 +8,6 @@ import (
 )
 
 const (
-	// sliceFuel is how long one cell runs before the next has its turn.
-	sliceFuel = 200_000
-	// lightFuel is how long light cells may keep the heavy ones waiting.
-	lightFuel = 2 * sliceFuel
 	// turnFuel stands for the Set's own work on one input or epoch.
 	turnFuel = 50
 	// pendingBytes is the size of a queued input without its body.
@@ -32,9 +26,9 @@ type slot struct {
 	at         *marker
 	entered    bool
 	unsettled  bool  // the cell has not finished with what it was last given
-	queued     bool  // in Set.light, Set.heavy or Set.group
+	queued     bool  // in Set.turns
 	spent      int64 // fuel, since the cell last had nothing to do
-	turnFuel   int64 // what is left of its turn
+	chargedAt  int64 // the Set's fuel when its turn was last counted
 	listedOpen bool  // in Set.open
 
 	wake      model.Time // 0 if not in Set.timers
@@ -43,6 +37,11 @@ type slot struct {
 	owed []*cut // checkpoints that still need this cell, oldest first
 	saving
 	governed
+	computing
+}
+
+func (sl *slot) spend(fuel int64) {
+	sl.spent, sl.credit, sl.stay = sl.spent+fuel, sl.credit-fuel, sl.stay-fuel
 }
 
 type pending struct {
@@ -72,7 +71,7 @@ func (s *Set) takeTurns(fuel int64) {
 	start, st := s.fuel, s.stack
 	limit := func(slice int64) int64 { return s.fuel + min(slice, fuel-(s.fuel-start)) }
 	for s.fuel-start < fuel && s.busy() {
-		switch sl := s.nextTurn(); {
+		switch sl := s.next(s.canSave()); {
 		case sl == nil:
 			s.saveSome(limit(sliceFuel))
 		case sl.away:
@@ -80,7 +79,7 @@ func (s *Set) takeTurns(fuel int64) {
 		case sl.resume != nil:
 			s.continueTurn(sl)
 		default:
-			if s.runTurn(sl, limit(sl.turnFuel)); st != nil && st.owner != nil {
+			if s.runTurn(sl, limit(sliceFuel)); st != nil && st.owner != nil {
 				sl.resume = nil
 				return
 			}
@@ -88,34 +87,10 @@ func (s *Set) takeTurns(fuel int64) {
 	}
 }
 
-func (s *Set) busy() bool {
-	return len(s.group.paused) > 0 || s.light.len() > 0 || s.heavy.len() > 0 || s.canSave()
-}
-
-// nextTurn picks a cell, or with nil, the checkpoints. A cell is heavy from when it has
-// used up a slice until it has caught up. Light cells go first, so they wait for one slice
-// however many heavy ones there are. Heavy cells and checkpoints share the other turns.
-func (s *Set) nextTurn() *slot {
-	if sl := s.nextInGroup(); sl != nil {
-		return sl
-	}
-	if s.lightIsNext() {
-		return s.beginGroup(false)
-	}
-	s.lightSpent = 0
-	if s.savedLast = s.canSave() && (!s.savedLast || s.heavy.len() == 0); s.savedLast {
-		return nil
-	}
-	return s.beginGroup(true)
-}
-
-func (s *Set) lightIsNext() bool {
-	return s.light.len() > 0 && (s.lightSpent < lightFuel || s.heavy.len() == 0 && !s.canSave())
-}
+func (s *Set) busy() bool { return s.waiting() || s.canSave() }
 
 func (s *Set) runTurn(sl *slot, limit int64) {
-	start := s.fuel
-	s.turn, sl.queued = sl, false
+	s.turn, sl.queued, sl.chargedAt = sl, false, s.fuel
 	sl.cell.Use(s.env)
 	if sl.weighDue && sl.saver == nil && sl.image == nil {
 		s.weigh(sl)
@@ -129,19 +104,10 @@ func (s *Set) runTurn(sl *slot, limit int64) {
 	}
 	more := s.advance(sl, limit) || sl.saveDue
 	s.turn = nil
-	sl.credit -= s.fuel - start
-	sl.stay -= s.fuel - start
-	if sl.spent < sliceFuel {
-		s.lightSpent += s.fuel - start
-	}
-	sl.spent += s.fuel - start
-	switch sl.turnFuel -= s.fuel - start; {
-	case !more:
-		sl.spent = 0
-	case sl.turnFuel > 0 && !sl.queued && (sl.cell.AtMix() || len(s.group.paused) > 0):
-		s.pause(sl)
-	default:
+	if s.charge(sl, s.fuel-sl.chargedAt); more {
 		s.enqueue(sl)
+	} else {
+		sl.spent = 0
 	}
 }
 
@@ -157,14 +123,7 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 				s.hold(sl)
 				return false
 			}
-			s.running = sl
-			sl.cell.StopAtMix(len(s.group.paused) > 0 || s.mayGrow())
-			used, settled := sl.cell.Run(limit - s.fuel)
-			s.endRunning(sl)
-			s.fuel += used
-			if sl.unsettled = !settled; sl.cell.AtMix() {
-				return true
-			}
+			s.compute(sl, limit)
 		case sl.image != nil:
 			s.save(sl, sl.at.epoch, limit) // an image is saved at once
 			s.recall(sl)
@@ -277,18 +236,6 @@ func (s *Set) digest(sl *slot, block []byte) model.Hash {
 	return digest
 }
 
-// firstMarker returns the first marker after an epoch at which a wake time is due.
-func (s *Set) firstMarker(after model.Epoch, wake model.Time) *marker {
-	if wake == 0 {
-		return nil
-	}
-	i := sort.Search(len(s.markers), func(i int) bool { return s.markers[i].epoch > after && s.markers[i].time >= wake })
-	if i == len(s.markers) {
-		return nil
-	}
-	return s.markers[i]
-}
-
 // rouse gives a slot a turn, and brings a parked one into the open epoch.
 func (s *Set) rouse(sl *slot) {
 	if sl.at == nil {
@@ -296,22 +243,4 @@ func (s *Set) rouse(sl *slot) {
 		sl.at.pins++
 	}
 	s.enqueue(sl)
-}
-
-func (s *Set) enqueue(sl *slot) {
-	if !sl.queued {
-		sl.queued = true
-		if sl.spent < sliceFuel {
-			s.light.push(sl)
-		} else {
-			s.heavy.push(sl)
-		}
-	}
-}
-
-func (s *Set) trimMarkers() {
-	for len(s.markers) > 0 && s.markers[0].pins == 0 && s.markers[0] != s.current {
-		s.markers[0] = nil
-		s.markers = s.markers[1:]
-	}
 }

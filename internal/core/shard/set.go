@@ -7,8 +7,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
-	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -36,16 +34,9 @@ type Set struct {
 	open   []*slot      // they have done all that the open epoch holds so far
 	timers timerHeap
 
-	light, heavy queue[*slot] // cells with work; see nextTurn
-	lightSpent   int64        // fuel, since the last turn of another kind
-	savedLast    bool
-	group        group
-
-	epoch    model.Epoch // of the latest marker
-	time     model.Time  // likewise
-	markers  []*marker   // from the earliest epoch that is not complete
-	current  *marker     // nil once its epoch is closed
-	deciding bool        // nothing but decisions has followed the marker
+	turns
+	timeline
+	deciding bool // nothing but decisions has followed the marker
 
 	// kept is the bytecode, by hash, that starts have brought since the last checkpoint.
 	// Decoded, it would be many times the size, and in no cell's account.
@@ -55,38 +46,8 @@ type Set struct {
 	backlog int
 	fuel    int64
 
-	cuts            []*cut
-	unsaved         queue[*slot]
-	spread          spread
-	skipCheckpoints bool
-	exceptAt        model.Epoch
-
-	governor         Governor // may be nil
-	spareEnv         *cell.Env
-	departing        []*slot // they leave for another thread when Run ends
-	stack            *stack  // the one that is running
-	turn             *slot   // the cell whose turn it is
-	running          *slot   // the same, while it may be suspended by Yield
-	held, throttled  []*slot
-	weighing, closed bool
-	spilled          int         // slots with an image
-	overflow         stored.File // takes the pieces of checkpoints while memory is short
-}
-
-// marker is an epoch that some cell may still have to enter.
-type marker struct {
-	epoch      model.Epoch
-	time       model.Time
-	rules      rules.Set
-	checkpoint bool
-	pins       int // slots that are in this epoch, or enter it next
-}
-
-type stamp struct{ source, seq uint64 }
-
-type body struct {
-	bytes  []byte
-	waiter *slot
+	checkpoints
+	governing
 }
 
 // New returns an empty Set.
@@ -144,6 +105,9 @@ func (s *Set) Push(in *model.Input) error {
 		next.late = s.meet(stamp{in.Source, in.Seq})
 		next.late.waiter = sl
 	}
+	if s.governor != nil && in.Kind == model.KindDecision && s.lag(sl) > urgentLag && cell.Stops(in) {
+		sl.stopping = true
+	}
 	sl.inputs.push(next)
 	s.backlog += next.size()
 	s.rouse(sl)
@@ -162,9 +126,8 @@ func (s *Set) pushMarker(in *model.Input) error {
 		return err
 	}
 	s.End()
-	s.epoch, s.time, s.deciding = seal.Epoch, seal.Time, true
-	s.current = &marker{epoch: seal.Epoch, time: seal.Time, rules: rules.Of(seal), checkpoint: seal.Checkpoint}
-	s.markers = append(s.markers, s.current)
+	s.begin(seal)
+	s.deciding = true
 	for len(s.timers) > 0 && s.timers[0].wake <= seal.Time {
 		due := s.timers[0]
 		s.timers.set(due, 0)
@@ -192,38 +155,6 @@ func (s *Set) End() {
 	clear(s.open)
 	s.open = s.open[:0]
 	s.trimMarkers()
-}
-
-// Supply gives a crossing the body that it was pushed without. It may come
-// first, and is then kept until that Push. Comparing the body with the stamp's
-// Check is up to the caller.
-func (s *Set) Supply(source, seq uint64, bytes []byte) {
-	b := s.meet(stamp{source, seq})
-	b.bytes = bytes
-	if b.waiter != nil && b.waiter.at != nil {
-		s.enqueue(b.waiter)
-	}
-}
-
-// meet returns the same body to the first two callers with one stamp.
-func (s *Set) meet(key stamp) *body {
-	b := s.bodies[key]
-	if b == nil {
-		b = new(body)
-		s.bodies[key] = b
-	} else {
-		delete(s.bodies, key)
-	}
-	return b
-}
-
-// Complete returns the epoch through which every cell is done and every block
-// has gone to the Sink.
-func (s *Set) Complete() model.Epoch {
-	if len(s.markers) > 0 {
-		return s.markers[0].epoch - 1
-	}
-	return s.epoch
 }
 
 // Wake returns the earliest time that a cell waits for, or 0 if none does.

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"io"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -81,12 +82,12 @@ func (s *Set) spill(sl *slot) (left bool) {
 	c, env, size := sl.cell, &cell.Env{Programs: s.env.Programs}, sl.weight
 	var saved *image
 	sl.away = true
-	s.governor.Away(size, func() {
+	s.governor.Away(Errand{Fuel: size, Rank: Short, Work: func() {
 		c.Use(env)
 		if file, err := s.governor.Create(size); err == nil {
 			saved = write(c, file)
 		}
-	}, func() {
+	}, Back: func(time.Duration) {
 		if sl.unwritable = saved == nil; !sl.unwritable {
 			sl.account.Close()
 			sl.cell, sl.account, sl.granted, sl.asking = cell.New(sl.id, s.env), nil, 0, false
@@ -99,7 +100,7 @@ func (s *Set) spill(sl *slot) (left bool) {
 			sl.away = false
 			s.hold(sl) // or it would take back the room that others have waited for
 		}
-	})
+	}})
 	return true
 }
 
@@ -142,7 +143,7 @@ func (s *Set) recall(sl *slot) {
 	var c *cell.Cell
 	var err error
 	sl.away = true
-	s.governor.Away(sl.weight, func() { c, err = read(id, saved, env) }, func() {
+	s.governor.Away(Errand{Fuel: sl.weight, Rank: Short, Work: func() { c, err = read(id, saved, env) }, Back: func(time.Duration) {
 		switch {
 		case s.closed:
 		case err != nil:
@@ -156,7 +157,7 @@ func (s *Set) recall(sl *slot) {
 			}
 		}
 		s.comeBack(sl)
-	})
+	}})
 }
 
 func read(id model.CellID, saved *image, env *cell.Env) (*cell.Cell, error) {

@@ -28,7 +28,7 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 		{Kind: model.KindCrossing, Cell: model.CellOf(2, 0, 1), Source: service, Seq: 1, Epoch: 1, Body: []byte("answer")},
 		{Kind: model.KindCrossing, Source: service, Seq: 1, Epoch: 1, Body: model.Marshal(&journalpb.Requests{Requests: []*journalpb.Request{ended}})},
 	}}
-	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, means{pool: budget.New(1<<30, nil), errands: newErrands(nil)})
+	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, means{pool: budget.New(1<<30, nil), errands: newErrands(nil, 1)})
 	if err := c.Restore(1, &journalpb.ShardCheckpoint{Outbox: before.save()}); err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 
 func TestManyLargeCommandsGoInMessagesThatFit(t *testing.T) {
 	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
-	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, means{pool: budget.New(1<<30, nil), errands: newErrands(nil)})
+	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, means{pool: budget.New(1<<30, nil), errands: newErrands(nil, 1)})
 	command := &meshpb.Output{Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, model.MaxPayload)}}}
 	c.ready.outputs = slices.Repeat([]*meshpb.Output{command}, 20)
 	c.sendOutputs()

@@ -33,7 +33,7 @@ type governor struct {
 	pool  *budget.Pool
 	files *spill.Store
 	// away and keep implement shard.Governor's.
-	away func(fuel int64, work, back func())
+	away func(shard.Errand)
 	keep func(epoch model.Epoch) int
 
 	retrying bool
@@ -48,7 +48,7 @@ type governor struct {
 }
 
 func (g *governor) Open(id model.CellID) shard.Account      { return g.pool.Open(id, g) }
-func (g *governor) Away(fuel int64, work, back func())      { g.away(fuel, work, back) }
+func (g *governor) Away(e shard.Errand)                     { g.away(e) }
 func (g *governor) Keep(epoch model.Epoch) int              { return g.keep(epoch) }
 func (g *governor) Short() bool                             { return g.pool.Short() }
 func (g *governor) Create(bytes int64) (stored.File, error) { return g.files.Create(bytes) }
@@ -61,12 +61,12 @@ func (c *shardCopy) startGoverning(m means) {
 	g := &c.governor
 	g.pool, g.files = m.pool, m.files
 	g.keep = func(epoch model.Epoch) int { return c.follower.Keep(epoch, c.orders.keeper) }
-	g.away = func(fuel int64, work, back func()) {
+	g.away = func(e shard.Errand) {
 		g.errands++
-		m.errands.run(c.env, fuel, work, func(took time.Duration) {
+		m.errands.run(c.env, e, func(took time.Duration) {
 			g.errands--
 			c.busy += took
-			back()
+			e.Back(took)
 		})
 	}
 }

@@ -40,6 +40,8 @@ type Config struct {
 	// MemoryBytes is the worker's budget; 0 means no limit. Heap is as for budget.New.
 	MemoryBytes int64
 	Heap        budget.Heap
+	// Cores is how many busy cells may run at once, beside the shards' own threads; 0 means 1.
+	Cores int
 	// Post sends a message from any goroutine. If it is nil, cells never leave their shard's thread.
 	Post func(to actor.Addr, msg any)
 }
@@ -92,7 +94,7 @@ func New(env actor.Env, cfg Config) *Manager {
 		programs:  new(cell.Programs),
 		telemetry: cache.Start(env, cfg.Disk, cfg.TelemetryBytes),
 		means: means{
-			pool: budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap), errands: newErrands(cfg.Post),
+			pool: budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap), errands: newErrands(cfg.Post, max(1, cfg.Cores)),
 			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve), env.Log()),
 		},
 	}

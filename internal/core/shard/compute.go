@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	// A cell that has used homeFuel since it last had nothing to do goes on at any free core, for awayFuel at a time.
+	// That is a hundred times what the trip costs.
+	homeFuel = 1_000_000
+	awayFuel = 4_000_000
+	// What it sends waits for up to sendFuel there.
+	sendFuel = 500_000
+	// While memory is not scarce, it may allocate awayBytes without coming back to ask.
+	awayBytes = 4 << 20
+	// awayInputs go along on one trip.
+	awayInputs = 256
+	// shortFuel divides cells that will soon be done from those that may never be.
+	shortFuel = 2 * awayFuel
+	// The decisions for a cell that is urgentLag behind are looked through for an order to stop.
+	urgentLag = model.Time(30 * time.Millisecond)
+)
+
+// Rank orders the work that waits for a core. The lowest goes first.
+type Rank int
+
+// The ranks.
+const (
+	// Stopping is a cell with an order to stop ahead of it, which it must catch up with.
+	Stopping Rank = iota
+	Short
+	Lengthy
+	Ranks
+)
+
+// Errand is work for another thread.
+type Errand struct {
+	// Fuel is about how much.
+	Fuel int64
+	Rank Rank
+	Work func()
+	// Back is called afterwards as a method of the Set would be, and never from within one.
+	Back func(took time.Duration)
+}
+
+// computing is what a slot knows of its cell's use of the cores.
+type computing struct {
+	stopping bool
+	// inRun says that the cell's trips are for its program, and not for saving or weighing it.
+	inRun bool
+	trips int
+	// These count since the last call of Loads.
+	ranFuel, timedFuel int64
+	timed              time.Duration
+}
+
+// lag returns how far a cell is behind the latest marker.
+func (s *Set) lag(sl *slot) model.Time {
+	if sl.at == nil {
+		return 0
+	}
+	return s.time - sl.at.time
+}
+
+func (sl *slot) rank() Rank {
+	switch {
+	case sl.stopping:
+		return Stopping
+	case sl.spent < shortFuel:
+		return Short
+	}
+	return Lengthy
+}
+
+// compute gives an unsettled cell one slice, on the Set's thread or on another.
+func (s *Set) compute(sl *slot, limit int64) {
+	trips := sl.trips
+	s.running, sl.inRun = sl, true
+	var used int64
+	if s.governor != nil && sl.spent >= homeFuel {
+		used = s.computeAway(sl)
+		sl.spend(used)
+	} else {
+		var settled bool
+		used, settled = sl.cell.Run(limit - s.fuel)
+		s.endRunning(sl)
+		s.fuel, sl.unsettled = s.fuel+used, !settled
+	}
+	if sl.ranFuel, sl.inRun = sl.ranFuel+used, false; sl.trips != trips {
+		sl.timedFuel += used
+	}
+}
+
+// computeAway takes the cell's next inputs along, so that many small ones are worth a trip too.
+func (s *Set) computeAway(sl *slot) (used int64) {
+	var inputs []model.Input
+	for _, next := range sl.inputs.all() {
+		if next.at != sl.at || next.late != nil || next.program != nil || len(inputs) == awayInputs {
+			break
+		}
+		inputs = append(inputs, next.input)
+	}
+	if !s.accountOf(sl).Scarce(awayBytes) {
+		sl.granted = sl.cell.Footprint() + awayBytes
+	}
+	taken, settled := 0, false
+	s.depart(sl, awayFuel, true)
+	for most := int64(awayFuel); used < most && sl.cell.Footprint() <= sl.granted; {
+		if settled && taken == len(inputs) {
+			break
+		} else if settled {
+			sl.cell.Apply(&inputs[taken])
+			taken++
+		}
+		var fuel int64
+		fuel, settled = sl.cell.Run(min(sendFuel, most-used))
+		if used += fuel + turnFuel; sl.trip == nil || len(sl.trip.sent) > 0 {
+			most = min(most, sendFuel)
+		}
+	}
+	s.endRunning(sl)
+	for range taken {
+		next := sl.inputs.pop()
+		s.backlog -= next.size()
+	}
+	sl.unsettled = !settled
+	return used
+}

@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/shard"
+)
+
+const spin = "while True: [i * i for i in range(1000)]; recv(timeout = 0)"
+
+func TestBusyCellsOfOneShardRunSideBySide(t *testing.T) {
+	const crunch = "while True:\n        m = recv()\n        [i * i for i in range(1000)]\n        reply(m.origin)"
+	bodies := []string{"[[i * i for i in range(1000)] and None for _ in range(200)]", crunch, crunch, echo}
+	plain, b := newBench(t, 0, bodies...), newBench(t, 1<<40, bodies...)
+	for _, b := range []*bench{plain, b} {
+		for range 300 {
+			b.ping(cellOf(2))
+			b.ping(cellOf(3))
+		}
+		b.End()
+	}
+	for b.Set.Run(sliceFuel) {
+	}
+	if len(b.away) != 3 {
+		t.Errorf("%d of 3 busy cells have left the shard's thread", len(b.away))
+	}
+	plain.drain()
+	b.drain()
+	if b.replies != 600 || b.Backlog() != 0 || !maps.Equal(plain.outputs, b.outputs) || b.Fuel() > plain.Fuel()/3 {
+		t.Errorf("%d replies; the shard's thread did %d of %d fuel, or the outputs differ", b.replies, b.Fuel(), plain.Fuel())
+	}
+}
+
+func TestALaggingCellThatIsToStopGoesFirst(t *testing.T) {
+	b := newBench(t, 1<<40, spin, spin)
+	for range 10 {
+		b.mark(false)
+	}
+	b.stop(2)
+	for range 20 {
+		b.Run(sliceFuel)
+	}
+	for b.Set.Run(sliceFuel) {
+	}
+	var ranks []shard.Rank
+	for _, e := range b.away {
+		ranks = append(ranks, e.Rank)
+	}
+	if slices.Sort(ranks); !slices.Equal(ranks, []shard.Rank{shard.Stopping, shard.Lengthy}) {
+		t.Errorf("the errands have the ranks %v", ranks)
+	}
+	b.Close()
+	b.finishErrands()
+}
+
+func TestPlacesGoByRankAndThenInOrder(t *testing.T) {
+	p, start, order := places{free: 1}, make(chan struct{}), make(chan int, 4)
+	p.add(shard.Lengthy, func() { <-start })
+	for i, rank := range []shard.Rank{shard.Lengthy, shard.Short, shard.Lengthy, shard.Stopping} {
+		p.add(rank, func() { order <- i })
+	}
+	close(start)
+	if got := []int{<-order, <-order, <-order, <-order}; !slices.Equal(got, []int{3, 1, 0, 2}) {
+		t.Errorf("the tasks ran in the order %v", got)
+	}
+}

@@ -235,6 +235,10 @@ func (m *Machine) hash(v Value, depth int) uint64 {
 		return mix(uint64(v.function().proto.index))
 	case KindBuiltin:
 		return xxhash.Sum64String(v.builtin().name)
+	case KindMethod:
+		if m.rules.HashesMethods() {
+			return xxhash.Sum64String(v.method().builtin.name)
+		}
 	}
 	panic(Errorf(CodeType, "unhashable type: %s", v.Kind()))
 }

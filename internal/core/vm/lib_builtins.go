@@ -236,6 +236,9 @@ func (m *Machine) parseFloat(s string) (float64, error) {
 		return 0, strconv.ErrRange
 	}
 	m.charge(fuelFloatText)
+	if m.rules.ReadsSignedNaN() && (strings.EqualFold(s, "-nan") || strings.EqualFold(s, "+nan")) {
+		s = s[1:]
+	}
 	f, err := strconv.ParseFloat(s, 64)
 	// Long numbers, and those at the ends of the range, take a far slower path.
 	if size := math.Abs(f); len(s) > 24 || size > 1e300 || size < 1e-300 && strings.ContainsAny(s, "123456789") {

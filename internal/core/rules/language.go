@@ -1,0 +1,9 @@
+package rules
+
+// These are asked of the rules that a program was compiled under, which it keeps for life.
+
+// ReadsSignedNaN reports whether float() accepts "+nan" and "-nan", as Python does.
+func (s Set) ReadsSignedNaN() bool { return s.Version() >= 2 }
+
+// HashesMethods reports whether a bound method, such as "ab".upper, can be a key.
+func (s Set) HashesMethods() bool { return s.Version() >= 2 }

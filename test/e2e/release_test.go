@@ -1,0 +1,143 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// lastRelease wrote semantics 1, and version 1 of every stored format.
+const lastRelease = "6c412bb"
+
+// buildLastRelease builds it from the repository's history, beside this source's binary.
+var buildLastRelease = sync.OnceValues(func() (string, error) {
+	source, binary := reprise+"-source", reprise+"-"+lastRelease
+	if err := os.Mkdir(source, 0o700); err != nil {
+		return "", err
+	}
+	const script = `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && go build -buildvcs=false -o "$3" ./cmd/reprise`
+	if output, err := exec.Command("sh", "-c", script, "sh", lastRelease, source, binary).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s: %w\n%s", lastRelease, err, output)
+	}
+	return binary, nil
+})
+
+// twoReleases returns one user with the last release, who has started a cluster, and the same user with this source.
+func twoReleases(t *testing.T) (old, upgraded user) {
+	if output, err := exec.Command("git", "cat-file", "-e", lastRelease+"^{commit}").CombinedOutput(); err != nil {
+		t.Skipf("this needs commit %s, from a clone with the whole history: %v: %s", lastRelease, err, output)
+	}
+	upgraded = newUser(t)
+	old = upgraded
+	var err error
+	old.binary, err = buildLastRelease()
+	old.must(err)
+	t.Cleanup(func() { upgraded.ok("down") })
+	old.ok("up", "--detach", "--lanes", "2", "--archive", "archive")
+	return old, upgraded
+}
+
+// language answers each message with whether it has the library of semantics 2, in which "-nan" is a number.
+const language = `
+def read():
+    while True:
+        m = recv()
+        if m.kind == "message":
+            send(0, 1)  # takes effect only if this step does not fail
+            float(m.value)
+
+def main(args):
+    reader = spawn(read, supervisor = supervisor(restarts = 1000))
+    while True:
+        asked = recv(kind = "client")
+        send(reader, "-nan")
+        reply(asked.origin, recv(kind = "message", timeout = 0.05) != None)
+`
+
+// holder keeps one window, and measures in it whenever it is asked.
+const holder = `
+def measure(window, origin):
+    reply(origin, run(window, "qubit q; bit c; x q; c = measure q;", shots = 8).ok)
+
+def main(args):
+    window = book("beta/q0", 3600)
+    while True:
+        spawn(measure, window, recv(kind = "client").origin, domain = "quantum")
+`
+
+func (u user) start(name, source string, flags ...string) string {
+	u.Helper()
+	return u.json(append([]string{"submit", u.write(name+".star", source)}, flags...)...).text("job")
+}
+
+func (u user) asks(job string, want any) {
+	u.Helper()
+	u.json("send", job, "0", "--reply").is("reply", want)
+}
+
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
+	t.Parallel()
+	old, u := twoReleases(t)
+	l, latest := u.startLoad(), fmt.Sprint(model.Semantics)
+	elder, holding := old.start("language", language, "--request-id", "elder"), old.start("holder", holder)
+	old.asks(holding, true)
+	old.ok("checkpoint")
+
+	// Each mixture runs jobs, and takes a checkpoint that copies of both releases agree on.
+	for _, nodes := range [][]string{{"journal-1", "worker-1"}, {"journal-2", "worker-2"}} {
+		u.change(append([]string{"restart"}, nodes...)...)
+		u.fails("upgrade it first", "cluster", "semantics", latest)
+		u.ok("up", "--detach")
+		u.ok("checkpoint")
+		u.asks(holding, true)
+	}
+	u.change("restart", "journal-3", "worker-3")
+	u.json("cluster").is("semantics", 1)
+	u.asks(u.start("language", language), false)
+	old.json("replay").replayed()
+
+	u.change("semantics", latest)
+	u.json("submit", "language.star", "--request-id", "elder").is("job", u.json("status", elder).at("job"))
+	u.eventually("new jobs have the new language", func() bool {
+		return u.json("send", u.start("language", language), "0", "--reply").at("reply") == true
+	})
+	// The agents still run the last release. The restarts make the older jobs go on from a checkpoint of the new rules.
+	u.ok("checkpoint")
+	u.change("restart", "worker-1", "worker-2", "worker-3")
+	u.asks(elder, false)
+	u.asks(holding, true)
+	l.verify()
+	u.json("faults").is("faults.#", 0)
+	u.ok("export", elder, "--out", "elder.evidence")
+	u.ok("verify", "elder.evidence")
+	old.fails("upgrade", "verify", "elder.evidence")
+}
+
+func TestUpTakesOverTheLastReleasesFolder(t *testing.T) {
+	t.Parallel()
+	old, u := twoReleases(t)
+	ada, _ := old.researcher("ada")
+	counter, elder := ada.submit("counter.star"), old.start("language", language)
+	ended := old.json("submit", filepath.Join(examples, "shots.star"), "--wait")
+	ada.json("send", counter, "5", "--reply").is("reply", 5)
+	old.ok("checkpoint")
+	ada.json("send", counter, "2", "--reply").is("reply", 7)
+	before := old.json("replay", ended.text("job")).replayed()
+	old.ok("down")
+
+	_, said := u.run(0, "up", "--detach")
+	u.contains(said, fmt.Sprint("semantics ", model.Semantics))
+	u.json("cluster").is("semantics", model.Semantics)
+	ada.binary = ""
+	ada.json("send", counter, "1", "--reply").is("reply", 8)
+	u.asks(elder, false)
+	u.asks(u.start("language", language), true)
+	u.json("replay", ended.text("job")).is("hash", before.at("hash"))
+	u.contains(u.ok("logs", counter), "delivery")
+	u.json("replay").replayed()
+}

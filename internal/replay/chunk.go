@@ -215,9 +215,6 @@ func savedHashes(ctx context.Context, src history.Source, first model.Epoch, cou
 
 // check makes sure that every lane of the epoch repeats its seal.
 func (e *epochInputs) check() error {
-	if err := e.seal.Supported(); err != nil {
-		return err
-	}
 	if e.seal.Lanes > len(e.lanes) {
 		return fmt.Errorf("epoch %d has %d data lanes, but the history has %d", e.seal.Epoch, e.seal.Lanes, len(e.lanes))
 	}

@@ -76,9 +76,6 @@ func deriveGrid(ctx context.Context, src history.Source, state []byte, from, thr
 			return checkCarried(in)
 		}
 		seal, err := in.Seal()
-		if err == nil {
-			err = seal.Supported()
-		}
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	upgraded := newUser(t)
 	upgraded.binary = upgraded.nextRelease()
-	u := newOperator(t)
+	u := newUser(t)
+	t.Cleanup(func() { u.ok("down") })
+	u.ok("up", "--detach", "--lanes", "2", "--archive", "archive")
 	upgraded.dir = u.dir
 	l, current, next := u.startLoad(), model.Semantics, fmt.Sprint(model.Semantics+1)
 
@@ -42,12 +44,21 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.json("cluster").is("semantics", current, "nodes.0.release", "next", "nodes.0.semantics", current+1, "nodes.5.semantics", current)
 	upgraded.change("restart", "worker-3")
 	u.change("semantics", next)
-	u.json("cluster").is("semantics", current+1)
+	switched := u.json("cluster").is("semantics", current+1).number("epoch")
 	u.fails("no way back", "cluster", "semantics", fmt.Sprint(current))
 	l.verifyAs(upgraded)
 
-	// The old release must refuse what follows the switch, as a worker, as a journal node and in replay.
+	// The old release must refuse what follows the switch, as a worker, as a journal node, in replay and in a restore.
+	const archive = ".reprise/archive"
 	u.fails("upgrade", "replay")
+	u.eventually("the archive passes the switch", func() bool {
+		upgraded.ok("checkpoint")
+		replay := upgraded.command(t.Context(), "replay", "--archive", archive, "--json")
+		verdict, err := replay.Output()
+		return err == nil && u.lastLine(string(verdict)).number("through_epoch") > switched
+	})
+	u.fails("upgrade", "replay", "--archive", archive)
+	u.fails("upgrade", "restore", "--from", archive, "--dir", "drill")
 	for _, name := range []string{"worker-3", "journal-3"} {
 		u.must(u.cluster().Kill(config.ID(name)))
 		u.fails("but this release knows only up to", "node", name, "--cluster", u.cluster().Path())

@@ -27,7 +27,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
-	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 const future = 99
@@ -94,21 +93,7 @@ func TestANodeStopsAtALaterLogFormat(t *testing.T) {
 }
 
 func TestEveryReaderRefusesLaterVersions(t *testing.T) {
-	f := open(t, released)
-	postdate := func(in *model.Input) {
-		if seal, err := in.Seal(); err == nil && (in.Kind == model.KindSeal || in.Kind == model.KindMarker) && in.Epoch > 50 {
-			seal.Semantics = future
-			*in = seal.Input(in.Kind)
-		}
-	}
-	later := rewritten{Source: f.source, batch: 100, change: postdate}
-	_, err := replay.Grid(t.Context(), later, replay.Options{Through: f.Through})
-	wantRefusal(t, "a history", err)
-	for _, lane := range f.log.Lanes() {
-		wantRefusal(t, "a lane", replay.Derive(t.Context(), later, lane, 0, nil, 1, f.Through, func(model.CellDigest, []byte) error { return nil }))
-	}
-
-	_, err = grid.Load(model.Marshal(&journalpb.GridState{Format: future}))
+	_, err := grid.Load(model.Marshal(&journalpb.GridState{Format: future}))
 	wantRefusal(t, "the grid's checkpoint", err)
 	marker := model.Seal{Epoch: 1, Lanes: 1, Semantics: future}.Input(model.KindMarker)
 	wantRefusal(t, "a data lane's marker", ledger.New(1).Apply(1, marker.Append(nil)))

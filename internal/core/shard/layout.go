@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -70,7 +71,10 @@ func Open(state stored.Bytes, programs *cell.Programs, sink Sink) (*Set, error) 
 	}
 	s.epoch = model.Epoch(saved.Epoch)
 	for _, encoded := range cells {
-		if id, err := s.loadCell(encoded, saved.Programs); err != nil {
+		id, err := s.loadCell(encoded, saved.Programs)
+		if _, later := errors.AsType[model.LaterError](err); later {
+			return nil, fmt.Errorf("the checkpoint of %v at epoch %d: %w", id, s.epoch, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("the checkpoint of %v at epoch %d is damaged: %w", id, s.epoch, err)
 		}
 	}

@@ -21,6 +21,9 @@ from, and *early trials* are the measurements behind it.
 | [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
+| [reach](reach.md) | Leaders that their peers reach, and workers or agents do not |
+| [clocks](clocks.md) | Keeping logical time going through clocks that jump or step back |
+| [credentials](credentials.md) | Replacing certificates, the authority and the signing key under load |
 | [mesh](mesh.md) | Connections between nodes: batching, backpressure and dead peers |
 | [late-retries](late-retries.md) | Recognising a retry at any age, with bounded memory |
 | [gateway](gateway.md) | Taking any request at any node, and telling slow from cut off |

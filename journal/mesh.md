@@ -54,3 +54,8 @@ connection wins, since it means that the peer has restarted.
 ## Known weakness
 
 A 256 MB snapshot is one frame, and holds up that pair's other messages while it passes (the test that sends one takes 1.6 s).
+
+## Heartbeats behind a large frame
+
+A link's one writer also encoded its frames, so on a loaded machine a snapshot of 256 MiB outlasted the 3 s of silence that end a link. At first we shrank the test and let it retry,
+which hid the fault. Another goroutine now sends heartbeats while a frame of over 1 MiB is encoded. Splitting frames would also let small messages pass, but nodes of the first release could not read them.

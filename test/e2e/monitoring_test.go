@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
@@ -43,7 +44,8 @@ func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
 	deploy := filepath.Join(examples, "../deploy")
 	u.write("nodes.json", u.ok("cluster", "targets"))
 	u.write("agents.json", `[{"targets": ["`+u.metricsAddresses()["agent-1"]+`"]}]`)
-	u.write("alerts.yml", u.read(filepath.Join(deploy, "alerts.yml")))
+	// Ten years' notice stands in for credentials that are about to expire.
+	u.write("alerts.yml", strings.Replace(u.read(filepath.Join(deploy, "alerts.yml")), "60 * 86400", "3660 * 86400", 1))
 	u.write("prometheus.yml", strings.NewReplacer("10s", "1s", "/var/lib/prometheus/reprise.json", "nodes.json, agents.json").
 		Replace(u.read(filepath.Join(deploy, "prometheus.yml"))))
 	free, err := local.FreeAddresses(1)
@@ -70,6 +72,14 @@ func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
 		t.Errorf("a rule fails: %s", body)
 	}
 	l.verify()
+
+	holds(`ALERTS{alertname="RepriseCredentialsExpiring", holder="agent-2"}`, `sum(reprise_wrong_clocks) == 0`)
+	skewed := u.cluster()
+	u.write("skew", "-1h")
+	skewed.Flags = func(model.NodeID) []string { return []string{"--skew-clock-by", filepath.Join(u.dir, "skew")} }
+	u.must(skewed.StopNode(config.ID("agent-2")))
+	u.must(skewed.StartNode(config.ID("agent-2")))
+	holds(`ALERTS{alertname="RepriseClockWrong"}`, `reprise_wrong_clock_ahead_seconds{clock="agent-2"} < -3599`)
 
 	u.must(u.cluster().Kill(config.ID("journal-2")))
 	holds(`ALERTS{alertname="RepriseNodeDown", instance="journal-2"}`, `ALERTS{alertname="RepriseReplicaUnhealthy", replica="journal-2"}`)

@@ -33,6 +33,8 @@ func (a *Agent) askTime() {
 	}
 	a.clock.asking = true
 	a.outbox.producer.Send(model.ControlLane, &meshpb.GetTime{Incarnation: a.outbox.source, Asked: int64(a.env.Uptime())})
+	// Nothing here goes by the wall clock, but the cluster says when it is wrong.
+	a.outbox.producer.Send(model.ControlLane, &meshpb.ClockSample{Now: int64(a.env.Now())})
 }
 
 // setTime changes the clock only as far as the answer proves it wrong. The leader read its own between the question and now.

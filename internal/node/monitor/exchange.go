@@ -72,7 +72,7 @@ func (*exchange) Flush() {}
 func (e *exchange) send(status *reprisev1.NodeStatus) {
 	topology := e.Members.Topology()
 	targets := topology.Lanes[model.ControlLane].Replicas
-	if !slices.Contains(targets, uint32(e.Mesh.ID())) { // a replica sends its own
+	if self := e.Mesh.ID(); self.Role() != model.Agent && !slices.Contains(targets, uint32(self)) { // those send their own
 		for _, node := range targets {
 			e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(model.ControlLane)}, &meshpb.ClockSample{Now: int64(e.env.Now())})
 		}

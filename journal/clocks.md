@@ -1,0 +1,49 @@
+# Logical time through wrong clocks
+
+## Problem
+
+A seal's time was the leader's wall clock, checked against the lower median of the replicas', and at least 1 ns after the seal before.
+That guards against one clock that is ahead, and nothing else. On real processes with a skewed `Now`, time stood still, while the cluster reported no problem:
+
+| Fault | Stood still for |
+|---|---|
+| All clocks a year ahead for 3 s. Under `reprise up` that is one clock. | A year, across restarts |
+| All clocks step back an hour | An hour |
+| One follower an hour behind, and the other down | As long as that lasts |
+
+Timers, checkpoints and archiving all hang on logical time. A jump forward does its harm even if time then goes on: every booking of
+the coming days is missed, every timer fires, and streams and request ids are forgotten.
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Follow jumps, and go on by the monotonic clock after a step back | No freeze, but 3 s of a wrong clock wipes the calendar and leaves every date wrong for good |
+| Never jump; slew both ways | A laptop that slept for 8 hours is wrong for a month at 1%, and faster slewing distorts every timer and window |
+| Jump only on an operator's command | Safe, but the laptop needs an operator |
+| Jump once the clocks have agreed for a fixed time | Any time that suits a correction of seconds lets a wrong year through |
+| **Wait a hundredth of the gap, then jump; slew back at 1%** | A wrong clock moves time by at most 100 times as long as it lasts. An hour takes 36 s, a night 5 minutes, a year 3.65 days. Timers keep their true rate meanwhile. |
+
+Logical time runs on the leader's monotonic clock. Replicas learn it from the samples that they already exchanged, as a lower bound,
+since delay can only make a sample early. A new leader may therefore step up to 5 s forward at once. With two readings that disagree, no
+majority bears out any correction, so there is none. None of this is a rule of the machines: a seal's time is an input, and the semantics did not change.
+
+Agents compared windows with their own clocks, which is useless once logical time may differ from every wall clock. They now ask the
+leader four times a second, and correct their offset only as far as the round trip proves it wrong. A right clock is never corrected, so the network adds no jitter.
+
+## What failed
+
+The agent at first followed its wall clock until the first answer came. In 5 of 917 seeds the simulator's check fired, and in the two that we read, clocks had
+jumped in the first 200 ms, between an agent's first schedule and that answer. The clock is now fixed at the first schedule, and 1,500 seeds pass.
+
+## Measured
+
+One run of `reprise audit`, on a machine with a load average of 25 to 45. The longest route was 15 ms with all clocks a year ahead, 65 ms with all an hour
+behind, and 125 ms with one behind and one killed. With one wrong clock on a leader, follower, worker or agent, it was 15 to 26 ms.
+
+## What remains
+
+A cluster whose control replicas all start afresh cannot tell a wrong clock from a long outage, and takes the clocks' word. Logical time that is ahead
+comes back at only 1%, so after such a start, or a jump under the first release, a year's error stays. The wait for a jump begins again with each leader.

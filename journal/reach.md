@@ -24,7 +24,8 @@ Silence is judged apart from this. After half the limit, the leader's grid host 
 
 ## Measured
 
-One run of `reprise audit`, with a load average of 25 to 45. No device went down. A route here ends at its first reply, so these figures do not show how long crossings waited.
+One run of `reprise audit`, with a load average of 25 to 45. No device went down. A route here ends at its first reply, so these figures do not show how long crossings waited. In another run, three cuts from the
+workers moved five leads, each 0.40 to 0.52 s after its cut.
 
 | Cut off | Longest route |
 |---|---|

@@ -302,8 +302,10 @@ func (x *ListJobsRequest) GetLimit() uint32 {
 }
 
 type ListJobsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The before of the next page, or 0 after the last. A page of 2 MiB ends short of its limit.
+	NextBefore    uint64 `protobuf:"varint,2,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,13 @@ func (x *ListJobsResponse) GetJobs() []*Job {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *ListJobsResponse) GetNextBefore() uint64 {
+	if x != nil {
+		return x.NextBefore
+	}
+	return 0
 }
 
 type WatchJobsRequest struct {
@@ -824,7 +833,9 @@ type SendRequest struct {
 	Session  string           `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	Messages []*ClientMessage `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The latest epoch that the sender has seen. No message is placed before it.
-	AfterEpoch    uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// Unless 0, wait up to this long for a reply to each message that wants one. They are then not pushed to Replies.
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,10 +891,19 @@ func (x *SendRequest) GetAfterEpoch() uint64 {
 	return 0
 }
 
+func (x *SendRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
 type SendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No message of the request lies in a later epoch.
-	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// With wait_ms: the first reply to each message that wants one, in their order.
+	Replies       []*Reply `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +943,13 @@ func (x *SendResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *SendResponse) GetReplies() []*Reply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
 }
 
 type Reply struct {
@@ -1723,8 +1750,10 @@ func (x *ListFaultsRequest) GetLimit() uint32 {
 }
 
 type ListFaultsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Faults        []*Fault               `protobuf:"bytes,1,rep,name=faults,proto3" json:"faults,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Faults []*Fault               `protobuf:"bytes,1,rep,name=faults,proto3" json:"faults,omitempty"`
+	// As for jobs.
+	NextBefore    uint64 `protobuf:"varint,2,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1793,13 @@ func (x *ListFaultsResponse) GetFaults() []*Fault {
 		return x.Faults
 	}
 	return nil
+}
+
+func (x *ListFaultsResponse) GetNextBefore() uint64 {
+	if x != nil {
+		return x.NextBefore
+	}
+	return 0
 }
 
 type ReplayJobRequest struct {
@@ -3752,9 +3788,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tlive_only\x18\x02 \x01(\bR\bliveOnly\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"7\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"X\n" +
 	"\x10ListJobsResponse\x12#\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x0f.reprise.v1.JobR\x04jobs\"3\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x0f.reprise.v1.JobR\x04jobs\x12\x1f\n" +
+	"\vnext_before\x18\x02 \x01(\x04R\n" +
+	"nextBefore\"3\n" +
 	"\x10WatchJobsRequest\x12\x1f\n" +
 	"\vafter_epoch\x18\x01 \x01(\x04R\n" +
 	"afterEpoch\"N\n" +
@@ -3783,14 +3821,16 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12\x1d\n" +
 	"\n" +
 	"want_reply\x18\a \x01(\bR\twantReply\x12-\n" +
-	"\apayload\x18\b \x01(\v2\x13.reprise.v1.PayloadR\apayload\"\x7f\n" +
+	"\apayload\x18\b \x01(\v2\x13.reprise.v1.PayloadR\apayload\"\x98\x01\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x125\n" +
 	"\bmessages\x18\x02 \x03(\v2\x19.reprise.v1.ClientMessageR\bmessages\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
-	"afterEpoch\"$\n" +
+	"afterEpoch\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"Q\n" +
 	"\fSendResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x9c\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
+	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\x9c\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +
@@ -3846,9 +3886,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"?\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"`\n" +
 	"\x12ListFaultsResponse\x12)\n" +
-	"\x06faults\x18\x01 \x03(\v2\x11.reprise.v1.FaultR\x06faults\"$\n" +
+	"\x06faults\x18\x01 \x03(\v2\x11.reprise.v1.FaultR\x06faults\x12\x1f\n" +
+	"\vnext_before\x18\x02 \x01(\x04R\n" +
+	"nextBefore\"$\n" +
 	"\x10ReplayJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"\x96\x01\n" +
 	"\n" +
@@ -4133,106 +4175,107 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	67, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
 	68, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
 	14, // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	68, // 10: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	17, // 11: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	69, // 12: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	70, // 13: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	21, // 14: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	69, // 15: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	71, // 16: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	65, // 17: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	69, // 18: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	69, // 19: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	72, // 20: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	73, // 21: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	32, // 22: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	42, // 23: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	74, // 24: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	46, // 25: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	47, // 26: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	45, // 27: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	69, // 28: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	50, // 29: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	50, // 30: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	75, // 31: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	75, // 32: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	57, // 33: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	57, // 34: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	75, // 35: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	69, // 36: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	60, // 37: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	69, // 38: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	69, // 39: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	72, // 40: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	0,  // 41: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 42: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 43: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 44: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 45: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 46: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12, // 47: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15, // 48: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18, // 49: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20, // 50: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	23, // 51: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	25, // 52: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	27, // 53: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	29, // 54: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	31, // 55: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 56: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	36, // 57: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	76, // 58: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	77, // 59: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	78, // 60: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	79, // 61: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	38, // 62: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	40, // 63: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	80, // 64: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	43, // 65: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	48, // 66: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	51, // 67: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	53, // 68: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	55, // 69: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	58, // 70: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	61, // 71: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	63, // 72: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 73: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 74: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 75: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 76: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 77: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 78: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 79: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 80: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 81: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 82: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 83: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 84: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 85: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 86: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 87: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 88: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 89: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	81, // 90: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	82, // 91: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	83, // 92: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	84, // 93: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	39, // 94: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	41, // 95: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	85, // 96: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	44, // 97: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	49, // 98: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	52, // 99: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	54, // 100: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	56, // 101: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	59, // 102: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	62, // 103: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	64, // 104: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	73, // [73:105] is the sub-list for method output_type
-	41, // [41:73] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	17, // 10: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
+	68, // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	17, // 12: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	69, // 13: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	70, // 14: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	21, // 15: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	69, // 16: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	71, // 17: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	65, // 18: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	69, // 19: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	69, // 20: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	72, // 21: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	73, // 22: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	32, // 23: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	42, // 24: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	74, // 25: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	46, // 26: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	47, // 27: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	45, // 28: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	69, // 29: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	50, // 30: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	50, // 31: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	75, // 32: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	75, // 33: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	57, // 34: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	57, // 35: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	75, // 36: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	69, // 37: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	60, // 38: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	69, // 39: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	69, // 40: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	72, // 41: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	0,  // 42: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,  // 43: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,  // 44: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,  // 45: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,  // 46: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 47: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12, // 48: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15, // 49: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18, // 50: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20, // 51: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	23, // 52: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	25, // 53: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	27, // 54: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	29, // 55: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	31, // 56: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	34, // 57: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	36, // 58: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	76, // 59: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	77, // 60: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	78, // 61: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	79, // 62: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	38, // 63: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	40, // 64: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	80, // 65: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	43, // 66: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	48, // 67: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	51, // 68: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	53, // 69: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	55, // 70: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	58, // 71: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	61, // 72: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	63, // 73: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 74: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 75: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 76: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 77: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 78: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 79: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 80: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 81: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 82: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 83: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 84: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 85: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 86: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 87: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 88: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 89: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 90: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	81, // 91: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	82, // 92: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	83, // 93: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	84, // 94: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	39, // 95: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	41, // 96: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	85, // 97: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	44, // 98: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	49, // 99: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	52, // 100: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	54, // 101: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	56, // 102: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	59, // 103: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	62, // 104: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	64, // 105: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	74, // [74:106] is the sub-list for method output_type
+	42, // [42:74] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }

@@ -663,7 +663,10 @@ type Job struct {
 	// The faults whose scope names this job.
 	Faults []uint64 `protobuf:"varint,15,rep,packed,name=faults,proto3" json:"faults,omitempty"`
 	// What the job is waiting for, if it waits for device time.
-	WaitingFor    string `protobuf:"bytes,16,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor string `protobuf:"bytes,16,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// Arguments over 1 KiB, or a result over 16 KiB, are left out here. GetJob has them.
+	ArgsOmitted   bool `protobuf:"varint,17,opt,name=args_omitted,json=argsOmitted,proto3" json:"args_omitted,omitempty"`
+	ResultOmitted bool `protobuf:"varint,18,opt,name=result_omitted,json=resultOmitted,proto3" json:"result_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +811,20 @@ func (x *Job) GetWaitingFor() string {
 		return x.WaitingFor
 	}
 	return ""
+}
+
+func (x *Job) GetArgsOmitted() bool {
+	if x != nil {
+		return x.ArgsOmitted
+	}
+	return false
+}
+
+func (x *Job) GetResultOmitted() bool {
+	if x != nil {
+		return x.ResultOmitted
+	}
+	return false
 }
 
 type Device struct {
@@ -1254,7 +1271,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"millicores\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
-	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\"\xb4\x04\n" +
+	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\"\xfe\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1275,7 +1292,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"request_id\x18\x0e \x01(\tR\trequestId\x12\x16\n" +
 	"\x06faults\x18\x0f \x03(\x04R\x06faults\x12\x1f\n" +
 	"\vwaiting_for\x18\x10 \x01(\tR\n" +
-	"waitingFor\"\xaa\x02\n" +
+	"waitingFor\x12!\n" +
+	"\fargs_omitted\x18\x11 \x01(\bR\vargsOmitted\x12%\n" +
+	"\x0eresult_omitted\x18\x12 \x01(\bR\rresultOmitted\"\xaa\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12*\n" +

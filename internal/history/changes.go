@@ -4,11 +4,12 @@ import (
 	"sync"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// maxChanges bounds what waits for a catalog that is not keeping up. It then derives them itself.
-const maxChanges = 1 << 17
+// maxChanges and maxBulk bound what waits for a catalog that is not keeping up. It then derives them itself.
+const maxChanges, maxBulk = 1 << 17, 256 << 20
 
 // Changes carries changed jobs and faults from a node's live grid to its catalog. The grid never
 // waits for the catalog, and wakes only a reader who waits. The zero value is ready.
@@ -17,6 +18,8 @@ type Changes struct {
 	// held has every change after since.
 	since model.Epoch
 	held  Batch
+	// bulk is the size of the arguments and results in it.
+	bulk int
 	// grown exists while somebody waits, and is closed at the next seal.
 	grown chan struct{}
 }
@@ -32,15 +35,18 @@ type Batch struct {
 func (c *Changes) Restart(epoch model.Epoch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.since, c.held = epoch, Batch{}
+	c.since, c.held, c.bulk = epoch, Batch{}, 0
 }
 
 // Add takes the changes of the next epoch.
 func (c *Changes) Add(b Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.held.Jobs)+len(c.held.Faults) > maxChanges {
-		c.since, c.held = c.held.Seal.Epoch, Batch{}
+	if len(c.held.Jobs)+len(c.held.Faults) > maxChanges || c.bulk > maxBulk {
+		c.since, c.held, c.bulk = c.held.Seal.Epoch, Batch{}, 0
+	}
+	for _, job := range b.Jobs {
+		c.bulk += grid.Bulk(job)
 	}
 	c.held = Batch{b.Seal, append(c.held.Jobs, b.Jobs...), append(c.held.Faults, b.Faults...)}
 	if c.grown != nil {
@@ -65,7 +71,7 @@ func (c *Changes) Take(after model.Epoch) (Batch, bool) {
 	if after < c.since || after >= b.Seal.Epoch {
 		return Batch{}, false
 	}
-	c.since, c.held = b.Seal.Epoch, Batch{}
+	c.since, c.held, c.bulk = b.Seal.Epoch, Batch{}, 0
 	return b, true
 }
 

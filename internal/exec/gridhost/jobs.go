@@ -11,19 +11,22 @@ import (
 )
 
 // keepUpdates is how far back, in logical time, a gateway can resume watching jobs.
-const keepUpdates = 30 * time.Second
+// With more than keepBulk of arguments and results, it is less.
+const keepUpdates, keepBulk = 30 * time.Second, 32 << 20
 
 // jobUpdates pushes changed jobs to gateways.
 type jobUpdates struct {
 	// since is the epoch of the latest update.
 	since    model.Epoch
 	recent   []jobUpdate
+	bulk     int
 	watchers []jobWatcher
 }
 
 type jobUpdate struct {
-	at  model.Time
-	msg *meshpb.GridUpdate
+	at   model.Time
+	msg  *meshpb.GridUpdate
+	bulk int
 }
 
 type jobWatcher struct {
@@ -32,7 +35,8 @@ type jobWatcher struct {
 }
 
 func (j *jobUpdates) add(env actor.Env, seal model.Seal, outcome *grid.Outcome) {
-	for len(j.recent) > 0 && seal.Time-j.recent[0].at > model.Time(keepUpdates) {
+	for len(j.recent) > 0 && (seal.Time-j.recent[0].at > model.Time(keepUpdates) || j.bulk > keepBulk) {
+		j.bulk -= j.recent[0].bulk
 		j.recent[0] = jobUpdate{}
 		j.recent = j.recent[1:]
 	}
@@ -43,7 +47,11 @@ func (j *jobUpdates) add(env actor.Env, seal model.Seal, outcome *grid.Outcome) 
 		Since: uint64(j.since), Epoch: uint64(seal.Epoch), Jobs: outcome.Jobs, TokensChanged: outcome.TokensChanged,
 		Time: int64(seal.Time),
 	}
-	j.since, j.recent = seal.Epoch, append(j.recent, jobUpdate{seal.Time, msg})
+	bulk := 0
+	for _, job := range outcome.Jobs {
+		bulk += grid.Bulk(job)
+	}
+	j.since, j.recent, j.bulk = seal.Epoch, append(j.recent, jobUpdate{seal.Time, msg, bulk}), j.bulk+bulk
 	j.watchers = slices.DeleteFunc(j.watchers, func(w jobWatcher) bool { return env.Uptime() > w.expires })
 	for _, w := range j.watchers {
 		env.Send(w.addr, msg)

@@ -1,6 +1,7 @@
 package gridhost
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,12 +15,26 @@ import (
 // queryLife is how long a query waits for a majority. Its sender has given up by then.
 const queryLife = 3 * time.Second
 
+const (
+	// A researcher's questions may take one part in queryShare of the grid's time, and queryBurst at a stretch.
+	queryShare, queryBurst = 20, time.Millisecond
+	// After queryTurn of answering anyone's, the grid looks for new inputs.
+	queryTurn = 2 * time.Millisecond
+)
+
+// moreQueries wakes the host for questions that have had to wait.
+type moreQueries struct{}
+
 // queries holds questions until the grid is known to be current, so that a
 // replica that is behind or cut off never answers.
 type queries struct {
 	waiting []query
 	// token is that of the latest barrier. Queries that came since then have the next.
 	token uint64
+	// paidAt is when each researcher will have earned the time that their questions have taken.
+	paidAt map[string]time.Duration
+	// wakeAt is that of the last moreQueries.
+	wakeAt time.Duration
 }
 
 type query struct {
@@ -63,12 +78,31 @@ func (h *Host) answerQueries() {
 			}
 		}
 	}
-	now := h.env.Uptime()
+	began := h.env.Uptime()
+	now, postponed := began, false
+	maps.DeleteFunc(q.paidAt, func(_ string, at time.Duration) bool { return at < now })
 	q.waiting = slices.DeleteFunc(q.waiting, func(w query) bool {
-		ready := w.epoch != 0 && w.epoch <= h.seal.Epoch
-		if ready {
-			h.env.Send(w.from, &meshpb.GridAnswer{Answer: h.grid.Query(w.query)})
+		if w.epoch == 0 || w.epoch > h.seal.Epoch {
+			return now > w.expires
 		}
-		return ready || now > w.expires
+		viewer := w.query.GetViewer()
+		if now-began > queryTurn || q.paidAt[viewer] > now+queryShare*queryBurst {
+			postponed = true
+			return now > w.expires
+		}
+		answer, before := h.grid.Query(w.query), now
+		h.env.Send(w.from, &meshpb.GridAnswer{Answer: answer})
+		if now = h.env.Uptime(); viewer != "" && now > before {
+			if q.paidAt == nil {
+				q.paidAt = map[string]time.Duration{}
+			}
+			// The thread may have been descheduled, which is not the researcher's doing.
+			q.paidAt[viewer] = max(q.paidAt[viewer], before) + queryShare*min(now-before, 2*queryTurn)
+		}
+		return true
 	})
+	if postponed && q.wakeAt <= now {
+		q.wakeAt = now + queryTurn
+		h.env.After(queryTurn, moreQueries{})
+	}
 }

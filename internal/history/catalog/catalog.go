@@ -21,10 +21,11 @@ import (
 )
 
 const (
-	// Changes are stored once there are maxUnsaved of them, or saveEvery after the last time.
-	maxUnsaved = 4096
-	saveEvery  = 30 * time.Second
-	retryAfter = time.Second
+	// Changes are stored once there are maxUnsaved of them or maxUnsavedBytes, or saveEvery after the last time.
+	maxUnsaved      = 4096
+	maxUnsavedBytes = 16 << 20
+	saveEvery       = 30 * time.Second
+	retryAfter      = time.Second
 	// takeEvery is how often the live grid's changes are fetched while nobody asks.
 	takeEvery = time.Second
 )
@@ -158,7 +159,7 @@ func (c *Catalog) takeLive() {
 
 func (c *Catalog) note(batch history.Batch) {
 	for _, job := range batch.Jobs {
-		c.store.jobs[job.Id] = job
+		c.store.noteJob(job)
 	}
 	for _, fault := range batch.Faults {
 		c.store.faults[fault.Id] = fault
@@ -173,7 +174,8 @@ func (c *Catalog) wake() {
 }
 
 func (c *Catalog) saveIfDue() error {
-	if c.seal.Epoch == 0 || len(c.store.jobs)+len(c.store.faults) < maxUnsaved && time.Since(c.savedAt) < saveEvery {
+	few := len(c.store.jobs)+len(c.store.faults) < maxUnsaved && c.store.bulkBytes < maxUnsavedBytes
+	if c.seal.Epoch == 0 || few && time.Since(c.savedAt) < saveEvery {
 		return nil
 	}
 	c.savedAt = time.Now()
@@ -186,10 +188,14 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 	var giveUp <-chan time.Time
 	for {
 		grown := c.live.Grown()
-		c.mu.Lock()
-		c.takeLive()
-		c.mu.Unlock()
-		c.mu.RLock()
+		// Only a reader who needs news waits for the others to finish.
+		if c.mu.RLock(); c.seal.Epoch < max(atLeast, 1) {
+			c.mu.RUnlock()
+			c.mu.Lock()
+			c.takeLive()
+			c.mu.Unlock()
+			c.mu.RLock()
+		}
 		if c.store != nil && c.seal.Epoch >= max(atLeast, 1) {
 			if answer, sound := c.answer(query); sound {
 				c.mu.RUnlock()

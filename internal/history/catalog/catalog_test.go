@@ -271,7 +271,11 @@ func TestListingsMergeStoredAndUnsavedJobs(t *testing.T) {
 		t.Fatal(err)
 	}
 	unsaved := slices.DeleteFunc(slices.Clone(want), func(id uint64) bool { return id%7 > 1 })
-	if got := slices.Collect((&view{store: s}).descending(jobsTable, slices.Values(unsaved), 0)); !slices.Equal(got, want) {
+	var got []uint64
+	for id := range (&view{store: s}).descending(jobsTable, unsaved, 0) {
+		got = append(got, id)
+	}
+	if !slices.Equal(got, want) {
 		t.Fatalf("got %v", got)
 	}
 }

@@ -15,11 +15,12 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 	switch kind := query.GetKind().(type) {
 	case *journalpb.Query_Job:
 		if job := v.job(kind.Job); job != nil && grid.Visible(job, viewer) {
-			answer.Jobs = append(answer.Jobs, job)
+			answer.Jobs = append(answer.Jobs, v.whole(job))
 		}
 	case *journalpb.Query_RequestId:
-		for id := range v.descending(requestTable(viewer, kind.RequestId), maps.Keys(v.jobs), 0) {
-			if job := v.job(id); job != nil && job.Owner == viewer && job.RequestId == kind.RequestId {
+		wanted := func(job *reprisev1.Job) bool { return job.GetOwner() == viewer && job.GetRequestId() == kind.RequestId }
+		for id := range v.descending(submittedAs(viewer, kind.RequestId), v.unsavedJobs(wanted), 0) {
+			if job := v.job(id); job != nil && wanted(job) {
 				answer.Jobs = append(answer.Jobs, job)
 				break
 			}
@@ -31,58 +32,80 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 	}
 }
 
-func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest) (jobs []*reprisev1.Job) {
-	owner := request.GetOwner()
-	table := uint64(jobsTable)
-	if reader := cmp.Or(viewer, owner); reader != "" {
-		table = readerTable(reader)
-	}
-	for id := range v.descending(table, maps.Keys(v.jobs), request.GetBefore()) {
-		job := v.job(id)
-		if job == nil {
-			break // The view has failed.
-		}
-		live := job.State < reprisev1.JobState_JOB_STATE_SUCCEEDED
-		if grid.Visible(job, viewer) && (owner == "" || owner == job.Owner) && (live || !request.GetLiveOnly()) {
-			if jobs = append(jobs, job); len(jobs) == grid.ListLimit(request.GetLimit()) {
-				break
-			}
+func (v *view) unsavedJobs(wanted func(*reprisev1.Job) bool) (ids []uint64) {
+	for id, job := range v.jobs {
+		if wanted(job) {
+			ids = append(ids, id)
 		}
 	}
-	return jobs
+	return ids
 }
 
-func (v *view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {
+func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest) []*reprisev1.Job {
+	var page grid.Page[*reprisev1.Job]
+	owner := request.GetOwner()
+	wanted := func(job *reprisev1.Job) bool { return grid.Visible(job, viewer) && (owner == "" || owner == job.Owner) }
+	add := func(job *reprisev1.Job) bool { return !wanted(job) || page.Add(job, request.GetLimit()) }
+	reader, table := cmp.Or(viewer, owner), uint64(jobsTable)
+	if request.GetLiveOnly() {
+		v.live.descend(reader, request.GetBefore()-1, add)
+		return page.Items
+	}
+	if reader != "" {
+		table = jobsOf(reader)
+	}
+	for id, value := range v.descending(table, v.unsavedJobs(wanted), request.GetBefore()) {
+		if job := v.listedJob(id, value); job == nil || !add(job) { // It is nil if the view has failed.
+			break
+		}
+	}
+	return page.Items
+}
+
+func (v *view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) []*reprisev1.Fault {
 	visible := func(id uint64) bool {
 		job := v.job(id)
 		return job != nil && grid.Visible(job, viewer)
-	}
-	ids := v.descending(faultsTable, maps.Keys(v.faults), request.GetBefore())
-	if request.GetFault() != 0 {
-		ids = slices.Values([]uint64{request.GetFault()})
 	}
 	job := request.GetJob()
 	if job != 0 && !visible(job) {
 		return nil
 	}
+	table, unsaved := uint64(faultsTable), slices.Collect(maps.Keys(v.faults))
+	if job != 0 {
+		table = faultsOfJob(job)
+	} else if viewer != "" {
+		table, unsaved = faultsOf(viewer), append(unsaved, v.newlyShared(viewer)...)
+	}
+	ids := v.descending(table, unsaved, request.GetBefore())
+	if request.GetFault() != 0 {
+		ids = maps.All(map[uint64][]byte{request.GetFault(): nil})
+	}
+	var page grid.Page[*reprisev1.Fault]
 	for id := range ids {
 		fault := v.fault(id)
-		if fault == nil || (job != 0 && !inScope(fault, job)) {
+		if fault == nil || job != 0 && !slices.Contains(scope(fault), job) {
 			continue
 		}
 		if viewer != "" {
 			fault = grid.RedactFault(fault, visible)
 		}
-		if fault != nil {
-			if faults = append(faults, fault); len(faults) == grid.ListLimit(request.GetLimit()) {
-				break
-			}
+		if fault != nil && !page.Add(fault, request.GetLimit()) {
+			break
+		}
+	}
+	return page.Items
+}
+
+// newlyShared returns the saved faults of jobs that may have been shared with a reader since the last save.
+func (v *view) newlyShared(reader string) (faults []uint64) {
+	shared := func(job *reprisev1.Job) bool {
+		return len(job.Faults) > 0 && slices.Contains(job.Spec.GetSharedWith(), reader)
+	}
+	for _, job := range v.unsavedJobs(shared) {
+		for id := range v.descending(faultsOfJob(job), nil, 0) {
+			faults = append(faults, id)
 		}
 	}
 	return faults
-}
-
-func inScope(fault *reprisev1.Fault, job uint64) bool {
-	return slices.Contains(fault.Joined, job) || slices.Contains(fault.Heirs, job) ||
-		slices.ContainsFunc(fault.Affected, func(a *reprisev1.Affected) bool { return a.Job == job })
 }

@@ -1,31 +1,49 @@
 package catalog
 
 import (
-	"iter"
+	"encoding/binary"
+	"errors"
+	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
+const folder = "catalog"
+
+// The tables. All others are indexes, named by a hash. Two that share one only cost a look at each other's entries.
 const (
-	folder = "catalog"
-	// Jobs and faults are stored by id. Every other table is an index, named by a hash.
-	jobsTable, faultsTable = 0, 1
-	// idsAtOnce is how many ids a listing reads at a time.
-	idsAtOnce = 256
+	// jobsTable has each job abridged, and argsTable and resultsTable what that leaves out.
+	jobsTable = iota
+	faultsTable
+	argsTable
+	resultsTable
+	// liveTable has one row, with the ids of the live jobs.
+	liveTable
 )
 
-// readerTable has an empty value for each job that a researcher owns or that was ever shared
-// with them. Two names that share a hash only cost a look at each other's jobs.
-func readerTable(name string) uint64 { return model.Checksum([]byte(name)) | 1<<63 }
+// listedBytes is the largest job that its owner's index repeats, so that a listing reads it in passing.
+const listedBytes = 2 << 10
 
-// requestTable has an empty value for each job that its owner submitted under that request id.
-func requestTable(owner, requestID string) uint64 { return readerTable(owner + "\x00" + requestID) }
+func index(kind, name string) uint64 { return model.Checksum([]byte(kind+"\x00"+name)) | 1<<63 }
+
+// jobsOf indexes the jobs that a researcher owns or that were ever shared with them, and faultsOf those jobs' faults.
+func jobsOf(reader string) uint64   { return index("jobs", reader) }
+func faultsOf(reader string) uint64 { return index("faults", reader) }
+
+// submittedAs indexes the jobs of one request id.
+func submittedAs(owner, requestID string) uint64 { return index("request", owner+"\x00"+requestID) }
+
+// faultsOfJob indexes the faults whose scope names a job.
+func faultsOfJob(job uint64) uint64 { return job | 1<<62 }
+
+func readers(job *reprisev1.Job) []string {
+	return append([]string{job.GetOwner()}, job.GetSpec().GetSharedWith()...)
+}
 
 // Delete removes a catalog's files. It must not be running.
 func Delete(fs disk.FS) error { return runs.Delete(fs, folder) }
@@ -35,8 +53,13 @@ type store struct {
 	*runs.Table
 	// opened holds the epoch and time that the files had reached when they were opened.
 	opened model.Seal
+	live   liveJobs
+
 	jobs   map[uint64]*reprisev1.Job
 	faults map[uint64]*reprisev1.Fault
+	// bulk holds rows of argsTable and resultsTable, and bulkBytes is their size.
+	bulk      map[runs.Key][]byte
+	bulkBytes int
 }
 
 func openStore(fs disk.FS) (*store, error) {
@@ -47,86 +70,95 @@ func openStore(fs disk.FS) (*store, error) {
 		return nil, err
 	}
 	mark := table.Mark()
-	return &store{
+	s := &store{
 		Table: table, opened: model.Seal{Epoch: model.Epoch(mark[0]), Time: model.Time(mark[1])},
-		jobs: map[uint64]*reprisev1.Job{}, faults: map[uint64]*reprisev1.Fault{},
-	}, nil
+		jobs: map[uint64]*reprisev1.Job{}, faults: map[uint64]*reprisev1.Fault{}, bulk: map[runs.Key][]byte{},
+	}
+	v := &view{store: s}
+	for ids, id := v.value(runs.Key{Table: liveTable}), uint64(0); len(ids) > 0 && v.err == nil; {
+		step, n := binary.Uvarint(ids)
+		id, ids = id+step, ids[n:]
+		if job := v.job(id); job != nil {
+			s.live.note(job)
+		}
+	}
+	if v.err != nil {
+		return nil, errors.Join(v.err, table.Close())
+	}
+	return s, nil
+}
+
+// noteJob takes a job's new state. The grid gives large arguments only with the first.
+func (s *store) noteJob(job *reprisev1.Job) {
+	short := grid.Abridge(job)
+	keep := func(table uint64, value []byte) {
+		s.bulk[runs.Key{Table: table, ID: job.Id}], s.bulkBytes = value, s.bulkBytes+len(value)
+	}
+	if short.ArgsOmitted && !job.ArgsOmitted {
+		keep(argsTable, []byte(job.Spec.ArgsJson))
+	}
+	if short.ResultOmitted {
+		keep(resultsTable, model.Marshal(job.Result))
+	}
+	s.jobs[job.Id] = short
+	s.live.note(short)
 }
 
 // save stores the changes, which reach through that seal.
 func (s *store) save(seal model.Seal) error {
-	var rows []runs.Row
+	v, rows := &view{store: s}, maps.Clone(s.bulk)
 	for id, job := range s.jobs {
-		rows = append(rows, runs.Row{Key: runs.Key{Table: jobsTable, ID: id}, Value: model.Marshal(job)})
-		readers := map[uint64]bool{readerTable(job.Owner): true, requestTable(job.Owner, job.RequestId): true}
-		for _, name := range job.GetSpec().GetSharedWith() {
-			readers[readerTable(name)] = true
+		encoded := model.Marshal(job)
+		rows[runs.Key{Table: jobsTable, ID: id}] = encoded
+		rows[runs.Key{Table: submittedAs(job.Owner, job.RequestId), ID: id}] = nil
+		// A job can be shared after its faults.
+		var faults []uint64
+		if len(job.Faults) > 0 && len(job.Spec.GetSharedWith()) > 0 {
+			faults = slices.Collect(maps.Keys(maps.Collect(v.descending(faultsOfJob(id), nil, 0))))
 		}
-		for table := range readers {
-			rows = append(rows, runs.Row{Key: runs.Key{Table: table, ID: id}})
+		for _, reader := range readers(job) {
+			rows[runs.Key{Table: jobsOf(reader), ID: id}] = nil
+			for _, fault := range faults {
+				rows[runs.Key{Table: faultsOf(reader), ID: fault}] = nil
+			}
+		}
+		if len(encoded) <= listedBytes {
+			rows[runs.Key{Table: jobsOf(job.Owner), ID: id}] = encoded
 		}
 	}
 	for id, fault := range s.faults {
-		rows = append(rows, runs.Row{Key: runs.Key{Table: faultsTable, ID: id}, Value: model.Marshal(fault)})
+		rows[runs.Key{Table: faultsTable, ID: id}] = model.Marshal(fault)
+		for _, job := range scope(fault) {
+			rows[runs.Key{Table: faultsOfJob(job), ID: id}] = nil
+			for _, reader := range readers(v.job(job)) {
+				rows[runs.Key{Table: faultsOf(reader), ID: id}] = nil
+			}
+		}
 	}
-	err := s.Write(rows, runs.Mark{uint64(seal.Epoch), uint64(seal.Time)})
+	if len(s.jobs) > 0 {
+		rows[runs.Key{Table: liveTable}] = s.live.encodeIDs()
+	}
+	if v.err != nil {
+		return v.err
+	}
+	list := make([]runs.Row, 0, len(rows))
+	for key, value := range rows {
+		list = append(list, runs.Row{Key: key, Value: value})
+	}
+	err := s.Write(list, runs.Mark{uint64(seal.Epoch), uint64(seal.Time)})
 	if err == nil {
 		clear(s.jobs)
 		clear(s.faults)
+		clear(s.bulk)
+		s.bulkBytes = 0
 	}
 	return err
 }
 
-// view reads the files with the unsaved changes laid over them. Once err is set, what it has returned is void.
-type view struct {
-	*store
-	err error
-}
-
-func load[M any, P interface {
-	*M
-	proto.Message
-}](v *view, table uint64, unsaved map[uint64]P, id uint64) P {
-	if msg := unsaved[id]; msg != nil || v.err != nil {
-		return msg
+func scope(fault *reprisev1.Fault) []uint64 {
+	jobs := slices.Concat(fault.Joined, fault.Heirs)
+	for _, a := range fault.Affected {
+		jobs = append(jobs, a.Job)
 	}
-	var value []byte
-	if value, v.err = v.Get(runs.Key{Table: table, ID: id}); v.err != nil || value == nil {
-		return nil
-	}
-	msg := P(new(M))
-	v.err = proto.Unmarshal(value, msg)
-	return msg
-}
-
-func (v *view) job(id uint64) *reprisev1.Job { return load(v, jobsTable, v.jobs, id) }
-
-func (v *view) fault(id uint64) *reprisev1.Fault { return load(v, faultsTable, v.faults, id) }
-
-// descending yields the ids of a table together with all unsaved ones, from the
-// one below before, or if that is 0, from the highest.
-func (v *view) descending(table uint64, unsaved iter.Seq[uint64], before uint64) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		extra := slices.Collect(unsaved)
-		// Ids count from 1.
-		for high := before - 1; high > 0 && v.err == nil; {
-			var rows []runs.Row
-			rows, v.err = v.Rows(runs.Key{Table: table, ID: high}, idsAtOnce)
-			low := uint64(1)
-			if len(rows) == idsAtOnce {
-				low = rows[idsAtOnce-1].ID
-			}
-			ids := slices.DeleteFunc(slices.Clone(extra), func(id uint64) bool { return id < low || id > high })
-			for _, row := range rows {
-				ids = append(ids, row.ID)
-			}
-			slices.Sort(ids)
-			for _, id := range slices.Backward(slices.Compact(ids)) {
-				if v.err != nil || !yield(id) {
-					return
-				}
-			}
-			high = low - 1
-		}
-	}
+	return jobs
 }

@@ -1,0 +1,48 @@
+package grid
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+const (
+	// PageBytes closes a page of jobs or faults, well inside the 4 MiB that gRPC clients take by default.
+	PageBytes = 2 << 20
+	// keptArgs is the most that a list shows of a job's arguments, and that the grid keeps of them. It is part of the semantics.
+	keptArgs = 1 << 10
+	// listedResult is the largest result that a list shows.
+	listedResult = 16 << 10
+)
+
+// Page is a list that is bounded by count and by bytes.
+type Page[T proto.Message] struct {
+	Items []T
+	bytes int
+}
+
+// Add adds an item, and reports whether there is room for another.
+func (p *Page[T]) Add(item T, asked uint32) bool {
+	p.Items, p.bytes = append(p.Items, item), p.bytes+proto.Size(item)
+	return len(p.Items) < ListLimit(asked) && p.bytes < PageBytes
+}
+
+// Abridge returns a job without its arguments and its result, if they are large. It leaves the original as it is.
+func Abridge(job *reprisev1.Job) *reprisev1.Job {
+	longArgs, longResult := len(job.Spec.GetArgsJson()) > keptArgs, resultBytes(job) > listedResult
+	if longArgs || longResult {
+		job = proto.CloneOf(job)
+	}
+	if longArgs {
+		job.Spec.ArgsJson, job.ArgsOmitted = "", true
+	}
+	if longResult {
+		job.Result, job.ResultOmitted = nil, true
+	}
+	return job
+}
+
+// Bulk returns the size of a job's arguments and result.
+func Bulk(job *reprisev1.Job) int { return len(job.Spec.GetArgsJson()) + resultBytes(job) }
+
+func resultBytes(job *reprisev1.Job) int { return len(job.Result.GetRaw()) + len(job.Result.GetJson()) }

@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/tidwall/btree"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+// liveJobs keeps the live jobs in memory, as rows are never deleted and they would be lost among the ended.
+type liveJobs struct {
+	all btree.Map[uint64, *reprisev1.Job]
+	// of holds their ids by reader.
+	of map[string]*btree.Set[uint64]
+}
+
+func (l *liveJobs) note(job *reprisev1.Job) {
+	if l.of == nil {
+		l.of = map[string]*btree.Set[uint64]{}
+	}
+	if earlier, was := l.all.Delete(job.Id); was {
+		for _, reader := range readers(earlier) {
+			if ids := l.of[reader]; ids != nil {
+				if ids.Delete(job.Id); ids.Len() == 0 {
+					delete(l.of, reader)
+				}
+			}
+		}
+	}
+	if job.State >= reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		return
+	}
+	l.all.Set(job.Id, job)
+	for _, reader := range readers(job) {
+		if l.of[reader] == nil {
+			l.of[reader] = new(btree.Set[uint64])
+		}
+		l.of[reader].Insert(job.Id)
+	}
+}
+
+// descend yields a reader's jobs, or with no name all, from an id down.
+func (l *liveJobs) descend(reader string, from uint64, yield func(*reprisev1.Job) bool) {
+	if reader == "" {
+		l.all.Descend(from, func(_ uint64, job *reprisev1.Job) bool { return yield(job) })
+	} else if ids := l.of[reader]; ids != nil {
+		ids.Descend(from, func(id uint64) bool {
+			job, _ := l.all.Get(id)
+			return yield(job)
+		})
+	}
+}
+
+// encodeIDs gives each id as its distance from the one before.
+func (l *liveJobs) encodeIDs() (encoded []byte) {
+	var last uint64
+	for _, id := range l.all.Keys() {
+		encoded, last = binary.AppendUvarint(encoded, id-last), id
+	}
+	return encoded
+}

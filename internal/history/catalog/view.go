@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+)
+
+// idsAtOnce is how many rows a listing reads at a time.
+const idsAtOnce = 256
+
+// view reads the files with the unsaved changes laid over them. Once err is set, what it has returned is void.
+type view struct {
+	*store
+	err error
+}
+
+func (v *view) value(key runs.Key) (value []byte) {
+	if value = v.bulk[key]; value == nil && v.err == nil {
+		value, v.err = v.Get(key)
+	}
+	return value
+}
+
+// load returns a message from its stored form, which it looks up unless the caller has it already.
+func load[M any, P interface {
+	*M
+	proto.Message
+}](v *view, key runs.Key, value []byte) P {
+	if len(value) == 0 {
+		value = v.value(key)
+	}
+	if v.err != nil || value == nil {
+		return nil
+	}
+	msg := P(new(M))
+	v.err = proto.Unmarshal(value, msg)
+	return msg
+}
+
+// job returns a job abridged.
+func (v *view) job(id uint64) *reprisev1.Job { return v.listedJob(id, nil) }
+
+func (v *view) listedJob(id uint64, value []byte) *reprisev1.Job {
+	if job := v.jobs[id]; job != nil {
+		return job
+	} else if job, live := v.live.all.Get(id); live {
+		return job
+	}
+	return load[reprisev1.Job](v, runs.Key{Table: jobsTable, ID: id}, value)
+}
+
+// whole puts back what an abridged job leaves out.
+func (v *view) whole(job *reprisev1.Job) *reprisev1.Job {
+	job = proto.CloneOf(job)
+	if job.ArgsOmitted {
+		args := v.value(runs.Key{Table: argsTable, ID: job.Id})
+		job.Spec.ArgsJson, job.ArgsOmitted = string(args), args == nil
+	}
+	if job.ResultOmitted {
+		job.Result, job.ResultOmitted = load[reprisev1.Payload](v, runs.Key{Table: resultsTable, ID: job.Id}, nil), false
+	}
+	return job
+}
+
+func (v *view) fault(id uint64) *reprisev1.Fault {
+	if fault := v.faults[id]; fault != nil {
+		return fault
+	}
+	return load[reprisev1.Fault](v, runs.Key{Table: faultsTable, ID: id}, nil)
+}
+
+// descending yields the rows of a table, and some unsaved ids without a value, from
+// the id below before, or if that is 0, from the highest.
+func (v *view) descending(table uint64, unsaved []uint64, before uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		// Ids count from 1.
+		for high := before - 1; high > 0 && v.err == nil; {
+			var rows []runs.Row
+			rows, v.err = v.Rows(runs.Key{Table: table, ID: high}, idsAtOnce)
+			low := uint64(1)
+			if len(rows) == idsAtOnce {
+				low = rows[idsAtOnce-1].ID
+			}
+			for _, id := range unsaved {
+				if low <= id && id <= high {
+					rows = append(rows, runs.Row{Key: runs.Key{Table: table, ID: id}})
+				}
+			}
+			slices.SortFunc(rows, func(a, b runs.Row) int { return a.Compare(b.Key) })
+			for _, row := range slices.CompactFunc(rows, func(a, b runs.Row) bool { return a.ID == b.ID }) {
+				if v.err != nil || !yield(row.ID, row.Value) {
+					return
+				}
+			}
+			high = low - 1
+		}
+	}
+}

@@ -21,6 +21,8 @@ const (
 	requestBytes
 	openLogs
 	openReplays
+	openWatches
+	openConnections
 	loads
 )
 
@@ -29,10 +31,12 @@ var ceilings = [loads]struct {
 	what             string
 	researcher, node int
 }{
-	openRequests: {"open requests", 16_384, 65_536},
-	requestBytes: {"bytes of open requests", 128 << 20, 512 << 20},
-	openLogs:     {"open log streams", 128, 1024},
-	openReplays:  {"open replays", 16, 256},
+	openRequests:    {"open requests", 16_384, 65_536},
+	requestBytes:    {"bytes of open requests", 128 << 20, 512 << 20},
+	openLogs:        {"open log streams", 128, 1024},
+	openReplays:     {"open replays", 16, 256},
+	openWatches:     {"open watches of jobs", 64, 8192},
+	openConnections: {"connections", 1024, 16_384},
 }
 
 // A flow is something that researchers spend over time.
@@ -70,6 +74,7 @@ type door struct {
 type allowance struct {
 	buckets [flows]*rate.Limiter
 	pace    *rate.Limiter
+	share   *share
 }
 
 func newDoor() *door {
@@ -80,7 +85,7 @@ func newDoor() *door {
 func (d *door) allowanceOf(caller access.Caller) *allowance {
 	a, ok := d.allowances.Get(caller.User)
 	if !ok {
-		a = &allowance{pace: newPace()}
+		a = &allowance{pace: newPace(), share: newShare()}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
 		}
@@ -152,6 +157,9 @@ func (d *door) spend(caller access.Caller, f flow, n, bytes int) error {
 func (d *door) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := access.CallerOf(r.Context())
+		if !claim(w, r, &caller) {
+			return
+		}
 		if err := d.hold(caller, openRequests, 1); err != nil {
 			refuseHTTP(w, r, err)
 			return

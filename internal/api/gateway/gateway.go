@@ -92,7 +92,7 @@ func Start(config Config) *Gateway {
 	go g.known.follow(ctx, g.uplink.Jobs)
 
 	options := append(codecs(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{}),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{}, shares{g.door}),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
@@ -103,7 +103,7 @@ func Start(config Config) *Gateway {
 	g.mux.Handle("/", web.Page())
 
 	g.server = &http.Server{
-		Handler: g.mux, BaseContext: func(net.Listener) context.Context { return ctx },
+		Handler: g.mux, BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: withConnection,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 64 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1,
@@ -133,6 +133,7 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 			refuseHTTP(w, r, err)
 			return
 		}
+		claim(w, r, nil)
 		service.ServeHTTP(w, r)
 	}))
 	g.mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
@@ -147,6 +148,7 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 			// Until it stops, the node passes this code on to its own clients, which must try another node.
 			refuseHTTP(w, r, refuse(connect.CodeUnavailable, "%s has been removed from the cluster", peer.Node))
 		default:
+			claim(w, r, nil)
 			service.ServeHTTP(w, r)
 		}
 	})
@@ -154,7 +156,7 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 
 // Serve answers HTTPS requests until Close, and then returns nil.
 func (g *Gateway) Serve(listener net.Listener, config *tls.Config) error {
-	if err := g.server.Serve(tls.NewListener(listener, config)); !errors.Is(err, http.ErrServerClosed) {
+	if err := g.server.Serve(tls.NewListener(newConnections(listener, g.door), config)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -55,13 +55,17 @@ func (g *Gateway) save(ctx context.Context, all pieces) (latest model.Epoch, err
 }
 
 // awaitTurn returns when the caller's pace allows that weight. Operators have none.
-func (d *door) awaitTurn(ctx context.Context, caller access.Caller, weight int) (err error) {
+func (d *door) awaitTurn(ctx context.Context, caller access.Caller, weight int) error {
 	if caller.Operator {
 		return nil
 	}
 	d.mu.Lock()
 	pace := d.allowanceOf(caller).pace
 	d.mu.Unlock()
+	return awaitWeight(ctx, pace, weight)
+}
+
+func awaitWeight(ctx context.Context, pace *rate.Limiter, weight int) (err error) {
 	for ; weight > 0 && err == nil; weight -= pace.Burst() {
 		err = pace.WaitN(ctx, min(weight, pace.Burst()))
 	}

@@ -25,6 +25,11 @@ type jobStream = connect.ServerStream[reprisev1.WatchJobsResponse]
 
 // WatchJobs streams the caller's jobs as they change.
 func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.WatchJobsRequest], stream *jobStream) error {
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openWatches, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openWatches, 1)
 	now, err := g.query(ctx, &journalpb.Query{})
 	if err != nil {
 		return err
@@ -32,7 +37,7 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 	if r.Msg.AfterEpoch > now.Epoch {
 		return futureEpoch(r.Msg.AfterEpoch, now.Epoch)
 	}
-	epoch, viewer := cmp.Or(r.Msg.AfterEpoch, now.Epoch), access.CallerOf(ctx).Viewer()
+	epoch, viewer := cmp.Or(r.Msg.AfterEpoch, now.Epoch), caller.Viewer()
 	if err := stream.Send(&reprisev1.WatchJobsResponse{Epoch: epoch}); err != nil {
 		return err
 	}

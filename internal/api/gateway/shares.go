@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"context"
+	"path"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+)
+
+// A researcher's reads wait for that researcher's own share of the node. They are not refused, since a
+// caller who ignores the refusal would then cost more than one who waits. Operators have no share.
+const (
+	// A call weighs callWeight, and the bytes of its answer. Those of a list cost listWeight times as much to make.
+	readWeightPerSecond, readBurst = 64 << 20, 8 << 20
+	callWeight, listWeight         = 16 << 10, 4
+	// A turn ends by itself after its lease, so that a call which waits for news keeps out no other.
+	workLease, followLease = 100 * time.Millisecond, 10 * time.Millisecond
+	// A stream takes another turn after a response of busyResponse bytes, as it probably has more to read.
+	busyResponse = 64 << 10
+	// openControls of one researcher are half of what the grid takes in an epoch.
+	openControls = 128
+)
+
+// A cost says how a method draws on a share.
+type cost int
+
+const (
+	// paced calls wait for the share's rate. It is the default.
+	paced cost = iota
+	// heavy ones take turns too.
+	heavy
+	// control calls wait for earlier ones, so that a burst does not lie ahead of everyone else's in the control lane.
+	control
+	// free ones have limits of their own.
+	free
+)
+
+var costs = map[string]cost{
+	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "Logs": heavy, "ExportTelemetry": heavy,
+	"SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy,
+	"Submit": control, "Cancel": control, "Finish": control, "Share": control,
+	"Send": free,
+}
+
+type share struct {
+	pace *rate.Limiter
+	// Only the call that holds the gate waits for the pace. The rest would otherwise book it far ahead at their least weight.
+	gate, turns, controls *semaphore.Weighted
+}
+
+func newShare() *share {
+	return &share{
+		pace: rate.NewLimiter(readWeightPerSecond, readBurst),
+		gate: semaphore.NewWeighted(1), turns: semaphore.NewWeighted(min(max(2, spareCores()), 4)), controls: semaphore.NewWeighted(openControls),
+	}
+}
+
+func (s *share) enter(ctx context.Context) error {
+	if err := s.gate.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.gate.Release(1)
+	return awaitWeight(ctx, s.pace, callWeight)
+}
+
+func (s *share) takeTurn(ctx context.Context, lease time.Duration) (end func(), _ error) {
+	if err := s.turns.Acquire(ctx, 1); err != nil {
+		return func() {}, err
+	}
+	release := sync.OnceFunc(func() { s.turns.Release(1) })
+	timer := time.AfterFunc(lease, release)
+	return func() { timer.Stop(); release() }, nil
+}
+
+// shareOf returns nil if a call needs none.
+func (d *door) shareOf(ctx context.Context, spec connect.Spec) (*share, cost) {
+	caller, cost := access.CallerOf(ctx), costs[path.Base(spec.Procedure)]
+	if caller.Operator || cost == free {
+		return nil, free
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.allowanceOf(caller).share, cost
+}
+
+// shares is the interceptor that holds each call to its caller's share.
+type shares struct{ door *door }
+
+func (i shares) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		s, cost := i.door.shareOf(ctx, req.Spec())
+		switch cost {
+		case free:
+			return next(ctx, req)
+		case control:
+			if err := s.controls.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer s.controls.Release(1)
+			return next(ctx, req)
+		case paced, heavy:
+		}
+		weight, err := 1, s.enter(ctx)
+		if cost == heavy && err == nil {
+			var end func()
+			end, err = s.takeTurn(ctx, workLease)
+			defer end()
+			weight = listWeight
+		}
+		if err != nil {
+			return nil, err
+		}
+		response, err := next(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return response, awaitWeight(ctx, s.pace, weight*proto.Size(response.Any().(proto.Message)))
+	}
+}
+
+func (i shares) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		s, cost := i.door.shareOf(ctx, conn.Spec())
+		if s == nil {
+			return next(ctx, conn)
+		} else if err := s.enter(ctx); err != nil {
+			return err
+		} else if cost != heavy {
+			return next(ctx, conn)
+		}
+		stream := &heavyStream{StreamingHandlerConn: conn, ctx: ctx, share: s, endTurn: func() {}}
+		defer func() { stream.endTurn() }()
+		return next(ctx, stream)
+	}
+}
+
+func (shares) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// heavyStream holds a turn while it makes a response, but not while its client reads one.
+type heavyStream struct {
+	connect.StreamingHandlerConn
+	ctx     context.Context
+	share   *share
+	endTurn func()
+}
+
+func (s *heavyStream) Receive(msg any) error {
+	err := s.StreamingHandlerConn.Receive(msg)
+	if err == nil {
+		lease := workLease
+		if logs, ok := msg.(*reprisev1.LogsRequest); ok && logs.Follow {
+			lease = followLease
+		}
+		s.endTurn, err = s.share.takeTurn(s.ctx, lease)
+	}
+	return err
+}
+
+func (s *heavyStream) Send(msg any) error {
+	s.endTurn()
+	err := s.StreamingHandlerConn.Send(msg)
+	if err == nil && proto.Size(msg.(proto.Message)) >= busyResponse {
+		s.endTurn, err = s.share.takeTurn(s.ctx, workLease)
+	}
+	return err
+}

@@ -52,6 +52,10 @@ type ReplicaMessage struct {
 	Lateness int64 `protobuf:"varint,21,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	// From a leader that makes a majority with the receiver: the last entry on its disk.
 	Held uint64 `protobuf:"varint,22,opt,name=held,proto3" json:"held,omitempty"`
+	// What the sender's lost packets are taken to add to a round trip.
+	LossDelay int64 `protobuf:"varint,23,opt,name=loss_delay,json=lossDelay,proto3" json:"loss_delay,omitempty"`
+	// The sender finds the leader of this term slow, and asks it for the lead.
+	AsksIn uint64 `protobuf:"varint,24,opt,name=asks_in,json=asksIn,proto3" json:"asks_in,omitempty"`
 	// With no body, the message only introduces the sender's run.
 	//
 	// Types that are valid to be assigned to Body:
@@ -205,6 +209,20 @@ func (x *ReplicaMessage) GetLateness() int64 {
 func (x *ReplicaMessage) GetHeld() uint64 {
 	if x != nil {
 		return x.Held
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetLossDelay() int64 {
+	if x != nil {
+		return x.LossDelay
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetAsksIn() uint64 {
+	if x != nil {
+		return x.AsksIn
 	}
 	return 0
 }
@@ -844,7 +862,7 @@ var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\x9a\x06\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xd2\x06\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -863,7 +881,10 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\afounded\x18\x13 \x01(\bR\afounded\x12\x18\n" +
 	"\abacklog\x18\x14 \x01(\x03R\abacklog\x12\x1a\n" +
 	"\blateness\x18\x15 \x01(\x03R\blateness\x12\x12\n" +
-	"\x04held\x18\x16 \x01(\x04R\x04held\x122\n" +
+	"\x04held\x18\x16 \x01(\x04R\x04held\x12\x1d\n" +
+	"\n" +
+	"loss_delay\x18\x17 \x01(\x03R\tlossDelay\x12\x17\n" +
+	"\aasks_in\x18\x18 \x01(\x04R\x06asksIn\x122\n" +
 	"\x04raft\x18\v \x01(\v2\x1c.reprise.mesh.v1.RaftMessageH\x00R\x04raft\x125\n" +
 	"\x05probe\x18\f \x01(\v2\x1d.reprise.mesh.v1.ReplicaProbeH\x00R\x05probe\x128\n" +
 	"\x06report\x18\r \x01(\v2\x1e.reprise.mesh.v1.ReplicaReportH\x00R\x06report\x12G\n" +

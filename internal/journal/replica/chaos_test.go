@@ -146,7 +146,7 @@ func runFaults(t *testing.T, seed uint64, gaps []time.Duration) (checksum uint64
 
 func (c *chaos) pick() model.NodeID { return c.sim.Nodes()[c.random.IntN(len(c.sim.Nodes()))].ID() }
 
-func (c *chaos) cure(n *simnet.Node) {
+func (c *cluster) cure(n *simnet.Node) {
 	n.SendDelay = 0
 	n.Disk().SetSpeed(simnet.HealthyDisk)
 	n.Disk().SetCapacity(1 << 40)

@@ -55,17 +55,18 @@ type truth struct {
 // host is a lane's actor and machine.
 type host struct {
 	*Group
-	c        *cluster
-	env      actor.Env
-	truth    *truth
-	index    uint64
-	chain    uint64
-	proposed map[uint64]proposed // by index
-	reads    map[uint64]uint64   // token to the least index that may answer it
-	answered int
-	restores int
-	term     uint64 // in which it was last seen Leading
-	resigned bool
+	c            *cluster
+	env          actor.Env
+	truth        *truth
+	index        uint64
+	chain        uint64
+	proposed     map[uint64]proposed // by index
+	everProposed map[uint64]string
+	reads        map[uint64]uint64 // token to the least index that may answer it
+	answered     int
+	restores     int
+	term         uint64 // in which it was last seen Leading
+	resigned     bool
 }
 
 type proposed struct {
@@ -125,7 +126,7 @@ func (c *cluster) add(id model.NodeID) {
 }
 
 func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
-	h := &host{c: c, env: env, truth: c.lanes[lane], proposed: map[uint64]proposed{}, reads: map[uint64]uint64{}}
+	h := &host{c: c, env: env, truth: c.lanes[lane], proposed: map[uint64]proposed{}, everProposed: map[uint64]string{}, reads: map[uint64]uint64{}}
 	config := Config{Lane: model.LaneID(lane), Log: log, Founders: c.founders}
 	c.config(&config)
 	h.index, h.chain = config.Applied, h.truth.chain[config.Applied]
@@ -186,6 +187,7 @@ func (h *host) propose() {
 		h.violate("could not propose while leading: %v", err)
 	}
 	h.proposed[index] = proposed{h.Term(), h.c.sim.Now(), string(data)}
+	h.everProposed[index] = string(data)
 	clear(data)
 }
 

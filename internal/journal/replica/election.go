@@ -14,7 +14,7 @@ const (
 	// baseGrace is how late a leader's heartbeat may be. It doubles while elections are frequent.
 	baseGrace = 150 * time.Millisecond
 	// shortGrace takes its place on machines that have been punctual for latenessMemory.
-	shortGrace     = 60 * time.Millisecond
+	shortGrace     = 50 * time.Millisecond
 	latenessMemory = 30 * time.Second
 	// staggerStep separates the followers' campaigns, so that they rarely split a vote.
 	staggerStep = 25 * time.Millisecond
@@ -23,7 +23,10 @@ const (
 	// stallThreshold is how late a timer must be to show that this process was not running.
 	stallThreshold = 50 * time.Millisecond
 
-	// shunFor is how long a lane goes without a leader before a slow candidate will do.
+	// A candidate is shunned if it takes over sluggish, and shunFactor times as long as the others would.
+	sluggish   = 50 * time.Millisecond
+	shunFactor = 3
+	// shunFor is how long a lane goes without a leader before such a candidate will do.
 	shunFor = time.Second
 
 	electionMemory = 5 * time.Second
@@ -45,21 +48,39 @@ func (b *backoff) stretch(wait, now, memory time.Duration) time.Duration {
 	return wait << min(max((b.clearAt-now)/memory+1-freeEvents, 0), maxDoublings)
 }
 
+// peak holds the largest duration noted within the last one to two spans of its memory.
+type peak struct{ current, previous, since time.Duration }
+
+func (p *peak) note(now, memory, d time.Duration) {
+	p.value(now, memory)
+	p.current = max(p.current, d)
+}
+
+func (p *peak) value(now, memory time.Duration) time.Duration {
+	if age := now - p.since; age >= 2*memory {
+		*p = peak{since: now}
+	} else if age >= memory {
+		*p = peak{previous: p.current, since: p.since + memory}
+	}
+	return max(p.current, p.previous)
+}
+
 // election is when and why a replica that does not lead will campaign.
 type election struct {
-	at            time.Duration
-	stagger       time.Duration
-	leaderDue     time.Duration // its next heartbeat; 0 until this term's first
-	leaderOverdue time.Duration // from when it will vote for another
-	invitedUntil  time.Duration // the leader has asked it to take over
-	standingSince time.Duration
-	askedAt       time.Duration // when it last asked for pre-votes
-	stalledUntil  time.Duration // silence proves nothing until then
-	deliberate    uint64        // the latest term that began by a handover or takeover
-	deposer       *position     // the log of a candidate that has just ended the term
-	nearMissAt    time.Duration
-	recent        backoff
-	lateness      peak // of its own timers and its leaders' heartbeats
+	at                time.Duration
+	stagger           time.Duration
+	leaderDue         time.Duration // its next heartbeat; 0 until this term's first
+	leaderOverdue     time.Duration // from when it will vote for another
+	canvassed, ranked bool          // since the leader fell silent, it has asked for the others' logs, and taken its place in line
+	invitedUntil      time.Duration // the leader has asked it to take over
+	standingSince     time.Duration
+	askedAt           time.Duration // when it last asked for pre-votes
+	stalledUntil      time.Duration // silence proves nothing until then
+	deliberate        uint64        // the latest term that began by a handover or takeover
+	deposer           *position     // the log of a candidate that has just ended the term
+	nearMissAt        time.Duration
+	recent            backoff
+	lateness          peak // of its own timers and its leaders' heartbeats
 }
 
 func (g *Group) grace() time.Duration { return g.vote.recent.stretch(baseGrace, g.now, electionMemory) }
@@ -70,11 +91,11 @@ func (g *Group) leaderGrace() time.Duration {
 		return g.grace()
 	}
 	worst := max(g.vote.lateness.value(g.now, latenessMemory), g.peer(g.leader).lateness)
-	return max(shortGrace, 3*min(worst, baseGrace/3))
+	return min(max(shortGrace, 2*worst), baseGrace)
 }
 
 func (g *Group) noteElection(term uint64) {
-	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince = 0, 0, g.now
+	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince, g.vote.canvassed = 0, 0, g.now, false
 	if term != g.vote.deliberate {
 		g.vote.recent.note(g.now, electionMemory)
 	}
@@ -91,7 +112,9 @@ func (g *Group) noteLateness(late time.Duration) {
 // noteNearMiss counts a delay that used up most of the grace as an election. Otherwise
 // the grace of a starved machine would shrink back until elections began again.
 func (g *Group) noteNearMiss(late time.Duration) {
-	g.vote.lateness.note(g.now, latenessMemory, late)
+	if late <= baseGrace { // no grace would have covered more
+		g.vote.lateness.note(g.now, latenessMemory, late)
+	}
 	// One stall makes both a timer and a heartbeat late, and counts once.
 	if late > max(g.grace()/3, baseGrace*2/3) && g.now-late >= g.vote.nearMissAt {
 		g.vote.nearMissAt = g.now
@@ -99,25 +122,27 @@ func (g *Group) noteNearMiss(late time.Duration) {
 	}
 }
 
-// stagger is how long this replica leaves to better candidates: first the preferred
-// leader, then the others in an order that differs by lane, and last those with poor disks.
+// stagger is how long this replica leaves to better candidates: first those known to have longer logs, then the
+// preferred leader, then the others in an order that differs by lane, and last those with poor disks.
 func (g *Group) stagger() time.Duration {
-	voters := slices.Clone(g.members.GetVoters())
-	if len(voters) > 0 {
-		turn := int(g.config.Lane) % len(voters)
-		voters = slices.Concat([]uint32{uint32(g.config.Preferred)}, voters[turn:], voters[:turn])
-	}
-	rank := 0
-	for i, voter := range voters {
-		if voter == uint32(g.self) {
-			break
+	line := without(g.members, g.config.Preferred).GetVoters()
+	turn := int(g.config.Lane) % max(len(line), 1)
+	line = slices.Concat([]uint32{uint32(g.config.Preferred)}, line[turn:], line[:turn])
+	rank, ahead := 0, true
+	for _, node := range convert(line, nodeID) {
+		if ahead = ahead && node != g.self; node == g.self || node == g.leader || !isVoter(g.members, node) {
+			continue
 		}
-		if voter != 0 && voter != uint32(g.leader) && !slices.Contains(voters[:i], voter) {
+		log := g.last
+		if m := g.peer(node).reportedSince(g.vote.leaderDue); g.vote.canvassed && m.GetProven() {
+			log = position{m.GetReport().GetLastTerm(), m.GetReport().GetLastIndex()}
+		}
+		if g.last.before(log) || ahead && log == g.last {
 			rank++
 		}
 	}
 	wait := time.Duration(rank)*staggerStep + time.Duration(g.env.Rand().Int64N(int64(staggerStep/3)))
-	if g.writeCost() > slowLeader {
+	if g.writeCost() > sluggish {
 		wait += 4 * staggerStep
 	}
 	return wait
@@ -130,6 +155,26 @@ func (g *Group) heardLeader(beat time.Duration) {
 	g.vote.leaderDue = g.now + min(beat, quietBeat)
 	g.vote.leaderOverdue = g.vote.leaderDue + g.leaderGrace()
 	g.vote.at = g.vote.leaderOverdue + g.vote.stagger
+	if g.vote.canvassed {
+		g.vote.canvassed = false
+		g.vote.stagger = g.stagger()
+	}
+}
+
+// canvass uses the wait for a silent leader to compare logs, so that the longest stands first and no delivered entry is lost.
+func (g *Group) canvass() {
+	v := &g.vote
+	if g.leader == 0 || v.leaderDue == 0 || !isVoter(g.members, g.self) {
+		return
+	}
+	if !v.canvassed && g.reached((v.leaderDue+v.leaderOverdue)/2) {
+		v.canvassed, v.ranked = true, false
+		g.survey()
+	}
+	if v.canvassed && !v.ranked && g.reached(v.leaderOverdue) {
+		v.ranked, v.stagger = true, g.stagger()
+		v.at = v.leaderOverdue + v.stagger
+	}
 }
 
 // restartElectionTimer leaves time for the election or the leader that has just shown itself.
@@ -177,11 +222,11 @@ func (g *Group) outranks(rival *raftpb.Message) bool {
 // shuns reports whether a candidate is so slow that it would be replaced at once.
 // A leader that was deposed for being slow has the best log, and would otherwise often win.
 func (g *Group) shuns(candidate *peer) bool {
-	cost := candidate.ackCost()
-	if cost <= slowLeader || !g.guard.proven || g.now > g.vote.leaderOverdue+shunFor {
+	cost := candidate.latestCost()
+	if cost <= sluggish || !g.guard.proven || g.now > g.vote.leaderOverdue+shunFor {
 		return false
 	}
-	return g.commitCost(func(p *peer) bool { return p != candidate && p.proven && g.now-p.heardAt < shunFor }) < cost/speedup
+	return g.commitCost(func(p *peer) bool { return p != candidate && p.proven && g.now-p.heardAt < shunFor }) < cost/shunFactor
 }
 
 // forgetLeader ends the lease during which Raft ignores candidates, without putting off a campaign.
@@ -204,6 +249,7 @@ func (g *Group) checkElection() {
 		g.vote.at = g.now + g.vote.stagger/4
 	}
 	g.vote.deposer = nil
+	g.canvass()
 	if g.now < g.vote.invitedUntil && g.canCampaign() {
 		g.campaignAtOnce()
 	}
@@ -224,6 +270,10 @@ func (g *Group) checkElection() {
 // campaignAtOnce skips the pre-vote and overrides the voters' leases.
 func (g *Group) campaignAtOnce() {
 	g.vote.invitedUntil, g.vote.deliberate = 0, g.term+1
+	if g.speed.asksIn != 0 {
+		g.noteTakeover()
+		g.speed.takeoverTerm = g.term + 1
+	}
 	g.command(raftpb.MsgTimeoutNow)
 	g.wakeBy(g.vote.at)
 }

@@ -262,7 +262,7 @@ func (g *Group) observe() {
 	}
 	g.role, g.leader, g.term = role, leader, term
 	g.lead = leadership{since: g.now}
-	g.speed.slow = false
+	g.speed.verdict = verdict{}
 	g.reads.askAgain()
 	g.store.forget()
 	if role != raft.StateLeader {

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	busyBeat  = 40 * time.Millisecond
+	busyBeat  = 20 * time.Millisecond
 	quietBeat = 200 * time.Millisecond
+	// steerGap is also the time in which a replica must confirm a commit to be keeping up.
+	steerGap = 35 * time.Millisecond
 	// busyProposals within busyFor make a lane busy for that long. The seals of an idle cluster stay below it.
 	busyProposals = 10
 	busyFor       = time.Second
@@ -33,9 +35,10 @@ type leadership struct {
 	pendingBytes int
 
 	beatAt, busyUntil time.Duration
+	steerAt           time.Duration
 	countedFrom       time.Duration
 	proposals         int    // since countedFrom
-	beatCommit        uint64 // the commit index at the last heartbeat
+	beatCommit        uint64 // the commit index when it last steered
 	changeIndex       uint64 // of its latest change of members
 	toldHeld          uint64 // the last entry that followers may commit by themselves
 
@@ -78,6 +81,8 @@ type Peer struct {
 	Lag uint64
 	// Healthy means that it answers, is current, has room on its disk and is taking entries.
 	Healthy bool
+	// Slow means that it has lately been clearly slower than the majority.
+	Slow bool
 }
 
 // Peers returns a view of each of the Members, this one too, in order. It returns none unless this one is the leader.
@@ -92,6 +97,7 @@ func (g *Group) Peers() (peers []Peer) {
 		} else {
 			p := g.peer(view.Node)
 			view.Healthy = g.following(p) && p.proven && !p.full && pr.State == tracker.StateReplicate
+			view.Slow = g.now < p.slowUntil
 		}
 		peers = append(peers, view)
 	})
@@ -109,6 +115,7 @@ func (g *Group) following(p *peer) bool {
 
 func (g *Group) checkLeadership() {
 	lead := &g.lead
+	g.yield()
 	if lead.successor != 0 && g.reached(lead.handoverBy) {
 		g.speed.recent.note(g.now, takeoverMemory)
 		g.stepDown("the next leader did not take over")
@@ -136,7 +143,10 @@ func (g *Group) checkLeadership() {
 	lead.beatAt = g.now.Truncate(interval) + interval
 	g.wakeBy(lead.beatAt)
 	g.command(raftpb.MsgBeat)
-	g.speed.strain.noteCost(g.now, g.ownLeadCost())
+	if g.now < lead.steerAt {
+		return
+	}
+	lead.steerAt = g.now + steerGap
 	g.retrySnapshots()
 	g.trimWindows()
 	if g.Leading() {

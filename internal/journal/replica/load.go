@@ -7,7 +7,6 @@ import "time"
 // that it cannot see, such as a full network link: a delay that the last takeover failed to cure.
 
 const (
-	backlogMemory = 250 * time.Millisecond
 	// relief is how long a lane's leaders must stay fast to show that a takeover helped, or that the load is over.
 	relief = 2 * time.Second
 	// beyondBurden is how much worse than an uncured delay a leader must be to count as sick.
@@ -16,29 +15,12 @@ const (
 	retryAfter = time.Minute
 )
 
-// peak holds the largest duration noted within the last one to two spans of its memory.
-type peak struct{ current, previous, since time.Duration }
-
-func (p *peak) note(now, memory, d time.Duration) {
-	p.value(now, memory)
-	p.current = max(p.current, d)
-}
-
-func (p *peak) value(now, memory time.Duration) time.Duration {
-	if age := now - p.since; age >= 2*memory {
-		*p = peak{since: now}
-	} else if age >= memory {
-		*p = peak{previous: p.current, since: p.since + memory}
-	}
-	return max(p.current, p.previous)
-}
-
 // work measures how long messages wait because the lane's actor is busy with others.
 type work struct {
 	inTurn    bool
 	turnBegan time.Duration
 	done      time.Duration // the length of the turns since the last timer
-	backlog   peak
+	backlog   gauge
 }
 
 func (g *Group) beginTurn() {
@@ -58,58 +40,43 @@ func (g *Group) endTurn() {
 // was working for much of that time: a process that is paused or starved is late without working.
 func (g *Group) noteBacklog(late time.Duration) {
 	w := &g.work
-	w.backlog.note(g.now, backlogMemory, min(late, 2*(w.done+g.now-w.turnBegan)))
+	w.backlog.note(g.now, min(late, 2*(w.done+g.now-w.turnBegan)))
 	w.done, w.turnBegan = 0, g.now
 }
 
-// strain is a spell, over any number of terms, in which the lane's leaders are slow again and again.
+// strain is a spell, over any number of terms, in which the lane's leaders lag again and again.
 type strain struct {
 	since, until time.Duration
 	// burden is the delay for which a leader was replaced in this spell, or 0.
 	burden time.Duration
 }
 
-// noteCost follows the leader's delay, as this replica sees it.
-func (s *strain) noteCost(now, cost time.Duration) {
-	if cost > slowLeader {
-		if now > s.until {
-			*s = strain{since: now}
-		}
-		s.until = now + relief
-	}
-}
-
-// ownLeadCost is a leader's estimate of the delay that its followers see.
-func (g *Group) ownLeadCost() time.Duration {
-	return min(g.commitCost(g.following), fullDisk) + g.writeCost()
-}
-
 // noteTakeover is called on every replica that hears of one, while it still knows the old leader.
 func (g *Group) noteTakeover() {
 	s := &g.speed
 	s.recent.note(g.now, takeoverMemory)
-	var cost time.Duration
-	if g.leader == g.self {
-		cost = g.ownLeadCost()
-	} else if g.leader != 0 {
-		cost = g.peer(g.leader).ackCost()
+	cost := noticeable
+	if g.leader != 0 && g.leader != g.self {
+		cost = g.peer(g.leader).latestCost()
 	}
 	if cost < fullDisk {
-		s.strain = strain{since: g.now, until: g.now + relief, burden: max(cost, slowLeader)}
+		s.strain = strain{since: g.now, until: g.now + relief, burden: cost}
 	}
 }
 
-// unexplained returns the part of a leader's delay that load does not account for.
-func (g *Group) unexplained(leader *peer) time.Duration {
-	cost, s := leader.ackCost(), &g.speed.strain
-	s.noteCost(g.now, cost)
-	switch {
-	case g.now-s.since >= retryAfter:
-		return cost
-	case s.burden > 0 && cost < s.burden+beyondBurden:
-		return 0
-	default:
-		// Both a round trip and the news of a write wait in the leader's backlog.
-		return cost - 2*leader.backlog
+// loaded reports whether load accounts for any lag of the leader behind this replica's own cost.
+func (g *Group) loaded(leader *peer, own time.Duration) bool {
+	cost, s := leader.latestCost(), &g.speed.strain
+	if g.now > s.until {
+		*s = strain{since: g.now}
 	}
+	if worse(leader.ackCost(), own) {
+		s.until = g.now + relief
+	}
+	burdened := s.burden > 0 && cost < s.burden+beyondBurden
+	if burdened {
+		s.burden = max(s.burden, leader.roundTrip) // a queue grows by degrees
+	}
+	// Both a round trip and the news of a write wait in the leader's backlog, which it states late.
+	return g.now-s.since < retryAfter && (cost-own <= 3*leader.backlog || burdened)
 }

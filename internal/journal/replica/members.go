@@ -132,7 +132,8 @@ func (g *Group) steer() {
 	for _, view := range g.Peers() {
 		keepingUp[view.Node] = view.Healthy && g.commit-view.Lag >= g.lead.beatCommit
 		if view.Node != g.self {
-			if p := g.peer(view.Node); !keepingUp[view.Node] || !g.asFastAsLeader(p) {
+			p := g.peer(view.Node)
+			if g.rate(p); !keepingUp[view.Node] {
 				p.unfitAt = g.now
 			}
 		}

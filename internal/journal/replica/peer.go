@@ -24,14 +24,14 @@ type peer struct {
 	runSince time.Duration
 	// justRestarted holds until the messages that Raft made for the previous run are out of the way.
 	justRestarted bool
+	link
 
 	// From its latest message.
-	heardAt              time.Duration
-	stamp                time.Duration
-	roundTrip, diskDelay time.Duration
-	backlog, lateness    time.Duration
-	full, proven         bool
-	founded              bool
+	heardAt      time.Duration
+	stamp        time.Duration
+	lateness     time.Duration
+	full, proven bool
+	founded      bool
 
 	report *meshpb.ReplicaMessage // its answer to the latest probe that it answered
 
@@ -86,10 +86,11 @@ func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
 	m.Founded = g.guard.founded
-	m.Backlog, m.Lateness = int64(g.work.backlog.value(g.now, backlogMemory)), int64(g.vote.lateness.value(g.now, latenessMemory))
+	m.Backlog, m.Lateness = int64(g.work.backlog.worst()), int64(g.vote.lateness.value(g.now, latenessMemory))
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(max(g.lead.beatAt-g.now, 0))
+	m.AsksIn, m.LossDelay = g.speed.asksIn, int64(g.lossDelay())
 	m.Takeover = g.role == raft.StateCandidate && g.speed.takeoverTerm == g.term
 }
 
@@ -137,15 +138,14 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		g.guard.probeAt = 0
 	}
 	p.heardAt, p.stamp, p.founded = g.now, time.Duration(m.GetStamp()), m.GetFounded()
-	p.backlog, p.lateness = time.Duration(m.GetBacklog()), time.Duration(m.GetLateness())
-	p.diskDelay, p.full, p.proven = time.Duration(m.GetDiskDelay()), m.GetDiskFull(), m.GetProven()
+	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
+	g.measure(p, m)
 
 	if g.diverged(m) {
 		g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
 		return
 	}
 	if m.GetToRun() == g.run {
-		p.roundTrip = max(g.now-time.Duration(m.GetEcho()), 0)
 		g.noteHeld(p, m)
 	} else if !suitsAnyRun(m) {
 		if m.GetBody() != nil {
@@ -246,7 +246,7 @@ func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 	}
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
 		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
-		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.speed.slow,
+		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.findsLeaderSlow(),
 		Topology: g.roll.topology,
 	}}}
 	g.describe(m)

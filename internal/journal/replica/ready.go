@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,9 +19,9 @@ const (
 
 // writes tracks what has been sent to the log's writer.
 type writes struct {
-	state  wal.State // the newest, whose commit index is saved only along with other changes
-	queue  []pendingWrite
-	recent [4]time.Duration // what the last few took, newest first
+	state wal.State // the newest, whose commit index is saved only along with other changes
+	queue []pendingWrite
+	took  gauge
 }
 
 type pendingWrite struct {
@@ -104,8 +103,7 @@ func (g *Group) written(w *wal.Write) {
 	done := queue[0]
 	queue[0] = pendingWrite{}
 	g.writes.queue = queue[1:]
-	copy(g.writes.recent[1:], g.writes.recent[:])
-	g.writes.recent[0] = g.now - done.since
+	g.writes.took.note(g.now, g.now-done.since)
 	g.respond(done.responses)
 	if n := len(w.Entries); n > 0 && w.Entries[n-1].Term == g.term {
 		g.tellHeld(w.Entries[n-1].Index)
@@ -168,17 +166,4 @@ func (g *Group) advance(applied position) {
 	if applied.index > g.committed.index {
 		g.committed = applied
 	}
-}
-
-// diskDelay is how long a write takes on this node. A leader is judged by its better
-// writes and any other replica by its worst, so that noise alone does not move the lead.
-func (g *Group) diskDelay() time.Duration {
-	delay := slices.Max(g.writes.recent[:])
-	if g.role == raft.StateLeader {
-		delay = slices.Min(g.writes.recent[:2])
-	}
-	if len(g.writes.queue) > 0 {
-		delay = max(delay, g.now-g.writes.queue[0].since)
-	}
-	return delay
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,69 +8,56 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// A slow leader is a poor judge of itself, and slow to say so, so its followers decide. Every message measures
-// the round trip and states the sender's disk delay. A follower that finds its leader slow probes the other
-// voters, and takes over if a majority without the leader agrees and could commit several times faster.
+// A leader cannot tell its own slow link from slow followers, so its followers judge it, against each other. One that
+// could commit clearly faster, with a majority that agrees, asks for the lead. It takes it only if no handover comes.
 
 const (
-	slowLeader = 50 * time.Millisecond
-	// slowFor is how long the leader must stay slow. It doubles while takeovers or elections are frequent.
-	slowFor = 100 * time.Millisecond
-	// speedup is how much faster a follower must be, so that a load that slows every node moves nothing.
-	speedup        = 3
+	// slowFor is how long every message of the leader must be slow. It doubles while takeovers or elections are frequent.
+	slowFor = 250 * time.Millisecond
+	// sluggishFor is enough when it is slower by sluggish, which noise seldom is.
+	sluggishFor = 100 * time.Millisecond
+	// slowCommits of its own must pass as well, or a follower's advantage may be a few lucky writes.
+	slowCommits    = 8
 	takeoverMemory = 15 * time.Second
 
+	// surveyInterval paces a follower's probes of the others while the leader looks slow.
 	surveyInterval = 40 * time.Millisecond
-	// fullDisk stands for the delay of a disk that has no room.
-	fullDisk = 10 * time.Second
+	// Otherwise it probes them once both of these have passed.
+	resurveyAfter   = time.Second
+	resurveyEntries = 100
 )
 
 type speed struct {
-	slow                bool
-	slowSince, surveyAt time.Duration
-	noBetterAt          time.Duration // when this replica last had no clear advantage
-	takeoverTerm        uint64
-	recent              backoff
-	strain              strain
+	verdict
+	surveyedAt   time.Duration
+	surveyed     uint64 // the commit index then
+	takeoverTerm uint64
+	recent       backoff
+	strain       strain
 }
 
-func (g *Group) writeCost() time.Duration {
-	if !g.config.Log.Writable() {
-		return fullDisk
-	}
-	return g.diskDelay()
+// verdict is a follower's view of the present leader.
+type verdict struct {
+	slow       bool // it is slower than this replica would be, and not from load
+	slowSince  time.Duration
+	noBetterAt time.Duration // when this replica last had no clear advantage, or no majority for it
+	askedAt    time.Duration
+	asksIn     uint64 // the term, while it asks for the lead
 }
 
-// ackCost is how long the peer takes to acknowledge an entry.
-func (p *peer) ackCost() time.Duration {
-	if p.full {
-		return fullDisk
-	}
-	return p.roundTrip + p.diskDelay
+// findsLeaderSlow leaves out a passing delay.
+func (g *Group) findsLeaderSlow() bool {
+	return g.speed.slow && g.now-g.speed.slowSince >= surveyInterval/2
 }
 
-// commitCost is how long this replica would take to commit with the help of those peers, or never if they are too few.
-func (g *Group) commitCost(helps func(*peer) bool) time.Duration {
-	var acks []time.Duration
+// survey probes the other voters, whose reports measure the way to them.
+func (g *Group) survey() {
+	g.speed.surveyedAt, g.speed.surveyed = g.now, g.commit
 	for _, voter := range g.members.GetVoters() {
-		if node := model.NodeID(voter); node != g.self && helps(g.peer(node)) {
-			acks = append(acks, g.peer(node).ackCost())
+		if node := model.NodeID(voter); node != g.self {
+			g.probe(g.peer(node))
 		}
 	}
-	slices.Sort(acks)
-	switch needed := majority(g.members) - 1; {
-	case needed == 0:
-		return g.writeCost()
-	case needed > len(acks):
-		return never
-	default:
-		return max(g.writeCost(), acks[needed-1])
-	}
-}
-
-// asFastAsLeader is a leader's test of a peer. It is well short of what starts a takeover, so the lead does not bounce back.
-func (g *Group) asFastAsLeader(p *peer) bool {
-	return p.ackCost() <= slowLeader/2 || p.ackCost()*2/3 <= g.commitCost(g.following)
 }
 
 func (g *Group) checkSpeed() {
@@ -79,38 +65,72 @@ func (g *Group) checkSpeed() {
 	if g.role != raft.StateFollower || g.leader == 0 || !isVoter(g.members, g.self) {
 		return
 	}
-	leaderCost := g.unexplained(g.peer(g.leader))
-	if leaderCost <= slowLeader {
-		s.slow = false
+	leader := g.peer(g.leader)
+	cost, own := leader.latestCost(), g.commitCost(func(p *peer) bool { return p != leader })
+	if g.loaded(leader, own) || !worse(cost, own) {
+		s.verdict = verdict{}
+		if cost > noticeable && g.now >= s.surveyedAt+resurveyAfter && g.commit >= s.surveyed+resurveyEntries {
+			g.survey()
+		}
 		return
 	}
 	if !s.slow {
-		s.slow, s.slowSince, s.surveyAt = true, g.now, g.now+surveyInterval
+		s.verdict = verdict{slow: true, slowSince: g.now, noBetterAt: g.now}
 	}
 	// A lane that is slow for good is surveyed less and less often.
 	interval := min(max(surveyInterval, (g.now-s.slowSince)/10), slowProbeInterval)
-	if g.reached(s.surveyAt) {
-		for _, voter := range g.members.GetVoters() {
-			if node := model.NodeID(voter); node != g.self {
-				g.probe(g.peer(node))
-			}
-		}
-		s.surveyAt = g.now + interval
-		g.wakeBy(s.surveyAt)
+	if g.reached(max(s.slowSince, s.surveyedAt) + interval) {
+		g.survey()
+		g.wakeBy(g.now + interval)
 	}
-	ownCost := g.commitCost(func(p *peer) bool {
-		return p.node != g.leader && p.reportedSince(g.now-2*interval).GetReport().GetLeaderSlow()
+	own = g.commitCost(func(p *peer) bool {
+		return p != leader && worse(cost, p.latestCost()) && p.reportedSince(g.now-2*interval-2*p.roundTrip).GetReport().GetLeaderSlow()
 	})
-	if ownCost >= leaderCost/speedup {
-		s.noBetterAt = g.now
+	if !worse(cost, own) {
+		s.noBetterAt, s.asksIn = g.now, 0
 		return
 	}
-	// The advantage must outlast a few of this replica's own commits, or it may be one unlucky write.
-	patience := max(s.recent.stretch(slowFor, g.now, takeoverMemory), g.vote.recent.stretch(slowFor, g.now, electionMemory))
-	if g.reached(max(s.slowSince+patience+g.vote.stagger, s.noBetterAt+speedup*ownCost)) && g.canCampaign() {
-		g.logger.Warn("taking over from a slow leader", "leader", g.leader, "its_delay", leaderCost, "own_delay", ownCost)
-		g.noteTakeover()
-		s.takeoverTerm = g.term + 1
+	patience := slowFor
+	if leader.ackCost()-own > sluggish {
+		patience = sluggishFor
+	}
+	patience = max(s.recent.stretch(patience, g.now, takeoverMemory), g.vote.recent.stretch(patience, g.now, electionMemory))
+	if g.reached(max(s.slowSince+patience, s.noBetterAt+slowCommits*own)+g.vote.stagger) && g.canCampaign() {
+		g.claimLead(leader, own)
+	}
+}
+
+// claimLead asks first, since a takeover loses the entries that the leader has yet to deliver.
+func (g *Group) claimLead(leader *peer, own time.Duration) {
+	s := &g.speed
+	if s.asksIn == 0 {
+		g.logger.Warn("asking a slow leader to hand over", "leader", g.leader, "its_delay", leader.latestCost(), "own_delay", own)
+		s.asksIn, s.askedAt = g.term, g.now
+		g.probe(leader)
+	}
+	// A handover waits for two of the leader's messages.
+	if 3*leader.roundTrip > handoverTimeout || g.reached(s.askedAt+handoverTimeout) {
+		g.logger.Warn("taking over from a slow leader", "leader", g.leader)
 		g.campaignAtOnce()
+	}
+}
+
+// yield gives the lead to a follower that asks for it.
+func (g *Group) yield() {
+	for _, p := range g.peers {
+		if p.asksIn == g.term && g.lead.successor == 0 && isVoter(g.members, p.node) {
+			g.handOver(p.node)
+		}
+	}
+}
+
+// rate is a leader's test of a peer, against the majority that it commits with.
+func (g *Group) rate(p *peer) {
+	if !worse(p.ackCost(), g.commitCost(g.following)) {
+		p.fastAt = g.now
+		return
+	}
+	if p.unfitAt = g.now; g.now-max(p.fastAt, g.lead.since) >= slowFor {
+		p.slowUntil = g.now + probation
 	}
 }

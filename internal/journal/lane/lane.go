@@ -50,6 +50,7 @@ type Lane struct {
 	ledger *ledger.Ledger
 	feeds  feeds
 	reach  reach
+	askers askers
 	// leader is set while this replica leads.
 	leader      *leader
 	knownLeader model.NodeID
@@ -155,9 +156,11 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	}
 	switch m := msg.(type) {
 	case *meshpb.Offer:
+		l.askers.note(from, l.env.Uptime())
 		l.env.Send(from, l.notLeader(m.Id))
 	case *meshpb.WhoLeads, *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
 		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.GetTime, *meshpb.SetTopology:
+		l.askers.note(from, l.env.Uptime())
 		l.env.Send(from, &meshpb.Leader{Node: uint32(l.knownLeader), Term: l.raft.Term()})
 	}
 }
@@ -292,6 +295,7 @@ func (l *Lane) syncRole() {
 	}
 	if l.leader == nil && l.raft.Leading() {
 		l.leader = newLeader(l)
+		l.tellAskers()
 		l.env.Log().Info("leading", "lane", l.ID, "term", l.raft.Term())
 	}
 	if changed && l.ID == model.ControlLane {

@@ -62,7 +62,7 @@ type stream struct {
 	inFlight int // offers[:inFlight] have been sent to target
 	open     []byte
 	hurried  bool // some input in open is
-	target   model.NodeID
+	target   reign
 
 	added, saved uint64
 	epoch        model.Epoch
@@ -209,8 +209,8 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 	if len(s.offers) == 0 {
 		return
 	}
-	if leader := p.Leader(lane); leader != s.target {
-		s.target, s.inFlight, s.backoff = leader, 0, minResend
+	if reign := p.reign(lane); reign != s.target {
+		s.target, s.inFlight, s.backoff = reign, 0, minResend
 	}
 	if s.inFlight == 0 {
 		s.resendAt = p.env.Uptime() + s.backoff

@@ -27,8 +27,15 @@ type Router struct {
 	planned bool
 }
 
+// reign is a guess at a lane's leader. What was sent in one must be sent again in the next.
+type reign struct {
+	leader model.NodeID
+	// confirmed is the latest term that a node has said itself that it leads.
+	confirmed uint64
+}
+
 type route struct {
-	leader  model.NodeID
+	reign
 	term    uint64
 	nextAsk time.Duration
 	// used says that something was sent since the last roll call.
@@ -56,11 +63,13 @@ func (r *Router) Replicas(lane model.LaneID) []uint32 {
 }
 
 // Leader returns the best guess at a lane's leader, or 0 if the lane is not known yet.
-func (r *Router) Leader(lane model.LaneID) model.NodeID {
+func (r *Router) Leader(lane model.LaneID) model.NodeID { return r.reign(lane).leader }
+
+func (r *Router) reign(lane model.LaneID) reign {
 	if len(r.Replicas(lane)) == 0 {
-		return 0
+		return reign{}
 	}
-	return r.routes[lane].leader
+	return r.routes[lane].reign
 }
 
 // Send sends msg to the best guess at a lane's leader.
@@ -124,6 +133,9 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 		rt := r.routeOf(from)
 		if rt != nil && m.Node != 0 && (m.Term >= rt.term || from.Node == rt.leader) {
 			rt.leader, rt.term = model.NodeID(m.Node), m.Term
+			if rt.leader == from.Node {
+				rt.confirmed = m.Term
+			}
 		}
 		return true
 	case *meshpb.OfferReply:
@@ -155,6 +167,6 @@ func (r *Router) adopt(topology *journalpb.Topology) {
 		r.env.Learn(model.NodeID(node.Id), node.MeshAddress)
 	}
 	for _, lane := range topology.Lanes[min(len(r.routes), len(topology.Lanes)):] {
-		r.routes = append(r.routes, route{leader: model.NodeID(lane.Replicas[0])})
+		r.routes = append(r.routes, route{reign: reign{leader: model.NodeID(lane.Replicas[0])}})
 	}
 }

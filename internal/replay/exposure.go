@@ -109,7 +109,7 @@ func (e *exposure) noteRequests(in *model.Input) {
 		return // the grid rejects it
 	}
 	for _, request := range requests.Requests {
-		if book := cmp.Or(request.GetBook(), request.GetClaim()); book != nil {
+		for _, book := range grid.BooksOf(request) {
 			asked := contact{model.CellID(in.Source).Job(), deviceChannel(book.Device)}
 			if book.Device == "" {
 				asked.channel = domainChannel(book.Domain)
@@ -170,7 +170,8 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 		}
 		id := model.JobID(event.Job)
 		writes = append(writes, contact{id, deviceChannel(event.Device)}, contact{id, domainChannel(domains[event.Device])})
-		if event.Kind == reprisev1.ReservationEvent_KIND_MOVED { // a movable booking goes on asking for its device
+		// A window that can move goes on asking for its device.
+		if event.Kind == reprisev1.ReservationEvent_KIND_MOVED || event.Kind == reprisev1.ReservationEvent_KIND_OFFERED {
 			reads = append(reads, contact{id, deviceChannel(event.Device)})
 		}
 		if project := e.projects[id]; quotas[project] {

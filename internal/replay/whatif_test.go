@@ -61,7 +61,7 @@ func TestLargeOutageIsContained(t *testing.T) {
 	must(t, w.Start(j))
 	must(t, w.Run(12))
 	devices := []string{"b/0", "b/1", "b/2", "b/3"}
-	j.Fail(devices...)
+	j.Report(&journalpb.DevicesDown{Devices: devices, ForGood: true})
 	must(t, w.Run(15))
 	j.Restore(devices...)
 	must(t, w.Run(25))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -79,7 +80,15 @@ func (g *Gateway) SetMaintenance(ctx context.Context, r *connect.Request[reprise
 		}
 		window.Start, window.End = start.UnixNano(), end.UnixNano()
 	}
-	return respond(&reprisev1.SetMaintenanceResponse{}, g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Maintenance{Maintenance: window}}))
+	if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Maintenance{Maintenance: window}}); err != nil || req.Start == nil {
+		return respond(&reprisev1.SetMaintenanceResponse{}, err)
+	}
+	// No window enters the span from now on, so the list is complete.
+	overlapping := &reprisev1.ListReservationsRequest{Device: req.Device, From: req.Start, Until: req.End, Limit: page(0)}
+	answer, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Reservations{Reservations: overlapping}})
+	response := &reprisev1.SetMaintenanceResponse{More: len(answer.GetReservations()) == int(overlapping.Limit)}
+	response.Overlapped = slices.DeleteFunc(answer.GetReservations(), func(r *reprisev1.Reservation) bool { return r.Job == 0 })
+	return respond(response, err)
 }
 
 // SetQuota sets or removes a project's quota.

@@ -36,18 +36,22 @@ func newDevicesCommand() *cobra.Command {
 		return r.showDevices(response.Devices)
 	})
 	var outage time.Duration
+	var forGood bool
 	fail := connected(&cobra.Command{
-		Use:     "fail DEVICE|PROVIDER",
-		Short:   "Take simulated devices down, as one fault",
+		Use:   "fail DEVICE|PROVIDER",
+		Short: "Take simulated devices down, as one fault",
+		Long: "Take simulated devices down, as one fault. It revokes the windows that are open or near, and later ones as it\n" +
+			"reaches them. Their holders get back what is left when the devices return.",
 		Example: "  reprise devices fail alpha/q0\n  reprise devices fail alpha --for 10s",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, r remote, args []string) error {
 		if outage < 0 || outage > 0 && outage < time.Millisecond || outage.Milliseconds() > math.MaxUint32 {
 			return fmt.Errorf("--for %v is not from 1ms to 49 days; leave it out to fail until `reprise devices restore`", outage)
 		}
-		return r.controlDevices(ctx, &reprisev1.ControlDeviceRequest{Target: args[0], Action: "fail", ForMs: uint32(outage.Milliseconds())})
+		return r.controlDevices(ctx, &reprisev1.ControlDeviceRequest{Target: args[0], Action: "fail", ForMs: uint32(outage.Milliseconds()), ForGood: forGood})
 	})
-	fail.Flags().DurationVar(&outage, "for", 0, "come back after this long (default: when restored)")
+	fail.Flags().DurationVar(&outage, "for", 0, "come back after this long, and revoke that whole span at once (default: when restored)")
+	fail.Flags().BoolVar(&forGood, "for-good", false, "revoke every window, however far away, and give none back")
 	restore := connected(&cobra.Command{
 		Use:     "restore DEVICE|PROVIDER",
 		Short:   "Bring failed devices back",
@@ -109,6 +113,9 @@ func (p *printer) showDevices(devices []*reprisev1.Device) error {
 			state = "down"
 		}
 		list[i] = list[i].With("state", state)
+		if d.DownUntil != nil {
+			state += " until " + cell(d.DownUntil)
+		}
 		rows.add(d.Name, format.Name(d.Domain), d.Size, state, d.Reservations, d.BookedUntil)
 	}
 	return p.result(object("devices", list), rows.String())
@@ -117,9 +124,10 @@ func (p *printer) showDevices(devices []*reprisev1.Device) error {
 func newReservationsCommand() *cobra.Command {
 	var request reprisev1.ListReservationsRequest
 	command := connected(&cobra.Command{
-		Use:     "reservations",
-		Short:   "List the windows that are booked on devices",
-		Long:    "List the windows that are booked on devices. Those of jobs that you may not see show only as taken time.",
+		Use:   "reservations",
+		Short: "List the windows that are booked on devices",
+		Long: "List the windows that are booked on devices. Those of jobs that you may not see show only as taken time.\n" +
+			"It also lists maintenance, stated outages (down), and time that a fault has freed, which blocks only jobs with --no-freed-time.",
 		Example: "  reprise reservations --device alpha/q0\n  reprise reservations --job 7 --json",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, r remote, _ []string) error {
@@ -127,22 +135,26 @@ func newReservationsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows := newTable("DEVICE", "START", "LENGTH", "STATE", "JOB", "PART", "ID")
-		for _, v := range response.Reservations {
-			state := v.State
-			if v.Borrowed {
-				state += ", borrowed"
-			}
-			rows.add(v.Device, v.Start, v.End.AsTime().Sub(v.Start.AsTime()), state, nonZero(v.Job), v.Part, nonZero(v.Id))
-		}
 		if n := len(response.Reservations); n > 0 && n == int(request.Limit) {
 			defer r.note("There may be more; raise --limit, or choose a --device or --job")
 		}
-		return r.result(object("reservations", format.List(response.Reservations)), rows.String())
+		return r.result(object("reservations", format.List(response.Reservations)), reservationTable(response.Reservations))
 	})
 	flags := command.Flags()
 	flags.StringVar(&request.Device, "device", "", "only those on this device")
 	flags.Uint64Var(&request.Job, "job", 0, "only those of this job")
 	flags.Uint32Var(&request.Limit, "limit", 1000, "the most reservations to list")
 	return command
+}
+
+func reservationTable(reservations []*reprisev1.Reservation) string {
+	rows := newTable("DEVICE", "START", "LENGTH", "STATE", "JOB", "PART", "ID")
+	for _, v := range reservations {
+		state := v.State
+		if v.Borrowed {
+			state += ", in freed time"
+		}
+		rows.add(v.Device, v.Start, v.End.AsTime().Sub(v.Start.AsTime()), state, nonZero(v.Job), v.Part, nonZero(v.Id))
+	}
+	return rows.String()
 }

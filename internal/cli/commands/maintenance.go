@@ -22,7 +22,7 @@ func newMaintenanceCommand() *cobra.Command {
 	add := connected(&cobra.Command{
 		Use:   "add DEVICE|PROVIDER",
 		Short: "Keep new bookings off devices for a time",
-		Long:  "Keep new bookings off devices for a time. Windows that are already granted stay. `reprise reservations` shows it.",
+		Long:  "Keep new bookings off devices for a time. Windows that are already granted stay, and are listed.",
 		Example: "  reprise maintenance add alpha/q0 --for 30m\n" +
 			"  reprise maintenance add alpha --at 2027-03-01T06:00:00+01:00 --for 2h --name calibration",
 		Args: cobra.ExactArgs(1),
@@ -41,12 +41,22 @@ func newMaintenanceCommand() *cobra.Command {
 			name = rand.Text()[:8]
 		}
 		request := &reprisev1.SetMaintenanceRequest{RequestId: name, Device: args[0], Start: timestamppb.New(start), End: timestamppb.New(end)}
-		if _, err := client.Call(ctx, r.api, client.API.SetMaintenance, request); err != nil {
+		response, err := client.Call(ctx, r.api, client.API.SetMaintenance, request)
+		if err != nil {
 			return err
 		}
-		return r.result(object("name", name, "device", args[0], "start", format.Time(start), "end", format.Time(end)),
-			fmt.Sprintf("%s takes no bookings from %s to %s.\nTo end that early: reprise maintenance remove %s %s",
-				args[0], cell(request.Start), cell(request.End), args[0], name))
+		text := fmt.Sprintf("%s takes no bookings from %s to %s.\nTo end that early: reprise maintenance remove %s %s\n",
+			args[0], cell(request.Start), cell(request.End), args[0], name)
+		if len(response.Overlapped) == 0 {
+			text += "It overlaps no booking."
+		} else {
+			text += "These bookings overlap it, and stay unless their jobs are cancelled:\n" + reservationTable(response.Overlapped)
+		}
+		if response.More {
+			defer r.note("There may be more; list them with `reprise reservations --device " + args[0] + "`")
+		}
+		return r.result(object("name", name, "device", args[0], "start", format.Time(start), "end", format.Time(end),
+			"overlapped", format.List(response.Overlapped), "more", response.More), text)
 	})
 	add.Flags().StringVar(&name, "name", "", "a name to remove it by (default: a random one)")
 	add.Flags().StringVar(&at, "at", "", "when it starts, as an RFC 3339 `time` (default: now)")

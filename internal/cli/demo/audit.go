@@ -35,7 +35,7 @@ func (d *demo) scope(ctx context.Context) error {
 		d.say("%s asked for a device while it was down", d.name(job))
 	}
 	for _, job := range f.Heirs {
-		d.say("%s borrowed time that the fault voided", d.name(job))
+		d.say("%s got time that the fault freed", d.name(job))
 	}
 	if len(f.ExposedDevices) > 0 {
 		d.say("their later requests can reach others through %s", strings.Join(f.ExposedDevices, ", "))

@@ -98,6 +98,7 @@ type job struct {
 	lastCommand     uint64
 	openCommands    int
 	credits         []credit
+	lost            btree.Map[model.Time, *reservation] // those that are replaceable
 	shared          btree.Map[uint64, *sharedWindow]
 	agents          agents
 

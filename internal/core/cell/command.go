@@ -44,6 +44,10 @@ func (c *Cell) issue(handle uint64, cmd *command) {
 	default:
 		r.commands = append(r.commands, cmd)
 		c.openCommands++
+		if r.loss == returned {
+			c.setLoss(r, reused)
+		}
+		c.await(r)
 		if r.state == granted {
 			c.dispatch(r, cmd)
 		}
@@ -135,9 +139,17 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 	if r != nil && (r.state < granted || r.window.agent != agent) {
 		r = nil // an agent speaks only for its own devices
 	}
+	var former *sharedWindow // of a revoked window that has returned under another id
+	if r == nil {
+		if w, known := c.shared.Get(item.Reservation); known && w.agent == agent {
+			former = w
+		}
+	}
 	if item.Flags&model.FlagClosed != 0 {
 		if r != nil {
 			c.closed(r)
+		} else if former != nil {
+			former.expire(c)
 		}
 		return
 	}
@@ -146,9 +158,9 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 	refusal := c.refusal()
 	switch {
 	case refusal != noReason:
-	case r == nil:
+	case r == nil && former == nil:
 		refusal = reprisev1.Reason_REASON_UNKNOWN_RESERVATION
-	case r.state == revoked:
+	case r == nil || r.state == revoked:
 		refusal = reprisev1.Reason_REASON_RESERVATION_REVOKED
 	case item.Command != 0:
 		i := slices.IndexFunc(r.commands, func(cmd *command) bool { return cmd.number == item.Command })

@@ -42,6 +42,12 @@ func (c *Cell) decide(in *model.Input) {
 			c.refused(d.Refused)
 		case *journalpb.Decision_Waiting:
 			c.waiting(d.Waiting)
+		case *journalpb.Decision_Offer:
+			c.accept(d.Offer)
+		case *journalpb.Decision_Returned:
+			c.deviceReturned(d.Returned)
+		case *journalpb.Decision_Survey:
+			c.survey()
 		case *journalpb.Decision_Fault:
 			c.faulted(d.Fault)
 		case *journalpb.Decision_Stop:

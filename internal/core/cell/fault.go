@@ -148,12 +148,17 @@ func (c *Cell) dispossess(victims []*process, reason reprisev1.Reason) {
 		return found
 	}
 	var lost []uint64
+	for _, r := range c.lost.Values() {
+		if c.spend(fuelVisit); isVictim(r.holder) {
+			c.leave(r) // the new life's first step may book it again
+		}
+	}
 	for r := range c.holdings {
 		if isVictim(r.holder) {
 			lost = append(lost, r.id)
 			c.logReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, reason, 0)
 			if r.window.device != "" {
-				c.creditFor(r.window.device).windows++
+				c.earnCredit(r.window.device)
 			}
 			r.blocking = true // the new life never booked it, so it gets no window message
 			c.conclude(r, revoked, reprisev1.Reason_REASON_RESERVATION_REVOKED)
@@ -191,12 +196,14 @@ func (c *Cell) faulted(fault *journalpb.FaultNotice) {
 		return
 	}
 	c.notify(fault, lost)
+	keep, forfeit := c.keepPlaces(fault)
 	for _, r := range lost {
 		if r.held() { // the list may repeat an id
 			c.revoke(r, fault)
 		}
 	}
-	c.forfeit(fault.Revoked...)
+	c.forfeit(forfeit...)
+	c.keep(keep...)
 }
 
 // notify tells each process in a fault's scope: all of them, or those below the

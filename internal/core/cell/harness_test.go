@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -71,10 +72,11 @@ type lane struct {
 	tape  []model.Input
 	// checkpoint is copied to each marker.
 	checkpoint bool
+	semantics  uint32
 }
 
 func newLane(t testing.TB) *lane {
-	l := &lane{t: t, now: origin}
+	l := &lane{t: t, now: origin, semantics: model.Semantics}
 	l.set = shard.New(programs, &l.collector)
 	return l
 }
@@ -88,7 +90,7 @@ func (l *lane) push(in model.Input) {
 func (l *lane) mark(after time.Duration) {
 	l.epoch++
 	l.now += model.Time(after)
-	l.push(model.Seal{Epoch: l.epoch, Time: l.now, Lanes: 1, Semantics: model.Semantics, Checkpoint: l.checkpoint}.Input(model.KindMarker))
+	l.push(model.Seal{Epoch: l.epoch, Time: l.now, Lanes: 1, Semantics: l.semantics, Checkpoint: l.checkpoint}.Input(model.KindMarker))
 }
 
 func (l *lane) decide(id model.CellID, decisions ...*journalpb.Decision) {
@@ -132,10 +134,17 @@ func cellOf(job, part int) model.CellID { return model.CellOf(model.JobID(job), 
 
 func startOf(t testing.TB, source string, spec *reprisev1.JobSpec, links ...*journalpb.Link) *journalpb.Decision {
 	t.Helper()
-	program, hash, err := cell.Compile("job.star", []byte(source))
+	return startUnder(t, model.Semantics, source, spec, links...)
+}
+
+func startUnder(t testing.TB, semantics uint32, source string, spec *reprisev1.JobSpec, links ...*journalpb.Link) *journalpb.Decision {
+	t.Helper()
+	set, err := rules.For(semantics)
+	must(t, err)
+	program, hash, err := cell.CompileUnder(set, "job.star", []byte(source))
 	must(t, err)
 	return &journalpb.Decision{Kind: &journalpb.Decision_Start{Start: &journalpb.Start{
-		Spec: spec, Program: program, ProgramHash: hash, Lanes: 1, Links: links, Semantics: model.Semantics,
+		Spec: spec, Program: program, ProgramHash: hash, Lanes: 1, Links: links, Semantics: semantics,
 	}}}
 }
 

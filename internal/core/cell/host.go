@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 )
 
@@ -33,8 +34,14 @@ var host = vm.NewHost(
 	borrowing(active("request", "link, value, key?, tag?, origin?", hostRequest)),
 	active("book", "device, seconds, at?, avoid?, to?, wait?, at_least?, movable?, spread?", hostBook),
 	active("release", "reservation", hostRelease),
+	active("refresh", "reservation", hostRefresh),
 	active("run", "reservation, command, shots?, inputs?, stream?, wait?", hostRun),
 )
+
+// hostNames returns the functions that a program may name under some rules.
+func hostNames(set rules.Set) []string {
+	return slices.DeleteFunc(host.Names(), func(name string) bool { return name == "refresh" && !set.SharesFreedTime() })
+}
 
 type hostFunc func(c *Cell, a *arguments) (vm.Value, error)
 

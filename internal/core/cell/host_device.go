@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 )
 
@@ -12,38 +13,80 @@ const defaultShots = 1024
 
 func hostBook(c *Cell, a *arguments) (vm.Value, error) {
 	p := c.step.process
-	r := &reservation{want: wishOf(a), holder: p.pid, supervisor: p.supervisor, blocking: a.flag(5, true)}
-	if !a.at(4).IsNone() {
-		r.receivers = c.localPIDs(a, "to", a.at(4))
-		if r.want.spread {
-			a.fail(vm.CodeValue, "to and spread exclude each other; each part names its receivers with listen")
+	devices, together := c.devicesOf(a)
+	drafts := make([]*reservation, len(devices))
+	for i, device := range devices {
+		r := &reservation{want: wishOf(a, device), holder: p.pid, supervisor: p.supervisor, blocking: a.flag(5, true)}
+		r.pinned = c.rules.SharesFreedTime() && (together || !a.at(7).IsNone() && !r.want.movable)
+		if !a.at(4).IsNone() {
+			r.receivers = c.localPIDs(a, "to", a.at(4))
+			if r.want.spread {
+				a.fail(vm.CodeValue, "to and spread exclude each other; each part names its receivers with listen")
+			}
 		}
+		if together {
+			r.party = party{first: c.lastReservation + 1, size: len(devices)}
+			checkTogether(a, r, drafts[:i])
+		}
+		drafts[i] = r
 	}
 	if a.err != nil {
 		return vm.None, a.err
 	}
+	for _, r := range drafts {
+		if err := c.draft(r); err != nil {
+			return vm.None, err
+		}
+	}
+	if r := drafts[0]; !r.blocking {
+		return c.reservationValue(r, c.refusal()), nil
+	}
+	return c.block(waitBooking, drafts[0].handle, 0)
+}
+
+// devicesOf reads the first argument of book, and whether it is a list.
+func (c *Cell) devicesOf(a *arguments) (devices []vm.Value, together bool) {
+	if devices, together = a.at(0).AsSlice(); !together || !c.rules.BooksTogether() {
+		return []vm.Value{a.at(0)}, false
+	}
+	if len(devices) == 0 || len(devices) > model.MaxTogether {
+		a.fail(vm.CodeValue, "a list of devices must have from 1 to %d, not %d", model.MaxTogether, len(devices))
+		return nil, true
+	}
+	return devices, true
+}
+
+func checkTogether(a *arguments, r *reservation, earlier []*reservation) {
+	w := &r.want
+	if !r.blocking || w.movable || w.atLeast != 0 {
+		a.fail(vm.CodeValue, "a list of devices gets whole windows that do not move, and waits for them; leave out wait, movable and at_least")
+	}
+	if w.device != "" && slices.ContainsFunc(earlier, func(other *reservation) bool { return other.want.device == w.device }) {
+		a.fail(vm.CodeValue, "the list names %s twice", w.device)
+	}
+}
+
+// draft enters a reservation, which is asked for when the step ends.
+func (c *Cell) draft(r *reservation) error {
 	if err := c.m.Alloc(r.bytes()); err != nil {
-		return vm.None, err
+		return err
 	}
 	if r.want.spread { // the grid tells every other part
 		if err := c.m.Charge(int64(c.parts-1) * fuelSharer); err != nil {
-			return vm.None, err
+			return err
 		}
 	}
 	r.id, r.handle = c.lastReservation+1, c.lastReservation+1
 	if err := c.intend(effect{kind: effectBook, target: r.id}); err != nil {
-		return vm.None, err
+		return err
 	}
 	c.lastReservation++
 	c.reservations.add(r.id, r)
-	if r.blocking {
-		return c.block(waitBooking, r.handle, 0)
-	}
-	return c.reservationValue(r, c.refusal()), nil
+	return nil
 }
 
-func wishOf(a *arguments) wish {
-	w := wish{device: a.name("device", a.at(0)), duration: a.duration("seconds", a.at(1)), movable: a.flag(7, false), spread: a.flag(8, false)}
+func wishOf(a *arguments, device vm.Value) wish {
+	w := wish{device: a.name("device", device), duration: a.duration("seconds", a.at(1)), movable: a.flag(7, false), spread: a.flag(8, false)}
 	if domain := slices.Index(domainNames, w.device); domain > 0 {
 		w.device, w.domain = "", reprisev1.Domain(domain)
 	} else if domain == 0 || w.device == "" {
@@ -97,6 +140,26 @@ func hostRelease(c *Cell, a *arguments) (vm.Value, error) {
 		return vm.None, a.err
 	}
 	return vm.None, c.intend(effect{kind: effectRelease, target: handle})
+}
+
+func hostRefresh(c *Cell, a *arguments) (vm.Value, error) {
+	handle := c.handleOf(a)
+	if a.err == nil && handle == 0 {
+		a.fail(vm.CodeValue, "a reservation must be refreshed in the part that booked it")
+	}
+	if a.err != nil {
+		return vm.None, a.err
+	}
+	switch r := c.reservations.get(handle); {
+	case r == nil:
+		return c.reservationValue(&reservation{handle: handle}, reprisev1.Reason_REASON_WINDOW_ENDED), nil
+	case r.state == revoked:
+		return c.reservationValue(r, reprisev1.Reason_REASON_RESERVATION_REVOKED), nil
+	case r.state == over:
+		return c.reservationValue(r, reprisev1.Reason_REASON_WINDOW_ENDED), nil
+	default:
+		return c.reservationValue(r, noReason), nil
+	}
 }
 
 func hostRun(c *Cell, a *arguments) (vm.Value, error) {

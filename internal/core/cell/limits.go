@@ -39,6 +39,12 @@ const (
 	commandGrace     = model.Time(time.Minute)      // for an outcome, after its window
 	reservationGrace = model.Time(10 * time.Minute) // for other results
 
+	// A request for a domain that waits for a device tries again after as long as it has waited, within these bounds.
+	firstRetry = model.Time(500 * time.Millisecond)
+	lastRetry  = model.Time(time.Minute)
+	// worthAwaiting is the least wait for a window that the grid would shorten.
+	worthAwaiting = model.Time(time.Second)
+
 	maxCrossingBytes = 4 << 20 // a longer body is sent at once
 	maxOpenCrossings = 256
 	maxRequests      = 256 // in one crossing to the grid

@@ -18,7 +18,7 @@ func Compile(filename string, source []byte) (program *journalpb.Program, hash [
 // CompileUnder turns a source file into a program for a submission, and returns the hash that names it.
 // The program starts only once those rules are in force. An error is a *vm.CompileError, with file, line and column.
 func CompileUnder(set rules.Set, filename string, source []byte) (program *journalpb.Program, hash []byte, err error) {
-	compiled, err := vm.Compile(set, filename, source, host.Names())
+	compiled, err := vm.Compile(set, filename, source, hostNames(set))
 	if err != nil {
 		return nil, nil, err
 	}

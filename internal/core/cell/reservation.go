@@ -39,6 +39,24 @@ type reservation struct {
 
 	commands   []*command // without an outcome, oldest first
 	dispatched uint64
+
+	standing
+}
+
+// standing is what a reservation has beyond the first rules, under which it is zero.
+type standing struct {
+	// pinned says that the window must never move, and awaited that the grid may bring it forward.
+	pinned, awaited bool
+	// takesRest says that it replaces a revoked window, and so is content with what is left of that.
+	takesRest bool
+	loss      loss
+	// lostAt is its key among the replaceable reservations: about the start of its window.
+	lostAt model.Time
+	// waitingSince is when it first met a device that was down.
+	waitingSince model.Time
+	party        party
+	// stalled says that it waits for its device, and that the rest of its party has given up their places.
+	stalled bool
 }
 
 // wish is what a program asked for.
@@ -124,8 +142,18 @@ func (c *Cell) creditFor(target string) *credit {
 	return &c.credits[i]
 }
 
+// earnCredit lets the job claim one more window, under rules that have claims.
+func (c *Cell) earnCredit(target string) {
+	if !c.rules.SharesFreedTime() {
+		c.creditFor(target).windows++
+	}
+}
+
 // spendCredit reports whether a request should be a claim.
 func (c *Cell) spendCredit(w *wish) bool {
+	if c.rules.SharesFreedTime() {
+		return false
+	}
 	i := c.creditIndex(w.target())
 	if i >= 0 && c.credits[i].windows > 0 {
 		c.credits[i].windows--
@@ -138,23 +166,35 @@ func (c *Cell) spendCredit(w *wish) bool {
 func (c *Cell) request(r *reservation) {
 	switch {
 	case r == nil:
-	case c.phase == accepting:
-		c.ask(r, c.spendCredit(&r.want))
-	default:
+	case c.phase == accepting && r.party.size == 0:
+		r.awaited = !r.blocking && c.mayAdvance(r) // its program never sees the times
+		c.ask(r, c.spendCredit(&r.want), c.inheritPlace(r))
+	case c.phase == accepting && r.party.first == r.handle:
+		c.askTogether(c.partyOf(r))
+	case c.phase != accepting:
 		c.logReservation(reprisev1.ReservationEvent_KIND_REFUSED, r, reprisev1.Reason_REASON_JOB_ENDED, 0)
-		c.forget(r)
 		if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
 			// It hears at the next marker, so that a loop which tries again lets the job drain.
-			p.answer, p.at = c.reservationValue(r, reprisev1.Reason_REASON_JOB_ENDED), c.now
+			p.answer, p.at = c.bookingValue(r, reprisev1.Reason_REASON_JOB_ENDED), c.now
 		}
+		c.forget(r)
 	}
 }
 
-func (c *Cell) ask(r *reservation, claim bool) {
-	book := &journalpb.Book{
+func (r *reservation) book() *journalpb.Book {
+	return &journalpb.Book{
 		Id: r.id, Device: r.want.device, Domain: r.want.domain, Avoid: slices.Clone(r.want.avoid),
 		Duration: int64(r.want.duration), AtLeast: int64(r.want.atLeast), At: int64(r.want.at), Supervised: r.supervisor != 0,
-		Movable: r.want.movable, Spread: r.want.spread,
+		Movable: r.want.movable, Spread: r.want.spread, Awaited: r.awaited,
+	}
+}
+
+func (c *Cell) ask(r *reservation, claim bool, resume *journalpb.Resume) {
+	book := r.book()
+	if book.Resume = resume; r.restOnly() {
+		book.Device, book.At = r.window.device, 0
+	} else if resume != nil && !r.takesRest {
+		book.AtLeast = cmp.Or(book.AtLeast, book.Duration)
 	}
 	if claim {
 		r.state = claiming
@@ -165,10 +205,28 @@ func (c *Cell) ask(r *reservation, claim bool) {
 	}
 }
 
-// askAgain makes another request for the same reservation.
+// askAgain makes another request for the same reservation, or for all of its party.
 func (c *Cell) askAgain(r *reservation, claim bool) {
+	if r.party.size == 0 {
+		c.askInstead(r, claim, c.resumption(r))
+		return
+	}
+	members := c.partyOf(r)
+	for _, member := range members {
+		c.renumber(member)
+	}
+	c.askTogether(members)
+}
+
+func (c *Cell) askInstead(r *reservation, claim bool, resume *journalpb.Resume) {
+	c.renumber(r)
+	c.ask(r, claim, resume)
+}
+
+// renumber gives a reservation the id of its next request.
+func (c *Cell) renumber(r *reservation) {
 	c.lastReservation++
-	if r.blocking { // the program has not seen the handle yet
+	if r.blocking && !r.restOnly() && r.party.size == 0 { // the program has not seen the handle yet
 		if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
 			p.awaited = c.lastReservation
 		}
@@ -177,9 +235,11 @@ func (c *Cell) askAgain(r *reservation, claim bool) {
 	if r.id != r.handle {
 		c.reservations.remove(r.id)
 	}
-	r.id, r.window = c.lastReservation, window{}
+	if r.id, r.stalled = c.lastReservation, false; !r.restOnly() {
+		r.window = window{}
+	}
+	c.timers.cancel(&r.timer)
 	c.reservations.add(r.id, r)
-	c.ask(r, claim)
 }
 
 func (c *Cell) granted(g *journalpb.Granted) {
@@ -188,7 +248,11 @@ func (c *Cell) granted(g *journalpb.Granted) {
 	if r == nil || !r.pending() {
 		return
 	}
-	r.state = granted
+	if r.stalled {
+		c.retry(r)
+		return
+	}
+	r.state, r.waitingSince = granted, 0
 	r.window = window{
 		device: g.Device, domain: g.Domain, agent: model.NodeID(g.Agent),
 		start: model.Time(g.Start), end: model.Time(g.End), borrowed: g.Borrowed,
@@ -210,7 +274,9 @@ func (c *Cell) moved(m *journalpb.Moved) {
 }
 
 func (c *Cell) answerBooking(r *reservation, reason reprisev1.Reason) {
-	if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
+	if r.party.size > 0 {
+		c.answerParty(r, reason)
+	} else if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
 		p.answer = c.reservationValue(r, reason)
 		c.makeReady(p)
 	}
@@ -223,11 +289,19 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 	}
 	c.logReservation(reprisev1.ReservationEvent_KIND_REFUSED, r, refusal.Reason, 0)
 	missed := refusal.Reason == reprisev1.Reason_REASON_WINDOW_MISSED
+	if missed && (r.takesRest || r.restOnly() || r.stalled && r.want.at == 0) {
+		c.retry(r)
+		return
+	}
 	if missed {
-		c.creditFor(r.want.target()).windows++
+		c.earnCredit(r.want.target())
 		c.forfeit(r.id) // what is left of the window can be lent
 	}
 	switch w := &r.want; {
+	case r.restOnly():
+		c.restRefused(r)
+	case r.takesRest && refusal.Reason == reprisev1.Reason_REASON_LATE:
+		c.conclude(r, over, reprisev1.Reason_REASON_WINDOW_MISSED)
 	case missed && w.at != 0:
 		// The stated time has passed, so the calendar could only call it late.
 		c.conclude(r, over, refusal.Reason)
@@ -239,31 +313,10 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 		}
 		c.askAgain(r, false)
 	case w.dodged > 0 && refusal.Reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE:
-		w.avoid, w.dodged, w.patient = w.avoid[:len(w.avoid)-w.dodged], 0, true
+		c.stopDodging(r, true)
 		c.askAgain(r, false)
 	default:
 		c.conclude(r, over, cmp.Or(refusal.Reason, reprisev1.Reason_REASON_MALFORMED))
-	}
-}
-
-// waiting handles a request that landed on a device that is down. If any device
-// of a domain would do, it tries the others.
-func (c *Cell) waiting(notice *journalpb.Waiting) {
-	r := c.current(notice.Id)
-	if r == nil || !r.pending() {
-		return
-	}
-	r.window.device = notice.Device
-	c.logReservation(reprisev1.ReservationEvent_KIND_WAITING, r, noReason, notice.Fault)
-	if w := &r.want; w.device == "" && !w.patient && len(w.avoid) < maxAvoided {
-		c.logReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, noReason, notice.Fault)
-		c.forfeit(r.id)
-		w.avoid = append(w.avoid, notice.Device)
-		w.dodged++
-		c.askAgain(r, false)
-	} else if w.movable && r.state == booking {
-		// The job is in the fault's scope now, and the time before its window may be voided.
-		c.tell(&journalpb.Request{Kind: &journalpb.Request_Borrow{Borrow: true}})
 	}
 }
 
@@ -274,6 +327,9 @@ func (c *Cell) forfeit(ids ...uint64) {
 }
 
 func (c *Cell) release(r *reservation) {
+	if r != nil && r.replaceable() {
+		c.leave(r)
+	}
 	if r == nil || !r.held() {
 		return
 	}
@@ -286,7 +342,7 @@ func (c *Cell) release(r *reservation) {
 func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 	c.logReservation(reprisev1.ReservationEvent_KIND_REVOKED, r, fault.Reason, fault.Fault)
 	if r.device() != "" {
-		c.creditFor(r.device()).windows++
+		c.earnCredit(r.device())
 	}
 	if fault.Reason == reprisev1.Reason_REASON_AGENT_RESTART {
 		c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
@@ -297,8 +353,10 @@ func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 // conclude ends a reservation and tells its holder. Without a reason it has run
 // its time, and its commands may still get their outcomes.
 func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1.Reason) {
-	mayHaveOpened := r.state == granted && (r.want.movable || r.window.start < c.now+commandGrace)
-	r.state = state
+	mayHaveOpened := r.state == granted && (r.want.movable || r.awaited || r.window.start < c.now+commandGrace)
+	if r.state = state; r.loss != kept {
+		c.setLoss(r, notLost)
+	}
 	if reason != noReason {
 		c.failCommands(r, reason)
 	}
@@ -310,6 +368,8 @@ func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1
 		}))
 	}
 	switch {
+	case r.loss == kept:
+		c.timers.set(r, max(r.window.end, c.now))
 	case len(r.commands) > 0:
 		c.timers.set(r, c.now+commandGrace)
 	case mayHaveOpened:
@@ -319,9 +379,14 @@ func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1
 	}
 }
 
-// expire ends the window, then the wait for outcomes, then the memory of it.
+// expire ends a wait for a device, or else the window, then the wait for outcomes, then the memory of it.
 func (r *reservation) expire(c *Cell) {
 	switch {
+	case r.pending():
+		c.retry(r)
+	case r.loss == kept || r.loss == leaving:
+		c.forfeit(r.id)
+		c.abandonPlace(r)
 	case r.state == granted:
 		c.logReservation(reprisev1.ReservationEvent_KIND_ENDED, r, noReason, 0)
 		c.conclude(r, over, noReason)
@@ -335,6 +400,9 @@ func (r *reservation) expire(c *Cell) {
 
 // closed handles the agent's word that a window has produced all that it will.
 func (c *Cell) closed(r *reservation) {
+	if r.loss == kept || r.loss == leaving {
+		return
+	}
 	c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
 	if r.state == granted {
 		r.expire(c)

@@ -201,7 +201,7 @@ func (c *Cell) walkReservations(k *codec) {
 func (c *Cell) walkReservation(k *codec, r *reservation) {
 	bounded(k, &r.id, 1, c.lastReservation)
 	bounded(k, &r.handle, 1, r.id)
-	bounded(k, &r.state, drafted, revoked)
+	c.walkState(k, r)
 	bounded(k, &r.supervisor, 0, len(c.supervisors))
 	numbers(k, &r.holder, &r.dispatched)
 	numberList(k, &r.receivers)
@@ -217,6 +217,29 @@ func (c *Cell) walkReservation(k *codec, r *reservation) {
 	numbers(k, &r.want.duration, &r.want.atLeast, &r.want.at, &r.window.start, &r.window.end)
 	k.flags(&r.blocking, &r.want.patient, &r.want.movable, &r.want.spread, &r.window.borrowed)
 	pointers(k, &r.commands, func(cmd *command) { cmd.walk(k) })
+}
+
+// walkState covers a reservation's state and standing. One without a standing has the bytes of the first rules.
+func (c *Cell) walkState(k *codec, r *reservation) {
+	const hasStanding = revoked + 1
+	state := r.state
+	if r.standing != (standing{}) {
+		state += hasStanding
+	}
+	bounded(k, &state, drafted, revoked+hasStanding)
+	if r.state = state % hasStanding; state < hasStanding {
+		return
+	}
+	k.flags(&r.pinned, &r.awaited, &r.takesRest, &r.stalled)
+	bounded(k, &r.loss, notLost, reused)
+	bounded(k, &r.lostAt, 0, math.MaxInt64)
+	bounded(k, &r.waitingSince, 0, math.MaxInt64)
+	bounded(k, &r.party.first, 0, r.handle)
+	bounded(k, &r.party.size, 0, model.MaxTogether)
+	if k.loading() && r.replaceable() {
+		_, twice := c.lost.Set(r.lostAt, r)
+		k.require(!twice)
+	}
 }
 
 func walkDomain(k *codec, domain *reprisev1.Domain) {

@@ -29,6 +29,7 @@ var update = flag.Bool("update", false, "rewrite the expected output of the scen
 //	result CELL JSON [in=N command=N tag=N key=N reply noisy timeout error last closed]
 //	hold, unhold                              crossings between cells
 //
+// A line "! semantics N" chooses the rules from there on.
 // A CELL is JOB or JOB.PART. Each transcript runs twice, the second time from a
 // checkpoint after every epoch.
 func TestScenarios(t *testing.T) {
@@ -86,6 +87,9 @@ func play(t *testing.T, text string, restore bool) string {
 			s.sources[program] += line
 		case strings.HasPrefix(line, "program "):
 			program = strings.Fields(line)[1]
+		case strings.HasPrefix(line, "!"):
+			_, err := fmt.Sscanf(line, "! semantics %d", &s.semantics)
+			must(t, err)
 		case strings.HasPrefix(line, ">"):
 			s.playEpoch(strings.TrimSpace(line[1:]))
 			if restore {
@@ -178,7 +182,7 @@ func (s *scenario) command(words []string) {
 	id := cellOf(int(s.number(jobText)), int(s.number("0"+partText)))
 	switch words[0] {
 	case "start":
-		decision := startOf(s.t, s.sources[words[2]], nil)
+		decision := startUnder(s.t, s.semantics, s.sources[words[2]], nil)
 		extra := new(journalpb.Start)
 		must(s.t, prototext.Unmarshal([]byte(strings.Join(words[3:], " ")), extra))
 		start := decision.GetStart()

@@ -7,7 +7,7 @@ import (
 )
 
 // sharedWindow is what a part knows of another part's window whose results are
-// spread: enough to judge them as the holder would.
+// spread: enough to judge them as the holder would. It knows as much of an id that one of its own has left behind.
 type sharedWindow struct {
 	id      uint64 // from model.SharedReservation
 	agent   model.NodeID

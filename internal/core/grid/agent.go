@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -55,9 +56,49 @@ func (g *Grid) Schedule(node model.NodeID) *journalpb.Schedule {
 	}
 	var held []*reservation
 	for _, d := range a.devices {
-		held = append(held, d.held.Values()...)
+		held = d.appendStarting(held, 0, g.announced)
 	}
 	return a.schedule(held)
+}
+
+// announcedAt returns the time before which agents know of every window. It leaves
+// far ones out, so that no schedule grows with the calendar.
+func announcedAt(seal model.Seal) model.Time {
+	if !rules.Of(seal).AnnouncesNearWindows() {
+		return never
+	}
+	return seal.Time - seal.Time%sweepInterval + announceAhead
+}
+
+// announce tells an agent of a window that is new or has moved, if it is near enough.
+func (g *Grid) announce(r *reservation) {
+	if a := r.device.agent; r.status == granted && r.Start < g.announced && !r.listed {
+		r.listed, a.added = true, append(a.added, r)
+		g.touchAgent(a)
+	}
+}
+
+// announceDue tells agents of the windows that have come near.
+func (g *Grid) announceDue() {
+	before := g.announced
+	if g.announced = announcedAt(g.seal); g.announced <= before {
+		return
+	}
+	for _, d := range g.devices.Values() {
+		for _, r := range d.appendStarting(nil, before, g.announced) {
+			g.announce(r)
+		}
+	}
+}
+
+func (d *device) appendStarting(windows []*reservation, from, before model.Time) []*reservation {
+	d.held.Ascend(from, func(start model.Time, r *reservation) bool {
+		if start < before {
+			windows = append(windows, r)
+		}
+		return start < before
+	})
+	return windows
 }
 
 func (a *agent) schedule(reservations []*reservation) *journalpb.Schedule {
@@ -74,6 +115,9 @@ func (a *agent) schedule(reservations []*reservation) *journalpb.Schedule {
 
 func (a *agent) takeChanges() *journalpb.Schedule {
 	s := a.schedule(a.added)
+	for _, r := range a.added {
+		r.listed = false
+	}
 	removed := make([]journalpb.Window, len(a.removed))
 	for i, name := range a.removed {
 		removed[i].Cell, removed[i].Id = uint64(name.cell), name.id
@@ -152,7 +196,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 	for _, offered := range start.Devices {
 		d, known := g.devices.Get(offered.Name)
 		if !known {
-			d = newDevice(offered.Name)
+			d = g.newDevice(offered.Name)
 			g.addDevice(d)
 		}
 		d.agent, d.domain, d.size, d.retired = a, offered.Domain, offered.Size, false
@@ -191,15 +235,17 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart)
 			return strings.Compare(offered.Name, name)
 		})
 		kept = kept && start.Devices[i].Domain == d.domain
-		before := len(lost)
-		d.held.Scan(func(opens model.Time, r *reservation) bool {
-			if kept && (opens > g.now()+Lead || a.incarnation == in.source) {
-				return false
+		var more []*reservation
+		switch {
+		case !kept:
+			more = g.beginOutage(d, &outage{fault: in.ordinal, until: never, over: true})
+		case a.incarnation != in.source:
+			more = d.appendStarting(nil, 0, g.now()+Lead+1)
+			if len(more) > 0 && g.Rules().FollowsOutages() {
+				d.outages = append(d.outages, &outage{fault: in.ordinal, over: true})
 			}
-			lost = append(lost, r)
-			return true
-		})
-		if len(lost) > before {
+		}
+		if lost = append(lost, more...); len(more) > 0 {
 			names = append(names, d.name)
 		}
 	}

@@ -34,7 +34,7 @@ type epoch struct {
 	inputs []model.Input
 }
 
-// generator makes control lanes at random. Its cells ignore what they are told,
+// generator makes control lanes at random. Its cells ignore nearly all that they are told,
 // since containment must hold for any requests at all.
 type generator struct {
 	*rand.Rand
@@ -44,6 +44,8 @@ type generator struct {
 	incarnations [providerCount]uint32
 	// fixed keeps every window in its place and its part.
 	fixed bool
+	// stretch multiplies lengths and waits. Lanes in which it is over 1 reach past what is near, and use every kind of request.
+	stretch model.Time
 }
 
 // onceFailed are lanes that found leaks, before windows could move.
@@ -61,12 +63,19 @@ func (g *generator) recentJob() uint64 { return uint64(max(g.jobs-g.IntN(14), 1)
 
 func randomLane(seed uint64) []epoch {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), lastID: map[model.CellID]uint64{}, fixed: slices.Contains(onceFailed, seed)}
+	if g.stretch = 1; !g.fixed {
+		g.stretch = []model.Time{1, 50, 200}[seed%3]
+	}
 	lane := make([]epoch, 150)
 	for i := range providerCount {
 		lane[0].inputs = append(lane[0].inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
 	}
+	d := newDriver()
 	for i := range lane {
 		lane[i].after = pick[model.Time](g, 1, 10, 10, 10, 30, 80) * ms
+		if g.stretch > 1 && g.IntN(12) == 0 {
+			lane[i].after *= g.stretch / 2
+		}
 		if g.IntN(150) == 0 {
 			lane[i].after = 400_000 * ms
 		}
@@ -74,14 +83,37 @@ func randomLane(seed uint64) []epoch {
 		for range g.IntN(9) {
 			lane[i].inputs = append(lane[i].inputs, g.input())
 		}
+		if g.stretch > 1 && i+1 < len(lane) {
+			rulesFor(seed)(d)
+			d.apply(lane[i].inputs...)
+			lane[i+1].inputs = acceptOffers(d.seal(lane[i].after))
+		}
 	}
 	return lane
+}
+
+// acceptOffers returns the one answer that the cells give, since an offer that is ignored holds up the next.
+func acceptOffers(outcome *grid.Outcome) (answers []model.Input) {
+	for _, in := range outcome.Decisions {
+		var all journalpb.Decisions
+		_ = proto.Unmarshal(in.Body, &all) // the grid has just encoded it
+		for _, decision := range all.Decisions {
+			if id := decision.GetOffer(); id != 0 {
+				answers = append(answers, requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Advance{Advance: id}}))
+			}
+		}
+	}
+	return answers
 }
 
 func (g *generator) input() model.Input {
 	provider := g.IntN(providerCount)
 	agent := agentSource(provider+1, g.incarnations[provider])
 	switch n := g.IntN(100); {
+	case n < 2 && g.stretch > 1:
+		return control(agent, &journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
+			Devices: []string{g.device(provider), g.device(provider)}, Until: int64(pick(g, 0, 0, g.now+20_000*ms)), ForGood: g.IntN(5) == 0,
+		}}})
 	case n < 2:
 		return devicesDown(pick(g, agent, agent, journalSource), g.device(provider), g.device(provider))
 	case n < 7:
@@ -94,16 +126,17 @@ func (g *generator) input() model.Input {
 			Parts: pick[uint32](g, 1, 1, 2), OnFault: reprisev1.OnFault(g.IntN(3)), Group: pick(g, "", "g"), Replaces: g.recentJob(),
 			Serves: pick(g, "", "", "", "s"), Allow: []string{"*"}, Links: pick(g, nil, nil, []string{"s"}),
 		}
+		spec.NoFreedTime = g.stretch > 1 && g.IntN(4) == 0
 		g.jobs++
 		return submit(pick(g, "ada", "bob", "cy"), fmt.Sprint(g.jobs), program, spec)
 	case n < 22:
-		start := g.now + model.Time(g.IntN(500))*ms
+		start := g.now + model.Time(g.IntN(500))*ms*g.stretch
 		return control(journalSource, pick(g,
 			&journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: g.recentJob()}},
 			&journalpb.Control{Kind: &journalpb.Control_Finish{Finish: g.recentJob()}},
-			&journalpb.Control{Kind: &journalpb.Control_Quota{Quota: &journalpb.Quota{Project: "ada", Allowance: int64(700 * ms), Period: int64(900 * ms)}}},
+			&journalpb.Control{Kind: &journalpb.Control_Quota{Quota: &journalpb.Quota{Project: "ada", Allowance: int64(700 * ms * g.stretch), Period: int64(900 * ms * g.stretch)}}},
 			&journalpb.Control{Kind: &journalpb.Control_Maintenance{Maintenance: &journalpb.Maintenance{
-				Device: g.device(provider), Start: int64(start), End: int64(start + 100*ms),
+				Device: g.device(provider), Start: int64(start), End: int64(start + 100*ms*g.stretch),
 			}}},
 		))
 	}
@@ -125,20 +158,58 @@ func (g *generator) request(cell model.CellID) *journalpb.Request {
 	case n < 70:
 		return &journalpb.Request{Kind: &journalpb.Request_Forfeit{Forfeit: set}}
 	}
+	if g.stretch > 1 && g.IntN(3) == 0 {
+		return g.laterRequest(cell, set.Ids[0])
+	}
+	b := g.book(cell)
+	if g.IntN(3) == 0 {
+		return &journalpb.Request{Kind: &journalpb.Request_Claim{Claim: b}}
+	}
+	return &journalpb.Request{Kind: &journalpb.Request_Book{Book: b}}
+}
+
+// laterRequest returns one of the kinds that came with semantics 2.
+func (g *generator) laterRequest(cell model.CellID, id uint64) *journalpb.Request {
+	switch n := g.IntN(10); {
+	case n < 1:
+		return &journalpb.Request{Kind: &journalpb.Request_Keep{Keep: &journalpb.ReservationSet{Ids: []uint64{id}}}}
+	case n < 5:
+		return &journalpb.Request{Kind: &journalpb.Request_Await{Await: id}}
+	case n < 6:
+		return &journalpb.Request{Kind: &journalpb.Request_Advance{Advance: id}}
+	case n < 8:
+		return &journalpb.Request{Kind: &journalpb.Request_Together{Together: &journalpb.Together{Books: []*journalpb.Book{g.book(cell), g.book(cell)}}}}
+	}
+	b := g.book(cell)
+	b.Resume, b.Avoid = &journalpb.Resume{Id: id, RestOnly: g.IntN(2) == 0}, []string{g.device(0)}
+	return &journalpb.Request{Kind: &journalpb.Request_Book{Book: b}}
+}
+
+func (g *generator) book(cell model.CellID) *journalpb.Book {
 	g.lastID[cell]++
 	// Most jobs keep to one device, so that each fault leaves outsiders.
 	home := deviceNames(providerName(int(cell.Job())%providerCount), devicesEach)[int(cell.Job())%devicesEach]
 	b := &journalpb.Book{
 		Id: g.lastID[cell], Device: pick(g, home, home, home, home, home, ""), Domain: reprisev1.Domain_DOMAIN_QUANTUM,
-		Duration: int64(pick[model.Time](g, 20, 50, 150) * ms), At: int64(pick(g, 0, 0, 0, g.now+model.Time(g.IntN(600))*ms)), Supervised: g.IntN(2) == 0,
+		Duration: int64(pick[model.Time](g, 20, 50, 150) * ms * g.stretch),
+		At:       int64(pick(g, 0, 0, 0, g.now+model.Time(g.IntN(600))*ms*g.stretch)), Supervised: g.IntN(2) == 0,
+	}
+	if g.stretch > 1 && g.IntN(4) > 0 { // a part that has stated a time gets few offers
+		b.At = 0
 	}
 	if !g.fixed {
 		b.Movable, b.Spread = b.At == 0 && g.IntN(3) > 0, g.IntN(2) == 0
 	}
-	if g.IntN(3) == 0 {
-		return &journalpb.Request{Kind: &journalpb.Request_Claim{Claim: b}}
+	return b
+}
+
+// rulesFor chooses the rules of each epoch: the first for the lanes that once failed, and an upgrade midway for some others.
+func rulesFor(seed uint64) func(*driver) {
+	return func(d *driver) {
+		if d.semantics = model.Semantics; slices.Contains(onceFailed, seed) || seed%5 == 0 && d.Epoch() < 75 {
+			d.semantics = 1
+		}
 	}
-	return &journalpb.Request{Kind: &journalpb.Request_Book{Book: b}}
 }
 
 // playLane calls prepare before each epoch.
@@ -228,17 +299,17 @@ func faultsOf(outcomes []*grid.Outcome) map[uint64]*reprisev1.Fault {
 	return faults
 }
 
-func movesOf(t *testing.T, outcomes []*grid.Outcome) (moves int) {
+func countOf(t *testing.T, outcomes []*grid.Outcome, kind reprisev1.ReservationEvent_Kind) (count int) {
 	for _, outcome := range outcomes {
 		records, err := record.Decode(outcome.Records)
 		must(t, err)
 		for _, r := range records {
-			if r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_MOVED {
-				moves++
+			if r.GetReservation().GetKind() == kind {
+				count++
 			}
 		}
 	}
-	return moves
+	return count
 }
 
 // blank returns a lane in which the input with that ordinal does nothing.
@@ -257,21 +328,25 @@ func blank(lane []epoch, ordinal uint64) []epoch {
 }
 
 func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
-	var faults, compared, joined, heirs, moves int
+	var faults, compared, joined, heirs, moves, offers int
 	tried := slices.Clone(onceFailed)
 	for seed := range uint64(*seeds) {
 		tried = append(tried, *firstSeed+seed)
 	}
 	for _, seed := range tried {
-		lane := randomLane(seed)
-		with := playLane(lane, func(*driver) {})
-		moves += movesOf(t, with)
+		lane, underRules := randomLane(seed), rulesFor(seed)
+		with := playLane(lane, underRules)
+		moves += countOf(t, with, reprisev1.ReservationEvent_KIND_MOVED)
+		offers += countOf(t, with, reprisev1.ReservationEvent_KIND_OFFERED)
 		for id, f := range faultsOf(with) {
 			var without []*grid.Outcome
 			if f.Reason == reprisev1.Reason_REASON_DEVICE_CRASH {
-				without = playLane(blank(lane, id), func(*driver) {})
+				without = playLane(blank(lane, id), underRules)
 			} else {
-				without = playLane(lane, func(d *driver) { d.Omit(id) })
+				without = playLane(lane, func(d *driver) {
+					underRules(d)
+					d.Omit(id)
+				})
 			}
 			n, leaked := leaks(t, id, with, without)
 			if len(leaked) > 0 {
@@ -280,8 +355,8 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 			faults, compared, joined, heirs = faults+1, compared+n, joined+len(f.Joined), heirs+len(f.Heirs)
 		}
 	}
-	t.Logf("%d faults, %d comparisons, %d joined, %d heirs, %d moves", faults, compared, joined, heirs, moves)
-	if min(faults, compared, joined, heirs, moves) < 5**seeds {
+	t.Logf("%d faults, %d comparisons, %d joined, %d heirs, %d moves, %d offers", faults, compared, joined, heirs, moves, offers)
+	if min(faults, compared, joined, heirs, moves) < 5**seeds || offers < *seeds/2 {
 		t.Error("the lanes are too tame to show anything")
 	}
 }
@@ -337,8 +412,12 @@ func TestSavingAndAskingChangeNothing(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		lane := randomLane(seed)
 		var saves [][]byte
-		straight := playLane(lane, func(d *driver) { saves = append(saves, d.Save()) })
+		straight := playLane(lane, func(d *driver) {
+			rulesFor(seed)(d)
+			saves = append(saves, d.Save())
+		})
 		for i, outcome := range playLane(lane, func(d *driver) {
+			rulesFor(seed)(d)
 			askEverything(d.Grid)
 			if d.reload(t); !bytes.Equal(d.Save(), saves[d.Epoch()]) {
 				t.Fatalf("seed %d: the state of epoch %d differs", seed, d.Epoch())
@@ -362,7 +441,7 @@ func askEverything(g *grid.Grid) {
 	}
 }
 
-// An agent that follows the changes has the whole schedule, with no overlap and nothing on a device that is down.
+// An agent that follows the changes has the whole schedule, with no overlap and nothing near on a device that is down.
 func TestSchedulesAddUp(t *testing.T) {
 	byPlace := func(a, b *journalpb.Window) int {
 		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Start, b.Start))
@@ -388,7 +467,7 @@ func TestSchedulesAddUp(t *testing.T) {
 					t.Fatalf("seed %d, epoch %d: the changes give\n%v, not\n%v", seed, d.Epoch(), windows, whole.Added)
 				}
 				for i, w := range windows {
-					if !slices.Contains(agent.Up, w.Device) || i > 0 && windows[i-1].Device == w.Device && windows[i-1].End > w.Start {
+					if !slices.Contains(agent.Up, w.Device) && model.Time(w.Start) < d.now+grid.Near || i > 0 && windows[i-1].Device == w.Device && windows[i-1].End > w.Start {
 						t.Fatalf("seed %d, epoch %d: %v cannot be honoured", seed, d.Epoch(), w)
 					}
 				}

@@ -2,7 +2,6 @@ package grid
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 	"strings"
 
@@ -26,11 +25,13 @@ type device struct {
 	// slot is its place in the expiry heap.
 	slot int
 
-	// calendar is the time that can be booked, and spare the time that can be claimed.
-	calendar, spare ledger.Ledger
-	maintenance     []*journalpb.Maintenance
-	// held is what both ledgers have handed out, by start. These never overlap.
+	freeTime
+	maintenance []*journalpb.Maintenance
+	// held is what the ledgers have handed out, by start. These never overlap.
 	held btree.Map[model.Time, *reservation]
+	// eager has those of them that may pass others, and offered is the one whose cell has yet to answer an offer.
+	eager   ledger.Ledger
+	offered *reservation
 	// lookAt is the soonest that a window can be due to move, and left the latest gap that was left idle.
 	lookAt model.Time
 	left   ledger.Span
@@ -40,15 +41,19 @@ type device struct {
 	down []uint64
 	// withheld are the reservations that wait for its return, by start.
 	withheld btree.Map[model.Time, *reservation]
-	// voided labels forfeited time with the fault behind it.
-	voided ledger.Ledger
+	// outages are those of down, and earlier ones that have windows left to deal with.
+	outages []*outage
+	// offerWithheld says that the offer waits for its return too.
+	offerWithheld bool
 	// exposedTo is the last fault that found the device among its exposed ones, which saves looking again.
 	exposedTo *fault
 }
 
-func newDevice(name string) *device {
+func (g *Grid) newDevice(name string) *device {
 	d := &device{name: name}
-	d.calendar.Add(ledger.Span{End: math.MaxInt64}, 0)
+	if d.calendar.Add(ledger.Span{End: never}, 0); g.Rules().SharesFreedTime() {
+		d.join()
+	}
 	return d
 }
 
@@ -82,23 +87,12 @@ func (g *Grid) devicesOf(target string) []*device {
 	return devices
 }
 
-func (d *device) ledger(borrowed bool) *ledger.Ledger {
-	if borrowed {
-		return &d.spare
+// bookedUntil returns the end of the device's last window, or 0.
+func (d *device) bookedUntil() model.Time {
+	if _, last, booked := d.held.Max(); booked {
+		return last.End
 	}
-	return &d.calendar
-}
-
-// earliest finds the first window of a ledger that keeps clear of maintenance.
-func (d *device) earliest(borrowed bool, from, least, most model.Time) (ledger.Span, bool) {
-	for {
-		window, found := d.ledger(borrowed).Earliest(from, least, most)
-		clash := slices.IndexFunc(d.maintenance, func(m *journalpb.Maintenance) bool { return window.Overlaps(spanOf(m)) })
-		if !found || clash < 0 {
-			return window, found
-		}
-		from = model.Time(d.maintenance[clash].End)
-	}
+	return 0
 }
 
 func spanOf(m *journalpb.Maintenance) ledger.Span {
@@ -144,7 +138,7 @@ func (g *Grid) devicesDown(id uint64, author *agent, down *journalpb.DevicesDown
 	var lost []*reservation
 	for _, d := range devices {
 		f.info.Devices = append(f.info.Devices, d.name)
-		lost = append(lost, d.held.Values()...)
+		lost = append(lost, g.beginOutage(d, &outage{fault: id, until: g.statedEnd(down)})...)
 		d.down = append(d.down, id)
 		g.touchAgent(d.agent)
 		g.recordDevice(d, id)
@@ -167,29 +161,6 @@ func (g *Grid) ownDevices(author *agent, names []string) (devices []*device, rea
 		}
 	}
 	return devices, reason
-}
-
-// bringUp ends a device's faults, and answers the requests that waited for it.
-func (g *Grid) bringUp(d *device) {
-	if len(d.down) == 0 {
-		return
-	}
-	first := d.down[0]
-	for _, id := range d.down {
-		g.keepFault(id, g.now())
-	}
-	d.down = nil
-	g.touchAgent(d.agent)
-	g.recordDevice(d, first)
-	for _, r := range d.withheld.Values() {
-		r.void()
-		if r.Start >= g.now()+r.lead() {
-			g.grant(r)
-			continue
-		}
-		g.recordReservation(reprisev1.ReservationEvent_KIND_REFUSED, r, reprisev1.Reason_REASON_WINDOW_MISSED)
-		g.tellRefused(r.part, r.id, reprisev1.Reason_REASON_WINDOW_MISSED)
-	}
 }
 
 func (g *Grid) recordDevice(d *device, fault uint64) {

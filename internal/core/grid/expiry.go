@@ -3,6 +3,8 @@ package grid
 import (
 	"container/heap"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -12,15 +14,36 @@ func (g *Grid) hold(r *reservation) {
 	d := r.device
 	r.part.held.Load(r.id, r)
 	d.held.Load(r.Start, r)
+	d.enlist(r)
+	r.part.count(d, 1)
 	if due := &g.expiries[d.slot]; r.End < due.at {
 		due.at = r.End
 		heap.Fix(&g.expiries, d.slot)
 	}
 }
 
-func (*Grid) unhold(r *reservation) {
+func (r *reservation) unhold() {
 	r.part.held.Delete(r.id)
+	r.part.count(r.device, -1)
 	r.device.held.Delete(r.Start)
+	r.device.withdraw(r)
+}
+
+// holding is how many windows a part holds on a device.
+type holding struct {
+	device  *device
+	windows int
+}
+
+func (p *part) count(d *device, change int) {
+	i := slices.IndexFunc(p.devices, func(h holding) bool { return h.device == d })
+	if i < 0 {
+		i, _ = slices.BinarySearchFunc(p.devices, d.name, func(h holding, name string) int { return strings.Compare(h.device.name, name) })
+		p.devices = slices.Insert(p.devices, i, holding{device: d})
+	}
+	if p.devices[i].windows += change; p.devices[i].windows == 0 {
+		p.devices = slices.Delete(p.devices, i, i+1)
+	}
 }
 
 // expireReservations needs no records: cells and agents know when a window ends.
@@ -43,8 +66,7 @@ func (d *device) expire(now model.Time) model.Time {
 		} else if r.End > now {
 			return r.End
 		}
-		d.held.PopMin()
-		r.part.held.Delete(r.id)
+		r.unhold()
 	}
 }
 

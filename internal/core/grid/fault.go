@@ -39,6 +39,46 @@ func shorten(text string, limit int) string {
 // depends on another's.
 func (g *Grid) revoke(f *fault, lost []*reservation) {
 	f.info.Revoked = uint32(len(lost))
+	g.strike(f, g.hitsOf(lost))
+}
+
+// revokeMore is revoke for windows that an earlier fault has only now reached.
+func (g *Grid) revokeMore(id uint64, lost []*reservation) {
+	f, known := g.faults.Get(id)
+	if !known {
+		return
+	}
+	g.touchFault(f)
+	f.info.Revoked += uint32(len(lost))
+	// Snapshots share the list and its entries.
+	f.info.Affected = slices.Clone(f.info.Affected)
+	places := make(map[uint64]int, len(f.info.Affected))
+	for i, a := range f.info.Affected {
+		places[a.Job] = i
+	}
+	for _, h := range g.hitsOf(lost) {
+		h.job.hit = nil
+		more := &reprisev1.Affected{Job: uint64(h.job.id), Action: h.action, Revoked: uint32(len(h.lost)), ThroughJob: uint64(h.through)}
+		if i, listed := places[more.Job]; listed {
+			a := f.info.Affected[i]
+			f.info.Affected[i] = &reprisev1.Affected{Job: a.Job, Action: max(a.Action, more.Action), Revoked: a.Revoked + more.Revoked, ThroughJob: a.ThroughJob}
+		} else {
+			f.info.Affected = append(f.info.Affected, more)
+		}
+		change := &reprisev1.ScopeChange{Fault: id, Job: more.Job, Affected: more}
+		if len(h.lost) > 0 {
+			change.Device = h.lost[0].device.name
+		}
+		if !f.scope[more.Job] {
+			g.enterScope(f, h.job)
+		}
+		g.record(&reprisev1.Record{Kind: &reprisev1.Record_Scope{Scope: change}})
+		g.act(f, h)
+	}
+}
+
+// hitsOf returns what the loss of some windows does to their holders and to those jobs' groups.
+func (g *Grid) hitsOf(lost []*reservation) []*hit {
 	// Finding a holder waits for memory twice. In a loop of their own, those waits overlap.
 	holders := make([]*job, len(lost))
 	for i, r := range lost {
@@ -60,7 +100,7 @@ func (g *Grid) revoke(f *fault, lost []*reservation) {
 		h.lost = append(h.lost, r)
 	}
 	slices.SortFunc(hits, func(a, b *hit) int { return cmp.Compare(a.id, b.id) })
-	g.strike(f, g.reachGroups(hits))
+	return g.reachGroups(hits)
 }
 
 // escalate raises the fault of a process that passed its last supervisor.
@@ -120,12 +160,16 @@ func (g *Grid) strike(f *fault, hits []*hit) {
 	place := len(g.out.otherRecords) - 1
 	for _, h := range hits {
 		g.enterScope(f, h.job)
-		g.notify(f, h)
-		if h.action == reprisev1.Action_ACTION_TERMINATE {
-			g.terminate(f, h)
-		}
+		g.act(f, h)
 	}
 	g.out.otherRecords[place].record = f.record()
+}
+
+func (g *Grid) act(f *fault, h *hit) {
+	g.notify(f, h)
+	if h.action == reprisev1.Action_ACTION_TERMINATE {
+		g.terminate(f, h)
+	}
 }
 
 // reachGroups extends hits by the groups of the jobs whose policy is abort_owner.
@@ -159,7 +203,7 @@ func (g *Grid) reachGroups(hits []*hit) []*hit {
 func (g *Grid) notify(f *fault, h *hit) {
 	wholeJob := h.action == reprisev1.Action_ACTION_TERMINATE
 	notice := &g.out.notice
-	revoked, devices := g.out.revoked[:len(h.job.parts)], notice.Devices[:0]
+	revoked, kept, devices := g.out.revoked[:len(h.job.parts)], g.out.kept[:len(h.job.parts)], notice.Devices[:0]
 	var holds [model.MaxParts]bool
 	for _, r := range h.lost {
 		part := r.part.cell.Part()
@@ -167,35 +211,58 @@ func (g *Grid) notify(f *fault, h *hit) {
 		if len(devices) == 0 || devices[len(devices)-1] != r.device.name {
 			devices = append(devices, r.device.name)
 		}
-		if r.status != voided {
-			// This also replaces a fault that withheld the window, which without this one might have been granted.
-			r.fault = f.info.Id
+		told := g.interrupt(f, r, h.action == reprisev1.Action_ACTION_TERMINATE)
+		if told {
 			revoked[part] = append(revoked[part], r.id)
 		}
-		g.unshare(r, true)
-		g.takeBack(r)
-		f.keepUntil = max(f.keepUntil, r.End)
-		event := r.event(reprisev1.ReservationEvent_KIND_REVOKED, f.info.Reason)
-		event.Fault = f.info.Id
-		g.recordReservationEvent(r.part, event)
+		if told && r.status == suspended {
+			kept[part] = append(kept[part], r.id)
+		}
 	}
 	for i, p := range h.job.parts {
 		if wholeJob || holds[i] {
 			*notice = journalpb.FaultNotice{
 				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
-				Devices: devices[:min(len(devices), maxAgentDevices)], Revoked: revoked[i], WholeJob: wholeJob,
+				Devices: devices[:min(len(devices), maxAgentDevices)], Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob,
 			}
 			g.send(p, g.encode(faultField, notice), h.action == reprisev1.Action_ACTION_TERMINATE)
 		}
-		revoked[i] = revoked[i][:0]
+		revoked[i], kept[i] = revoked[i][:0], kept[i][:0]
 	}
+}
+
+// interrupt does to one window what a fault does, and reports whether its cell must hear of it.
+func (g *Grid) interrupt(f *fault, r *reservation, jobEnds bool) (news bool) {
+	o, was := r.device.outageOf(f.info.Id), r.status
+	f.keepUntil = max(f.keepUntil, r.End)
+	// This also replaces a fault that withheld the window, which without this one might have been granted.
+	if was != voided || o != nil {
+		r.fault = f.info.Id
+	}
+	comesBack := o != nil && !o.forGood() && !jobEnds
+	if comesBack {
+		o.extent = max(o.extent, r.Start+1)
+	}
+	if comesBack && was == withheld {
+		return false // it goes on waiting
+	}
+	g.unshare(r, true)
+	if g.takeBack(r); comesBack && was != voided {
+		r.status = suspended
+	}
+	event := r.event(reprisev1.ReservationEvent_KIND_REVOKED, f.info.Reason)
+	event.Fault = f.info.Id
+	g.recordReservationEvent(r.part, event)
+	return r.status != was
 }
 
 // terminate marks a job whose parts have been told to end. Its windows stay in
 // the ledgers until the parts forfeit them.
 func (g *Grid) terminate(f *fault, h *hit) {
 	j := h.job
-	j.terminatedBy = append(j.terminatedBy, f.info.Id)
+	if !slices.Contains(j.terminatedBy, f.info.Id) {
+		j.terminatedBy = append(j.terminatedBy, f.info.Id)
+	}
 	if j.stopped {
 		return
 	}

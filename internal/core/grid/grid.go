@@ -30,7 +30,9 @@ type Grid struct {
 	agents   btree.Map[model.NodeID, *agent]
 	devices  btree.Map[string, *device]
 	expiries expiryHeap
-	projects btree.Map[string, *journalpb.GridProject]
+	// announced is the time before which agents know of every window.
+	announced model.Time
+	projects  btree.Map[string, *journalpb.GridProject]
 	// firstProjects names the first project of each member. It is nil until it is needed.
 	firstProjects map[string]string
 
@@ -63,6 +65,7 @@ type input struct {
 // New returns the grid of epoch 0.
 func New() *Grid {
 	return &Grid{
+		announced:    never,
 		requests:     map[requestKey]model.JobID{},
 		services:     map[string]*job{},
 		parts:        map[model.CellID]*part{},
@@ -121,7 +124,7 @@ func (g *Grid) Seal(seal model.Seal) *Outcome {
 // Decide ends an epoch: the buffered inputs take effect in order, at the seal's time. It returns
 // Outcome.Decisions, which every lane waits for, and leaves all else to Report. That must be called next.
 func (g *Grid) Decide(seal model.Seal) []model.Input {
-	before := g.now()
+	before, rulesBefore := g.now(), g.Rules()
 	seal.Time = max(seal.Time, before)
 	g.seal = seal
 
@@ -132,13 +135,17 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 		g.forgetPrograms()
 	}
 	g.resumeDeferred()
+	g.adopt(rulesBefore)
+	g.advanceOutages()
 	g.admitWaiting()
 	for i := range g.inputs {
 		g.execute(&g.inputs[i])
 	}
 	clear(g.inputs)
 	g.inputs = g.inputs[:0]
+	g.restoreWindows()
 	g.closeGaps()
+	g.announceDue()
 	g.announceDrained()
 	if seal.Checkpoint {
 		g.recallPrograms()
@@ -192,6 +199,9 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	case *journalpb.Control_Submit:
 		if !g.Rules().DropsStaleSubmissions() {
 			kind.Submit.NewSince = 0
+		}
+		if spec := kind.Submit.Spec; spec != nil && !g.Rules().SharesFreedTime() {
+			spec.NoFreedTime = false
 		}
 		g.admissions = append(g.admissions, kind.Submit)
 		g.admitWaiting()
@@ -247,7 +257,23 @@ func (g *Grid) executeRequests(in *input) {
 		case *journalpb.Request_Ended:
 			g.endPart(p, kind.Ended)
 		default:
-			g.reject(in, reprisev1.Reason_REASON_MALFORMED)
+			g.executeCalendarRequest(in, p, request)
 		}
+	}
+}
+
+// executeCalendarRequest executes the requests that not all rules know.
+func (g *Grid) executeCalendarRequest(in *input, p *part, request *journalpb.Request) {
+	switch set := g.Rules(); {
+	case request.GetKeep() != nil && set.FollowsOutages():
+		g.keep(p, request.GetKeep().Ids)
+	case request.GetAwait() != 0 && set.SharesFreedTime():
+		g.await(p, request.GetAwait())
+	case request.GetAdvance() != 0 && set.SharesFreedTime():
+		g.advance(p, request.GetAdvance())
+	case request.GetTogether() != nil && set.BooksTogether():
+		g.reserveTogether(in, p, request.GetTogether().Books)
+	default:
+		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
 	}
 }

@@ -2,6 +2,7 @@ package grid_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -36,13 +37,15 @@ func must(t testing.TB, err error) {
 type driver struct {
 	*grid.Grid
 	now model.Time
+	// semantics is that of its seals, or 0 for the latest.
+	semantics uint32
 }
 
 func newDriver() *driver { return &driver{Grid: grid.New()} }
 
 func (d *driver) seal(after model.Time) *grid.Outcome {
 	d.now += after
-	return d.Seal(model.Seal{Epoch: d.Epoch() + 1, Time: d.now, Lanes: lanes, Semantics: model.Semantics})
+	return d.Seal(model.Seal{Epoch: d.Epoch() + 1, Time: d.now, Lanes: lanes, Semantics: cmp.Or(d.semantics, model.Semantics)})
 }
 
 func (d *driver) apply(inputs ...model.Input) {

@@ -25,6 +25,8 @@ type job struct {
 	// policy and project repeat the spec, which is two cache misses away.
 	policy  reprisev1.OnFault
 	project string
+	// apart says that it takes no freed time.
+	apart bool
 	// hit is set while a fault is finding its scope.
 	hit     *hit
 	links   []model.JobID
@@ -33,7 +35,7 @@ type job struct {
 	serving bool
 	// verdict is the state in which part 0 ended.
 	verdict reprisev1.JobState
-	// prepaid is forfeited time, for which the job's project has already been charged.
+	// prepaid is time that it forfeited before faults were refunded, and for which its project has been charged.
 	prepaid model.Time
 	// refusal is why the job's latest booking failed, if it did.
 	refusal reprisev1.Reason
@@ -57,6 +59,10 @@ type part struct {
 	idle  *journalpb.Idle
 	// borrows says that its movable windows may move into spare time.
 	borrows bool
+	// plans says that it has booked a stated time.
+	plans bool
+	// devices counts what it holds on each, in order of name.
+	devices []holding
 	// held is what the ledgers hold for the part, by id, whatever faults did to it.
 	held btree.Map[uint64, *reservation]
 	// withheld is overlay: the reservations that wait for their device, even past their end.
@@ -88,6 +94,7 @@ func (j *job) groupKey() groupKey { return groupKey{j.info.Owner, j.info.Spec.Gr
 
 func (g *Grid) makeParts(j *job) {
 	j.policy, j.project = j.info.Spec.OnFault, cmp.Or(j.info.Spec.Project, j.info.Owner)
+	j.apart = j.info.Spec.NoFreedTime
 	j.parts = make([]*part, partCount(j.info.Spec))
 	for i := range j.parts {
 		p := &part{job: j, cell: model.CellOf(j.id, i, int(j.info.Lanes))}

@@ -14,6 +14,8 @@ const (
 	// Handover is the lead of a movable window, and how soon time that is given up is free. It is short
 	// because the device is idle meanwhile, whereas an agent that hears late loses only the window's start.
 	Handover = model.Time(10 * time.Millisecond)
+	// Near is how far ahead a device fault revokes windows, unless its provider says that it will last longer.
+	Near = model.Time(3 * time.Second)
 	// MaxWindow is the longest reservation.
 	MaxWindow = model.Time(7 * 24 * time.Hour)
 	// Horizon is how far ahead a window may start.
@@ -36,6 +38,13 @@ const (
 	startBudget  = 24 << 20
 	answerBudget = 16 << 20
 	cellBudget   = 2 << 20
+
+	// An outage revokes or gives back so many of a provider's windows in one epoch, so that it holds up no
+	// other job. Those that start within unpaced never wait.
+	windowsPerEpoch = 4096
+	unpaced         = model.Time(time.Minute)
+	// announceAhead is about how long before its start an agent hears of a window.
+	announceAhead = model.Time(15 * time.Minute)
 
 	// retention is how long ended jobs, their request ids, faults and programs are kept.
 	retention = model.Time(10 * time.Minute)

@@ -40,7 +40,7 @@ func Load(saved []byte) (*Grid, error) {
 func (g *Grid) load(state *journalpb.GridState) error {
 	g.seal = model.Seal{Epoch: model.Epoch(state.Epoch), Time: model.Time(state.Time), Semantics: state.Semantics}
 	g.lastInput, g.lastJob = state.LastInput, model.JobID(state.LastJob)
-	g.admissions = state.Admissions
+	g.admissions, g.announced = state.Admissions, announcedAt(g.seal)
 	for _, p := range state.Programs {
 		g.keepProgram(p)
 	}
@@ -71,6 +71,11 @@ func (g *Grid) load(state *journalpb.GridState) error {
 			return fmt.Errorf("job entry %d: %w", i, err)
 		}
 	}
+	for _, saved := range state.Devices {
+		d := g.deviceByName[saved.Name]
+		d.offered, _ = d.held.Get(model.Time(saved.Offered))
+		d.offerWithheld = saved.OfferWithheld && d.offered != nil
+	}
 	for _, id := range state.Ended {
 		j := g.job(model.JobID(id))
 		if j == nil || j.live() {
@@ -95,8 +100,17 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		d := &device{
 			name: saved.Name, domain: saved.Domain, size: saved.Size, agent: a, retired: saved.Retired,
 			down: saved.Down, maintenance: saved.Maintenance,
-			calendar: unpackLedger(saved.Calendar), spare: unpackLedger(saved.Spare), voided: unpackLedger(saved.Voided),
-			lookAt: model.Time(saved.LookAt), left: ledger.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
+			freeTime: freeTime{calendar: unpackLedger(saved.Calendar), spare: unpackLedger(saved.Spare), voided: unpackLedger(saved.Voided)},
+			lookAt:   model.Time(saved.LookAt), left: ledger.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
+		}
+		for _, o := range saved.Outages {
+			d.outages = append(d.outages, &outage{
+				fault: o.Fault, until: model.Time(o.Until), reached: model.Time(o.Reached), restored: model.Time(o.Restored),
+				extent: model.Time(o.Extent), over: o.Over,
+			})
+		}
+		if g.Rules().SharesFreedTime() {
+			d.join()
 		}
 		g.addDevice(d)
 		if !d.retired {
@@ -154,7 +168,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	g.rememberRequest(j)
 	for i, p := range j.parts {
 		p.ended, p.idle, p.deferred = saved.Parts[i].Ended, saved.Parts[i].Idle, saved.Parts[i].Deferred
-		if p.borrows = saved.Parts[i].Borrows; len(p.deferred) > 0 {
+		if p.borrows, p.plans = saved.Parts[i].Borrows, saved.Parts[i].Plans; len(p.deferred) > 0 {
 			g.backlogged = append(g.backlogged, p)
 		}
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
@@ -175,16 +189,24 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			packed = packed[n:]
 		}
 		flags, start := fields[fieldFlags], g.now()+model.Time(fields[fieldStart])
-		if uint64(fields[fieldDevice]) >= uint64(len(devices)) || uint64(flags>>statusShift) > uint64(withheld) {
-			return errors.New("a reservation has an unknown device or status")
+		if uint64(fields[fieldDevice]) >= uint64(len(devices)) || uint64(flags) >= flagsEnd {
+			return errors.New("a reservation has an unknown device or flag")
 		}
 		r := &reservation{
 			Span: ledger.Span{Start: start, End: start + model.Time(fields[fieldLength])},
 			part: p, id: uint64(fields[fieldID]), device: devices[fields[fieldDevice]],
-			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift),
+			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift & statusMask),
 			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
+			stated: flags&flagStated != 0, awaited: flags&flagAwaited != 0, kept: flags&flagKept != 0,
 			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),
 			charged: fields[fieldCharged], chargedSince: fields[fieldChargedSince],
+		}
+		if flags&flagAsked != 0 {
+			var n int
+			if r.asked, n = binary.Uvarint(packed); n <= 0 {
+				return errors.New("a reservation is cut short")
+			}
+			packed = packed[n:]
 		}
 		if r.End > g.now() {
 			g.hold(r)

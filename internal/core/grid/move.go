@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"math"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -53,23 +52,25 @@ func (g *Grid) closeGaps() {
 
 // closeGapsOf returns when to look again, unless a request comes first.
 func (g *Grid) closeGapsOf(d *device) model.Time {
-	for from := g.now() + Handover; ; {
+	for from, again := g.now()+Handover, never; ; {
 		idle := d.nextIdle(from)
 		r := d.heldFrom(idle)
 		if r == nil {
-			return math.MaxInt64
+			return again
 		}
 		if idle > g.now()+longestNotice {
-			return idle - longestNotice
+			return min(again, idle-longestNotice)
 		}
-		if gap := d.gapBefore(r, from); gap.Length() > 0 {
+		if g.Rules().SharesFreedTime() && (!r.movable || r.kept || r.Start >= g.now()+Near) {
+			again = min(again, g.offerGap(d, idle, r))
+		} else if gap := g.gapBefore(r, from); r.movable && gap.Length() > 0 {
 			if due := gap.Start - min(max(r.Length(), shortestNotice), longestNotice); due > g.now() {
-				return due
+				return min(again, due)
 			}
 			if d.leaves(gap) {
-				return gap.End - Handover
+				return min(again, gap.End-Handover)
 			}
-			g.move(r, gap)
+			g.move(r, gap.Start)
 		}
 		from = r.End
 	}
@@ -89,11 +90,15 @@ func (d *device) heldFrom(from model.Time) (first *reservation) {
 }
 
 // gapBefore returns the time, after from, into which a window may move.
-func (d *device) gapBefore(r *reservation, from model.Time) ledger.Span {
-	gap := ledger.Span{Start: r.Start, End: r.Start}
-	for reached := gap.End + 1; r.movable && gap.Start < reached && gap.Start > from; {
-		if reached, gap.Start = gap.Start, d.calendar.Back(gap.Start); r.part.borrows {
-			gap.Start = d.spare.Back(gap.Start)
+func (g *Grid) gapBefore(r *reservation, from model.Time) ledger.Span {
+	d, gap := r.device, ledger.Span{Start: r.Start, End: r.Start}
+	if g.Rules().SharesFreedTime() {
+		gap.Start = g.source(r, d).Back(r.Start)
+	} else {
+		for reached := gap.End + 1; gap.Start < reached && gap.Start > from; {
+			if reached, gap.Start = gap.Start, d.calendar.Back(gap.Start); r.part.borrows {
+				gap.Start = d.spare.Back(gap.Start)
+			}
 		}
 	}
 	gap = gap.After(from)
@@ -117,16 +122,19 @@ func (d *device) leaves(gap ledger.Span) bool {
 	return true
 }
 
-// move brings a window to the start of the gap before it. The time that it leaves goes to the calendar.
-func (g *Grid) move(r *reservation, gap ledger.Span) {
-	d, to := r.device, ledger.Span{Start: gap.Start, End: gap.Start + r.Length()}
-	for lent := range d.spare.Overlapping(to) {
-		g.noteLoan(r, lent.Within(to))
+// move brings a window to an earlier start.
+func (g *Grid) move(r *reservation, start model.Time) {
+	d, from, to := r.device, r.Start, ledger.Span{Start: start, End: start + r.Length()}
+	g.noteLoan(r, to)
+	if g.Rules().SharesFreedTime() {
+		d.giveBack(r.Span)
+		d.take(to, g.now())
+	} else {
+		d.calendar.Add(r.Span, 0)
+		d.calendar.Remove(to)
+		d.spare.Remove(to)
 	}
-	d.calendar.Add(r.Span, 0)
-	d.calendar.Remove(to)
-	d.spare.Remove(to)
-	g.unhold(r)
+	r.unhold()
 	if r.status == withheld {
 		d.withheld.Delete(r.Start)
 		d.withheld.Set(to.Start, r)
@@ -135,14 +143,11 @@ func (g *Grid) move(r *reservation, gap ledger.Span) {
 	g.hold(r)
 
 	g.recordReservation(reprisev1.ReservationEvent_KIND_MOVED, r, accepted)
-	if r.status != granted {
-		return
+	if r.status == granted {
+		g.announce(r)
+		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Moved{
+			Moved: &journalpb.Moved{Id: r.id, Start: int64(r.Start), End: int64(r.End)},
+		}}, r.part)
 	}
-	if r.epoch != g.Epoch() {
-		d.agent.added = append(d.agent.added, r)
-		g.touchAgent(d.agent)
-	}
-	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Moved{
-		Moved: &journalpb.Moved{Id: r.id, Start: int64(r.Start), End: int64(r.End)},
-	}}, r.part)
+	g.catchUp(r, from)
 }

@@ -47,7 +47,7 @@ type output struct {
 	// Room for the decision that is being made.
 	granted        journalpb.Granted
 	notice         journalpb.FaultNotice
-	revoked        [model.MaxParts][]uint64
+	revoked, kept  [model.MaxParts][]uint64
 	inner, encoded []byte
 }
 

@@ -2,14 +2,10 @@ package grid
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -92,135 +88,6 @@ func (g *Grid) describe(j *job) *reprisev1.Job {
 		info.WaitingFor = g.waitingFor(j)
 	}
 	return info
-}
-
-// waitingFor says why a job that has asked for device time has none just now.
-func (g *Grid) waitingFor(j *job) string {
-	var next, stalled *reservation
-	for _, r := range j.reservations() {
-		if r.status == withheld {
-			stalled = r
-		} else if r.status == granted && (next == nil || r.Start < next.Start) {
-			next = r
-		}
-	}
-	switch {
-	case next != nil && next.Start <= g.now():
-		return ""
-	case stalled != nil:
-		return fmt.Sprintf("%s to come back from fault %d", stalled.device.name, stalled.fault)
-	case next != nil:
-		return g.describeQueue(next)
-	case j.refusal == reprisev1.Reason_REASON_QUOTA:
-		return fmt.Sprintf("quota: project %q has too little device time left", cmp.Or(j.info.Spec.Project, j.info.Owner))
-	}
-	return ""
-}
-
-func (g *Grid) describeQueue(r *reservation) string {
-	text := fmt.Sprintf("its window on %s at %s", r.device.name, time.Unix(0, int64(r.Start)).UTC().Format(time.RFC3339Nano))
-	ahead := 0
-	r.device.held.Scan(func(_ model.Time, other *reservation) bool {
-		if other != r {
-			ahead++
-		}
-		return other != r
-	})
-	if ahead > 0 {
-		text += fmt.Sprintf(", number %d in the queue", ahead+1)
-	}
-	wait := ledger.Span{Start: g.now(), End: r.Start}
-	if slices.ContainsFunc(r.device.maintenance, func(m *journalpb.Maintenance) bool { return wait.Overlaps(spanOf(m)) }) {
-		text += ", after maintenance"
-	}
-	return text
-}
-
-// reservations returns what a part holds, and then what it still waits for past its end.
-func (p *part) reservations(all []*reservation) []*reservation {
-	p.held.Scan(func(_ uint64, r *reservation) bool {
-		all = append(all, r)
-		return true
-	})
-	p.withheld.Scan(func(id uint64, r *reservation) bool {
-		if _, held := p.held.Get(id); !held {
-			all = append(all, r)
-		}
-		return true
-	})
-	return all
-}
-
-func (j *job) reservations() (all []*reservation) {
-	for _, p := range j.parts {
-		all = p.reservations(all)
-	}
-	return all
-}
-
-func (g *Grid) offeredDevices() []*device {
-	return slices.DeleteFunc(g.devices.Values(), func(d *device) bool { return d.retired })
-}
-
-func (g *Grid) listDevices() (devices []*reprisev1.Device) {
-	for _, d := range g.offeredDevices() {
-		provider, _, _ := strings.Cut(d.name, "/")
-		info := &reprisev1.Device{
-			Name: d.name, Provider: provider, Domain: d.domain, Size: d.size,
-			Down: len(d.down) > 0, Reservations: uint32(d.held.Len()),
-		}
-		if _, last, booked := d.held.Max(); booked {
-			info.BookedUntil = timestamp(last.End)
-		}
-		devices = append(devices, info)
-	}
-	return devices
-}
-
-var statusNames = [...]string{voided: "revoked", granted: "granted", withheld: "waiting"}
-
-// listReservations lists by device and then by start. Others' windows show as taken, but not by whom.
-func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequest) (list []*reprisev1.Reservation) {
-	devices := g.offeredDevices()
-	if q.GetDevice() != "" {
-		devices = g.devicesOf(q.GetDevice())
-	}
-	ofJob := map[*device][]*reservation{}
-	if j := g.job(model.JobID(q.GetJob())); j != nil && Visible(j.info, viewer) {
-		for _, r := range j.reservations() {
-			ofJob[r.device] = append(ofJob[r.device], r)
-		}
-	}
-	for _, d := range devices {
-		first, reservations := len(list), ofJob[d]
-		if q.GetJob() == 0 {
-			reservations = d.held.Values()
-			list = g.appendMaintenance(list, d)
-		}
-		for _, r := range reservations {
-			entry := &reprisev1.Reservation{
-				Device: d.name, Start: timestamp(r.Start), End: timestamp(r.End), Borrowed: r.borrowed, State: statusNames[r.status],
-			}
-			if Visible(r.part.job.info, viewer) {
-				entry.Job, entry.Part, entry.Id = r.part.job.info.Id, uint32(r.part.cell.Part()), r.id
-			}
-			list = append(list, entry)
-		}
-		slices.SortStableFunc(list[first:], func(a, b *reprisev1.Reservation) int { return a.Start.AsTime().Compare(b.Start.AsTime()) })
-		if limit := ListLimit(q.GetLimit()); len(list) >= limit {
-			return list[:limit]
-		}
-	}
-	return list
-}
-
-func (g *Grid) appendMaintenance(list []*reprisev1.Reservation, d *device) []*reprisev1.Reservation {
-	for _, m := range d.maintenance {
-		if span := spanOf(m); span.End > g.now() {
-			list = append(list, &reprisev1.Reservation{Device: d.name, Start: timestamp(span.Start), End: timestamp(span.End), State: "maintenance"})
-		}
-	}
-	return list
 }
 
 func (g *Grid) listFaults(viewer string, q *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {

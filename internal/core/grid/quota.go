@@ -21,7 +21,7 @@ func (g *Grid) setQuota(q *journalpb.Quota) reprisev1.Reason {
 	case q.Allowance < 0:
 		g.projects.Delete(q.Project)
 	case known:
-		project.Used, project.Since = g.usage(project)
+		g.turnPeriod(project)
 		project.Quota = q
 	default:
 		g.projects.Set(q.Project, &journalpb.GridProject{Quota: q, Since: int64(g.now())})
@@ -73,26 +73,57 @@ func (g *Grid) usage(project *journalpb.GridProject) (used, since int64) {
 	return project.Used, project.Since
 }
 
-// charge pays for a booking, first from time that the job forfeited, and reports whether it could.
-func (g *Grid) charge(r *reservation) bool {
-	j := r.part.job
-	g.choosePayer(j)
-	prepaid := min(j.prepaid, r.Length())
-	if project, due := g.projectOf(j), int64(r.Length()-prepaid); project != nil && due > 0 {
-		project.Used, project.Since = g.usage(project)
-		if due > project.Quota.Allowance-project.Used {
-			return false
-		}
-		project.Used += due
-		r.charged, r.chargedSince = due, project.Since
+// turnPeriod starts a project's usage again if a new period has begun.
+func (g *Grid) turnPeriod(project *journalpb.GridProject) {
+	if used, since := g.usage(project); since != project.Since {
+		project.Used, project.Since, project.Refunds, project.Refunded = used, since, nil, 0
 	}
-	j.prepaid -= prepaid
-	return true
 }
 
-// refund returns released time to the period that paid for it, unless that is over.
-func (g *Grid) refund(r *reservation, freed model.Time) {
-	if project := g.projectOf(r.part.job); project != nil && project.Since == r.chargedSince {
-		project.Used = max(project.Used-min(r.charged, int64(freed)), 0)
+// charge pays for a window, less a length that is paid for already, and reports whether it could.
+func (g *Grid) charge(r *reservation, paid model.Time) bool {
+	affordable := g.affords(r.part.job, r.Length()-paid)
+	if affordable {
+		g.pay(r, paid)
 	}
+	return affordable
+}
+
+func (g *Grid) affords(j *job, length model.Time) bool {
+	g.choosePayer(j)
+	project, due := g.projectOf(j), int64(length-j.prepaid)
+	if project == nil || due <= 0 {
+		return true
+	}
+	if g.turnPeriod(project); j.apart {
+		due += othersRefunds(project, j.id)
+	}
+	return due <= project.Quota.Allowance-project.Used
+}
+
+// pay charges for a window whatever the quota has left.
+func (g *Grid) pay(r *reservation, paid model.Time) {
+	j, length := r.part.job, max(r.Length()-paid, 0)
+	g.choosePayer(j)
+	prepaid := min(j.prepaid, length)
+	j.prepaid -= prepaid
+	if project, due := g.projectOf(j), int64(length-prepaid); project != nil && due > 0 {
+		g.turnPeriod(project)
+		project.Used += due
+		r.charged, r.chargedSince = due, project.Since
+		g.drawRefunds(project, r)
+	}
+}
+
+// refund returns time to the period that paid for it, unless that is over, and returns how much.
+func (g *Grid) refund(r *reservation, freed model.Time) (amount int64) {
+	project := g.projectOf(r.part.job)
+	if project != nil && g.Rules().SharesFreedTime() {
+		g.turnPeriod(project)
+	}
+	if project != nil && project.Since == r.chargedSince {
+		amount = min(r.charged, int64(freed), project.Used)
+		project.Used -= amount
+	}
+	return amount
 }

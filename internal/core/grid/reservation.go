@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +19,8 @@ const (
 	voided status = iota
 	granted
 	withheld
+	// suspended is a revoked window whose holder is to hear of its device's return.
+	suspended
 )
 
 type reservation struct {
@@ -29,6 +30,12 @@ type reservation struct {
 	device               *device
 	borrowed, supervised bool
 	movable, spread      bool
+	// stated says that its device and start were both given, and awaited that its program is waiting for it.
+	stated, awaited bool
+	// kept says that its cell holds the place for the device's return.
+	kept bool
+	// listed says that it is among its agent's changes of this epoch.
+	listed bool
 	// charged is what the project paid, in the period that began at chargedSince.
 	charged, chargedSince int64
 
@@ -38,6 +45,8 @@ type reservation struct {
 	epoch model.Epoch
 	// fault is the one that voided the window, or that withholds it.
 	fault uint64
+	// asked is the ordinal of its request, if its device then had an outage.
+	asked uint64
 }
 
 func (r *reservation) window() *journalpb.Window {
@@ -72,127 +81,10 @@ func (r *reservation) void() {
 	r.status = voided
 }
 
-// reserve answers a booking or, if borrowed is set, a claim.
-func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, borrowed bool) {
-	if _, taken := p.held.Get(book.Id); taken {
-		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
-		return
-	}
-	if stale, waiting := p.withheld.Get(book.Id); waiting {
-		stale.void()
-	}
-	r := &reservation{
-		part: p, id: book.Id, borrowed: borrowed, supervised: book.Supervised,
-		movable: book.Movable, spread: book.Spread && len(p.job.parts) > 1,
-	}
-	reason := g.place(r, book)
-	if !borrowed {
-		p.job.refusal = reason
-	}
-	if reason != accepted {
-		g.recordReservationEvent(p, &reprisev1.ReservationEvent{
-			Kind: reprisev1.ReservationEvent_KIND_REFUSED, Id: r.id, Device: shorten(book.Device, maxName), Borrowed: borrowed, Reason: reason,
-		})
-		g.tellRefused(p, r.id, reason)
-		return
-	}
-
-	// The ledger has decided. Only from here on do faults matter.
-	d := r.device
-	for _, id := range d.down {
-		g.widenScope(id, p.job, d, false)
-	}
-	if borrowed {
-		g.noteLoan(r, r.Span)
-	}
-	if len(d.down) == 0 {
-		g.grant(r)
-		return
-	}
-	r.fault = d.down[0]
-	g.keepFault(r.fault, r.End)
-	r.withhold()
-	g.recordReservation(reprisev1.ReservationEvent_KIND_WAITING, r, accepted)
-	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Waiting{
-		Waiting: &journalpb.Waiting{Id: r.id, Device: d.name, Fault: r.fault},
-	}}, p)
-}
-
-// noteLoan makes a reservation's job an heir of the faults that voided a span.
-func (g *Grid) noteLoan(r *reservation, span ledger.Span) {
-	for lent := range r.device.voided.Overlapping(span) {
-		g.widenScope(lent.Label, r.part.job, r.device, true)
-	}
-}
-
-// place finds a reservation its device and window, and takes that from the ledger.
-func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
-	length, at, soonest := model.Time(book.Duration), model.Time(book.At), g.now()+r.lead()
-	least := cmp.Or(model.Time(book.AtLeast), length)
-	switch {
-	case least <= 0 || least > length || at != 0 && r.movable:
-		return reprisev1.Reason_REASON_MALFORMED
-	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld:
-		return reprisev1.Reason_REASON_LIMIT
-	case at != 0 && at < soonest:
-		return reprisev1.Reason_REASON_LATE
-	}
-	candidates := g.candidates(book)
-	for _, d := range candidates {
-		window, found := d.earliest(r.borrowed, cmp.Or(at, soonest), least, length)
-		found = found && window.Start <= cmp.Or(at, g.now()+Horizon)
-		if found && (r.device == nil || window.Start < r.Start) {
-			r.device, r.Span = d, window
-		}
-	}
-	switch {
-	case len(candidates) == 0:
-		return reprisev1.Reason_REASON_NO_SUCH_DEVICE
-	case r.borrowed && (r.device == nil || at == 0 && r.device.mostlyFree(soonest, r.Span)):
-		return reprisev1.Reason_REASON_NO_SPARE_TIME
-	case r.device == nil:
-		return reprisev1.Reason_REASON_TIME_TAKEN
-	case !r.borrowed && !g.charge(r):
-		return reprisev1.Reason_REASON_QUOTA
-	}
-	free := r.device.ledger(r.borrowed)
-	free.Forget(g.now() + Handover)
-	free.Remove(r.Span)
-	r.device.queued(g.now())
-	g.hold(r)
-	return accepted
-}
-
-// mostlyFree reports whether the calendar has one hole for half of a long wait
-// for a loan. The loan would then keep a job waiting beside an idle device.
-func (d *device) mostlyFree(from model.Time, loan ledger.Span) bool {
-	const longWait = model.Time(time.Second)
-	wait := loan.Start - from
-	length := max(loan.Length(), wait/2)
-	hole, found := d.earliest(false, from, length, length)
-	return wait > longWait && found && hole.End <= loan.Start
-}
-
-// candidates returns the devices that a request allows, in order of name. They may be down.
-func (g *Grid) candidates(book *journalpb.Book) []*device {
-	if book.Device != "" {
-		if d := g.device(book.Device); d != nil {
-			return []*device{d}
-		}
-		return nil
-	}
-	slices.Sort(book.Avoid)
-	return slices.DeleteFunc(g.devices.Values(), func(d *device) bool {
-		_, avoided := slices.BinarySearch(book.Avoid, d.name)
-		return avoided || d.retired || d.domain != book.Domain
-	})
-}
-
 func (g *Grid) grant(r *reservation) {
 	d := r.device
 	r.status, r.epoch, r.fault = granted, g.Epoch(), 0
-	d.agent.added = append(d.agent.added, r)
-	g.touchAgent(d.agent)
+	g.announce(r)
 	g.recordReservation(reprisev1.ReservationEvent_KIND_GRANTED, r, accepted)
 	g.out.granted = journalpb.Granted{
 		Id: r.id, Device: d.name, Domain: d.domain, Agent: uint32(d.agent.node),
@@ -248,38 +140,13 @@ func (g *Grid) giveUp(p *part, set *journalpb.ReservationSet, dispose func(*rese
 		if r, held := p.held.Get(id); held {
 			g.unshare(r, false)
 			g.takeBack(r)
-			g.unhold(r)
+			r.unhold()
 			r.device.lookAt = 0
 			dispose(r)
 		} else if r, waiting := p.withheld.Get(id); waiting {
 			r.void()
 		}
 	}
-}
-
-// release returns a window to the ledger that it came from. A movable one may
-// lie in both, and goes to the calendar.
-func (g *Grid) release(r *reservation) {
-	freed := r.After(g.now() + Handover)
-	r.device.ledger(r.borrowed && !r.movable).Add(freed, 0)
-	g.refund(r, freed.Length())
-	g.recordReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, accepted)
-}
-
-// forfeit makes a window spare time. The calendar never has it back, or a fault
-// would move the bookings of jobs outside its scope.
-func (g *Grid) forfeit(r *reservation) {
-	d, j, freed := r.device, r.part.job, r.After(g.now()+Handover)
-	d.spare.Forget(g.now())
-	d.spare.Add(freed, 0)
-	if !r.borrowed {
-		j.prepaid = min(j.prepaid+r.After(g.now()).Length(), Horizon)
-	}
-	r.fault = cmp.Or(r.fault, j.firstTerminator())
-	g.keepFault(r.fault, r.End)
-	d.voided.Forget(g.now())
-	d.voided.Add(freed, r.fault)
-	g.recordReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, accepted)
 }
 
 func (g *Grid) tellRefused(p *part, id uint64, reason reprisev1.Reason) {

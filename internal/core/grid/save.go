@@ -66,11 +66,7 @@ func (g *Grid) saveAllButJobs() []byte {
 		})
 	}
 	for _, d := range g.devices.Values() {
-		state.Devices = append(state.Devices, &journalpb.GridDevice{
-			Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
-			Calendar: packLedger(&d.calendar), Spare: packLedger(&d.spare), Voided: packLedger(&d.voided), Maintenance: d.maintenance,
-			LookAt: int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End),
-		})
+		state.Devices = append(state.Devices, d.save())
 	}
 	for _, j := range g.ended {
 		state.Ended = append(state.Ended, uint64(j.id))
@@ -85,6 +81,23 @@ func (g *Grid) saveAllButJobs() []byte {
 		state.Faults = append(state.Faults, &journalpb.GridFault{Fault: f.info, KeepUntil: int64(f.keepUntil)})
 	}
 	return model.Marshal(state)
+}
+
+func (d *device) save() *journalpb.GridDevice {
+	saved := &journalpb.GridDevice{
+		Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
+		Calendar: packLedger(&d.calendar), Spare: packLedger(&d.spare), Voided: packLedger(&d.voided), Maintenance: d.maintenance,
+		LookAt: int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End), OfferWithheld: d.offerWithheld,
+	}
+	if d.offered != nil {
+		saved.Offered = int64(d.offered.Start)
+	}
+	for _, o := range d.outages {
+		saved.Outages = append(saved.Outages, &journalpb.GridOutage{
+			Fault: o.fault, Until: int64(o.until), Reached: int64(o.reached), Restored: int64(o.restored), Extent: int64(o.extent), Over: o.over,
+		})
+	}
+	return saved
 }
 
 const spentRequestBytes = len(requestKey{}) + 8 + 8
@@ -103,7 +116,7 @@ func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
 	}
 	for _, p := range j.parts {
 		saved.Parts = append(saved.Parts, &journalpb.GridPart{
-			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows,
+			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows, Plans: p.plans,
 		})
 	}
 	return saved
@@ -132,14 +145,29 @@ const (
 	fieldCount
 )
 
-// The bits of fieldFlags. The status lies above them.
+// The bits of fieldFlags.
 const (
 	flagBorrowed = 1 << iota
 	flagSupervised
 	flagMovable
 	flagSpread
 	statusShift = iota
+	_           // the status takes two bits
+	flagStated  = 1 << iota
+	flagAwaited
+	flagKept
+	// flagAsked says that one more varint follows.
+	flagAsked
+	flagsEnd
+	statusMask = 3
 )
+
+func flagIf(set bool, flag int64) int64 {
+	if set {
+		return flag
+	}
+	return 0
+}
 
 type reservationPacker struct {
 	now     model.Time
@@ -162,20 +190,14 @@ func (w *reservationPacker) pack(p *part) []byte {
 			fieldFlags: int64(r.status) << statusShift, fieldEpoch: int64(r.epoch), fieldFault: int64(r.fault),
 			fieldCharged: r.charged, fieldChargedSince: r.chargedSince,
 		}
-		if r.borrowed {
-			fields[fieldFlags] |= flagBorrowed
-		}
-		if r.supervised {
-			fields[fieldFlags] |= flagSupervised
-		}
-		if r.movable {
-			fields[fieldFlags] |= flagMovable
-		}
-		if r.spread {
-			fields[fieldFlags] |= flagSpread
-		}
+		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
+			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
+			flagIf(r.asked != 0, flagAsked)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
+		}
+		if r.asked != 0 {
+			buf = binary.AppendUvarint(buf, r.asked)
 		}
 	}
 	packed := buf[len(w.buf):]

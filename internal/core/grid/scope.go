@@ -79,6 +79,12 @@ func (g *Grid) enterScope(f *fault, j *job) {
 	g.touchJob(j)
 
 	for _, p := range j.parts {
+		if g.Rules().FollowsOutages() {
+			for _, h := range p.devices {
+				g.exposeDevice(f, h.device)
+			}
+			continue
+		}
 		p.held.Scan(func(_ uint64, r *reservation) bool {
 			g.exposeDevice(f, r.device)
 			return true
@@ -153,6 +159,17 @@ func (g *Grid) forgetFaults() {
 	for _, d := range g.devices.Values() {
 		for _, id := range d.down {
 			g.keepFault(id, g.now())
+		}
+		for _, o := range d.outages {
+			g.keepFault(o.fault, g.now())
+		}
+	}
+	for _, project := range g.projects.Values() {
+		if project.Refunded > 0 {
+			g.turnPeriod(project)
+		}
+		for _, refund := range project.Refunds {
+			g.keepFault(refund.Fault, g.now())
 		}
 	}
 	// A terminated job can still forfeit windows or be replaced, which makes heirs.

@@ -36,7 +36,7 @@ var update = flag.Bool("update", false, "rewrite the expected output of the tran
 //	agent N[.I] Control      from incarnation I of agent N; or "provides NAME COUNT"
 //	cell JOB[.PART] Request  one crossing; more requests follow after "+"
 //
-// Each file runs twice, the second time from a checkpoint after every epoch.
+// A line "! semantics N" chooses the rules from there on. Each file runs twice, the second time from a checkpoint after every epoch.
 func TestTranscripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(files) == 0 {
@@ -72,6 +72,9 @@ func play(t *testing.T, script string, reloading bool) string {
 		out.WriteString(line)
 		var results []string
 		switch text := strings.TrimSpace(line[1:]); line[0] {
+		case '!':
+			_, err := fmt.Sscanf(text, "semantics %d", &d.semantics)
+			must(t, err)
 		case '?':
 			answer := d.Query(parse(t, text, new(journalpb.Query)))
 			answer.Epoch, answer.LastJob = 0, 0

@@ -26,6 +26,8 @@ const (
 	MaxLanes = 1<<laneBits - 1
 	// MaxParts is the most cells that a job can be split into.
 	MaxParts = 256
+	// MaxTogether is the most devices that one call can book for the same time.
+	MaxTogether = 16
 	// ShardsPerLane is how many groups a data lane's cells are placed and checkpointed in.
 	ShardsPerLane = 16
 

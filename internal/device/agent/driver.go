@@ -47,10 +47,24 @@ type Reporter interface {
 	// Answer reports a streamed result of a command, or with model.FlagLast, its
 	// outcome. It is dropped unless result.At is inside the command's window.
 	Answer(command *Command, result *Result)
-	// Down reports devices that failed together, at that time, as one fault.
+	// Down reports devices that failed together, at that time, as one fault. Nobody knows for how long.
 	Down(at model.Time, devices []int, reason reprisev1.Reason, detail string)
+	// Outage is Down for a provider that can say more. It may also name devices that are down already.
+	Outage(outage Outage)
 	// Up reports devices that work again.
 	Up(devices []int)
+}
+
+// Outage is a failure of devices, and what their provider knows of its end.
+type Outage struct {
+	At      model.Time
+	Devices []int
+	Reason  reprisev1.Reason
+	Detail  string
+	// Until is when they are expected back, or 0. Every window that starts before then is revoked at once.
+	Until model.Time
+	// ForGood revokes every window, however far away, and gives none back.
+	ForGood bool
 }
 
 // Progress is how far a Poll got.

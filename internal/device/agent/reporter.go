@@ -62,15 +62,25 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 }
 
 func (r reporter) Down(at model.Time, devices []int, reason reprisev1.Reason, detail string) {
-	changed := r.setFailed(devices, true)
+	r.Outage(Outage{At: at, Devices: devices, Reason: reason, Detail: detail})
+}
+
+func (r reporter) Outage(o Outage) {
+	changed := r.setFailed(o.Devices, true)
 	for _, d := range changed {
 		for _, w := range d.begun {
-			w.cutShort(at)
+			w.cutShort(o.At)
 		}
 	}
-	r.report(changed, &journalpb.Control{Kind: &journalpb.Control_DevicesDown{
-		DevicesDown: &journalpb.DevicesDown{Devices: names(changed), Reason: reason, Detail: strings.ToValidUTF8(detail, "?")},
-	}})
+	if o.Until != 0 || o.ForGood { // that is news even of a device that was down
+		changed = changed[:0]
+		for _, index := range o.Devices {
+			changed = append(changed, r.devices[index])
+		}
+	}
+	r.report(changed, &journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
+		Devices: names(changed), Reason: o.Reason, Detail: strings.ToValidUTF8(o.Detail, "?"), Until: int64(o.Until), ForGood: o.ForGood,
+	}}})
 }
 
 func (r reporter) Up(devices []int) { r.reportUp(r.setFailed(devices, false)) }

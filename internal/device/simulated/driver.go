@@ -185,7 +185,8 @@ func (d *Driver) crashAndRecover(now model.Time) {
 		case dev.down:
 			recovered = append(recovered, i)
 		default:
-			d.fail(now, []int{i}, reprisev1.Reason_REASON_DEVICE_CRASH, "injected crash", now+model.Time(seconds(dev.settings.downSeconds)))
+			crash := agent.Outage{At: now, Devices: []int{i}, Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Detail: "injected crash"}
+			d.fail(crash, now+model.Time(seconds(dev.settings.downSeconds)))
 		}
 	}
 	d.restore(recovered)
@@ -198,13 +199,13 @@ func (d *Driver) crashAndRecover(now model.Time) {
 }
 
 // fail takes devices down until a time, or with 0, until they are restored.
-func (d *Driver) fail(now model.Time, devices []int, reason reprisev1.Reason, detail string, until model.Time) {
-	for _, i := range devices {
+func (d *Driver) fail(outage agent.Outage, until model.Time) {
+	for _, i := range outage.Devices {
 		dev := d.devices[i]
 		dev.abandon()
 		dev.down, dev.changeAt = true, until
 	}
-	d.news = append(d.news, func(report agent.Reporter) { report.Down(now, devices, reason, detail) })
+	d.news = append(d.news, func(report agent.Reporter) { report.Outage(outage) })
 }
 
 func (d *Driver) restore(devices []int) {
@@ -230,14 +231,16 @@ func (d *Driver) Control(now model.Time, request *reprisev1.ControlDeviceRequest
 	}
 	switch request.GetAction() {
 	case "fail":
-		reason, until := reprisev1.Reason_REASON_DEVICE_CRASH, model.Time(0)
+		outage := agent.Outage{
+			At: now, Devices: targets, Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Detail: "injected by an operator", ForGood: request.GetForGood(),
+		}
 		if request.GetTarget() == d.provider {
-			reason = reprisev1.Reason_REASON_PROVIDER_OUTAGE
+			outage.Reason = reprisev1.Reason_REASON_PROVIDER_OUTAGE
 		}
 		if ms := request.GetForMs(); ms > 0 {
-			until = now + model.Time(ms)*model.Time(time.Millisecond)
+			outage.Until = now + model.Time(ms)*model.Time(time.Millisecond)
 		}
-		d.fail(now, targets, reason, "injected by an operator", until)
+		d.fail(outage, outage.Until)
 	case "restore":
 		d.restore(targets)
 	case "set":

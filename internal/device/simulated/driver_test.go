@@ -58,8 +58,16 @@ func (b *bench) Answer(_ *agent.Command, result *agent.Result) {
 	b.answers = append(b.answers, *result)
 }
 
-func (b *bench) Down(_ model.Time, devices []int, reason reprisev1.Reason, _ string) {
-	b.news = append(b.news, fmt.Sprint(reason, devices))
+func (b *bench) Down(at model.Time, devices []int, reason reprisev1.Reason, _ string) {
+	b.Outage(agent.Outage{At: at, Devices: devices, Reason: reason})
+}
+
+func (b *bench) Outage(o agent.Outage) {
+	text := fmt.Sprint(o.Reason, o.Devices)
+	if o.Until != 0 {
+		text += fmt.Sprint(" for ", time.Duration(o.Until-o.At))
+	}
+	b.news = append(b.news, text)
 }
 
 func (b *bench) Up(devices []int) { b.news = append(b.news, fmt.Sprint("up ", devices)) }
@@ -236,7 +244,7 @@ func TestInjectedFailures(t *testing.T) {
 		b.control(&reprisev1.ControlDeviceRequest{Target: "lab/a0", Action: "fail"})
 		b.control(&reprisev1.ControlDeviceRequest{Target: "lab/a0", Action: "restore"})
 		b.pollFor(time.Second)
-		want := []string{"REASON_PROVIDER_OUTAGE [0 1]", "up [0 1]", "REASON_DEVICE_CRASH [1]", "up [1]"}
+		want := []string{"REASON_PROVIDER_OUTAGE [0 1] for 5s", "up [0 1]", "REASON_DEVICE_CRASH [1]", "up [1]"}
 		if !slices.Equal(b.news, want) || len(b.answers) > 0 {
 			b.Errorf("got %v and %d answers, want %v and none", b.news, len(b.answers), want)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -87,6 +88,12 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 		return w.answer(in, d.Granted.Id, d.Granted.Device)
 	case *journalpb.Decision_Moved:
 		return w.end(rootInput, in.Epoch, "moved", "the device would otherwise have been idle before reservation %d", d.Moved.Id)
+	case *journalpb.Decision_Offer:
+		return w.end(rootInput, in.Epoch, "offer", "the device had room for reservation %d much sooner", d.Offer)
+	case *journalpb.Decision_Returned:
+		return w.end(rootInput, in.Epoch, "devices_up", "the device of reservation %d came back", d.Returned)
+	case *journalpb.Decision_Survey:
+		return w.end(rootInput, in.Epoch, "upgrade", "new rules came into force")
 	case *journalpb.Decision_Refused:
 		return w.refusal(in, d.Refused)
 	case *journalpb.Decision_Stop:
@@ -122,8 +129,8 @@ func (w *walk) gridInput(epoch model.Epoch, wanted func(*gridInput) bool) (move,
 // answer follows the answer to a booking: to the request, or to the return of the device that it waited for.
 func (w *walk) answer(in spot, id uint64, device string) (move, error) {
 	return w.gridInput(in.Epoch, func(g *gridInput) bool {
-		if book := cmp.Or(g.request.GetBook(), g.request.GetClaim()); book != nil {
-			return g.sender() == in.cell && book.Id == id
+		if g.request != nil {
+			return g.sender() == in.cell && slices.ContainsFunc(grid.BooksOf(g.request), func(book *journalpb.Book) bool { return book.Id == id })
 		}
 		offered := func(d *reprisev1.Device) bool { return d.Name == device }
 		return slices.Contains(g.control.GetDevicesUp().GetDevices(), device) || slices.ContainsFunc(g.control.GetAgentStart().GetDevices(), offered)

@@ -140,7 +140,7 @@ func TestWhyAndWhatIfOfAnOutage(t *testing.T) {
 	alice.wantChain(alice.await(&reprisev1.WhyRequest{Job: victim, Name: "booked"}), "input", "telemetry: ", "sent: grid", "submission: alice")
 	bob.await(&reprisev1.WhyRequest{Job: survivor, Name: "booked"})
 
-	_, err := client.Call(t.Context(), operator.Client, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: "alpha", Action: "fail"})
+	_, err := client.Call(t.Context(), operator.Client, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: "alpha", Action: "fail", ForGood: true})
 	operator.must(err)
 	bob.wantChain(bob.await(&reprisev1.WhyRequest{Job: survivor, What: "revocation"}), "input", "reservation: revoked", "fault: alpha/q0")
 	alice.wait(victim)

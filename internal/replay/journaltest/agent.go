@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -20,20 +21,20 @@ type agent struct {
 	start   *journalpb.AgentStart
 	source  uint64
 	seqs    map[model.LaneID]uint64
-	windows []*window
+	// windows are in order of start.
+	windows []*journalpb.Window
+	// commands wait for their windows, which the agent may not have heard of yet.
+	commands map[windowName][]*meshpb.Output
 }
 
-type window struct {
-	*journalpb.Window
-	commands []*meshpb.Output
-}
+type windowName struct{ cell, id uint64 }
 
 // StartAgent starts a provider with devices "PROVIDER/0", "PROVIDER/1" and so
 // on, in the next epoch. Calling it again for the same provider restarts its agent.
 func (j *Journal) StartAgent(provider string, domain reprisev1.Domain, devices int) {
 	a := j.agentOf(provider)
 	if a == nil {
-		a = &agent{journal: j, node: model.NodeOf(model.Agent, len(j.agents)+1)}
+		a = &agent{journal: j, node: model.NodeOf(model.Agent, len(j.agents)+1), commands: map[windowName][]*meshpb.Output{}}
 		j.agents = append(j.agents, a)
 	}
 	a.source, a.seqs = model.SourceOf(a.node, j.random.Uint32()), map[model.LaneID]uint64{}
@@ -45,8 +46,11 @@ func (j *Journal) StartAgent(provider string, domain reprisev1.Domain, devices i
 }
 
 // Fail takes devices of one provider down in the next epoch, as one fault.
-func (j *Journal) Fail(devices ...string) {
-	j.agentOf(devices[0]).control(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{Devices: devices}}})
+func (j *Journal) Fail(devices ...string) { j.Report(&journalpb.DevicesDown{Devices: devices}) }
+
+// Report is Fail for a provider that says more.
+func (j *Journal) Report(down *journalpb.DevicesDown) {
+	j.agentOf(down.Devices[0]).control(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: down}})
 }
 
 // Restore brings devices of one provider back in the next epoch.
@@ -71,36 +75,35 @@ func (a *agent) control(control *journalpb.Control) {
 	a.journal.controls = append(a.journal.controls, a.input(model.KindControl, model.Grid, model.Marshal(control)))
 }
 
-func (a *agent) find(cell, id uint64) int {
-	return slices.IndexFunc(a.windows, func(w *window) bool { return w.Cell == cell && w.Id == id })
-}
-
 func (a *agent) update(schedule *journalpb.Schedule) {
+	gone := map[windowName]bool{}
 	for _, removed := range schedule.Removed {
-		if i := a.find(removed.Cell, removed.Id); i >= 0 {
-			a.windows = slices.Delete(a.windows, i, i+1)
-		}
+		gone[windowName{removed.Cell, removed.Id}] = true
+		delete(a.commands, windowName{removed.Cell, removed.Id})
 	}
 	for _, added := range schedule.Added {
-		if i := a.find(added.Cell, added.Id); i >= 0 {
-			a.windows[i].Window = added
-		} else {
-			a.windows = append(a.windows, &window{Window: added})
-		}
+		gone[windowName{added.Cell, added.Id}] = true
+	}
+	a.windows = slices.DeleteFunc(a.windows, func(w *journalpb.Window) bool { return gone[windowName{w.Cell, w.Id}] })
+	for _, added := range schedule.Added {
+		at := sort.Search(len(a.windows), func(i int) bool { return a.windows[i].Start > added.Start })
+		a.windows = slices.Insert(a.windows, at, added)
 	}
 }
 
 func (a *agent) command(out *meshpb.Output) {
-	if i := a.find(out.Cell, out.Reservation); i >= 0 {
-		a.windows[i].commands = append(a.windows[i].commands, out)
-	}
+	name := windowName{out.Cell, out.Reservation}
+	a.commands[name] = append(a.commands[name], out)
 }
 
 func (a *agent) produce() {
 	j := a.journal
 	now := int64(j.now())
-	a.windows = slices.DeleteFunc(a.windows, func(w *window) bool {
+	begun := sort.Search(len(a.windows), func(i int) bool { return a.windows[i].Start > now })
+	open := slices.DeleteFunc(a.windows[:begun], func(w *journalpb.Window) bool {
 		var body []byte
+		commands := a.commands[windowName{w.Cell, w.Id}]
+		delete(a.commands, windowName{w.Cell, w.Id})
 		add := func(item model.Item) {
 			item.Reservation = w.Id
 			body = item.Append(body)
@@ -108,18 +111,17 @@ func (a *agent) produce() {
 		switch {
 		case w.End <= now:
 			add(model.Item{Flags: model.FlagClosed})
-		case w.Start <= now:
+		default:
 			for range j.ResultsPerEpoch {
 				sample := j.random.Uint64()
 				add(model.Item{Key: sample >> 32, Payload: binary.LittleEndian.AppendUint64(nil, sample)})
 			}
-			for _, c := range w.commands {
+			for _, c := range commands {
 				add(model.Item{
 					Flags: model.FlagJSON | model.FlagLast, Command: c.Number, Tag: c.Tag,
 					Payload: fmt.Appendf(nil, `{"sample": %d}`, j.random.IntN(1000)),
 				})
 			}
-			w.commands = nil
 		}
 		if body != nil {
 			in := a.input(model.KindResults, model.CellID(w.Cell), body)
@@ -128,4 +130,5 @@ func (a *agent) produce() {
 		}
 		return w.End <= now
 	})
+	a.windows = slices.Delete(a.windows, len(open), begun)
 }

@@ -32,10 +32,13 @@ class Admin:
     def remove_maintenance(self, device: str, name: str) -> None:
         self._transport.call("SetMaintenance", {"requestId": name, "device": device})
 
-    def fail(self, device: str, seconds: Seconds = 0) -> None:
-        """Takes a simulated device down for that long, or until it is restored."""
-        for_ms = round(seconds_of(seconds) * 1000)
-        self._transport.call("ControlDevice", {"target": device, "action": "fail", "forMs": for_ms})
+    def fail(self, device: str, seconds: Seconds = 0, *, for_good: bool = False) -> None:
+        """Takes a simulated device down for that long, or until it is restored.
+
+        With ``for_good`` every window on it is revoked, however far away, and none is given back.
+        """
+        outage = {"forMs": round(seconds_of(seconds) * 1000), "forGood": for_good}
+        self._transport.call("ControlDevice", {"target": device, "action": "fail"} | outage)
 
     def restore(self, device: str) -> None:
         self._transport.call("ControlDevice", {"target": device, "action": "restore"})

@@ -37,6 +37,7 @@ class JobOptions(TypedDict, total=False):
     links: Sequence[str]
     replaces: int
     spare_time: bool
+    no_freed_time: bool
     seed: int
     shared_with: Sequence[str]
     millicores: int
@@ -157,10 +158,9 @@ class Client:
     def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
         if seconds_of(seconds) == 0:
             raise ValueError("a window needs more than 0 seconds")
-        args = {"device": device, "domain": device, "down": False, "seconds": seconds_of(seconds), **rules}
+        args = {"device": device, "domain": device, "seconds": seconds_of(seconds), **rules}
         if device not in ("quantum", "analog"):
-            named = self.device(device)
-            args |= {"domain": named.domain, "down": named.down}
+            args["domain"] = self.device(device).domain
         source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
         return Session(self._transport, self._submit(_SESSION_PROGRAM, source, args, None, options), reattached=False)
 

@@ -12,7 +12,7 @@ ATTEMPTS = 3
 IN_FLIGHT = 256
 MAX_REPLY_BYTES = 4000000
 SHOTS_REPLY_BYTES = 500000
-RECLAIM_LEAD = 0.5
+RECLAIM_LEAD = 0.1
 MOMENT = 0.001
 
 # These errors say that the window is gone, and nothing about the command.
@@ -24,58 +24,54 @@ def log(event, **details):
 def describe(window):
     return {"id": window.id, "device": window.device, "start": window.start, "end": window.end}
 
-def reclaim(lost):
-    """Books what is left of a revoked window, once its device is back. Returns None if that is gone.
+def reclaim(state, args):
+    """Books what is left of a revoked window, once its device is back. Returns None if that is gone."""
+    device, start = state["revoked"].device, max(state["start"], now() + RECLAIM_LEAD)
+    seconds = state["end"] - start - MOMENT
 
-    The calendar still counts that time as taken, so a whole new window would start only after it.
-    """
-    while lost.end - now() >= 2 * RECLAIM_LEAD:
-        start = now() + RECLAIM_LEAD
-        window = book(lost.device, lost.end - start - MOMENT, at = start)
-        if window.ok:
-            return window
-        if window.error != "window_missed":
-            break
-    return None
-
-def book_afresh(state, args):
-    if state["down"] and args["renew"]:
-        # A window that opens while its device is down is lost, yet fills the calendar. So lose a short one.
-        probe = book(args["device"], MOMENT)
-        if probe.ok:
-            release(probe)
-        state["down"] = False
-    return book(args["device"], args["seconds"], at = args["at"])
+    # A session on a whole domain may move to another device instead.
+    if seconds < RECLAIM_LEAD or (args["renew"] and device != args["device"]):
+        return None
+    if args["at"] or state["start"] <= now():
+        window = book(device, seconds, at = start, at_least = MOMENT)
+    else:  # it may have been brought forward, to a time that the session has not seen
+        window = book(device, seconds)
+    return window if window.ok else None
 
 def hold(state, args):
     """Makes sure of a window, and returns why there is none, or None."""
-    if state["window"] and args["renew"] and state["window"].end <= now():
+    if state["window"] and args["renew"] and state["end"] <= now():
         let_go(state, args, "window_ended")
     if state["window"]:
         return None
-    window = state["revoked"] and reclaim(state["revoked"])
+
+    # The grid keeps a revoked window's place, and gives what is left of it to the next booking.
+    window = state["revoked"] and reclaim(state, args)
     state["revoked"] = None
     if not window:
         if state["lost"] and not args["renew"]:
             return state["lost"]
-        window = book_afresh(state, args)
+        window = book(args["device"], args["seconds"], at = args["at"])
     if not window.ok:
         state["lost"] = window.error
         log("refused", error = window.error)
         return window.error
-    state["window"] = window
+    state.update(window = window, start = window.start, end = window.end)
     log("booked", **describe(window))
     return None
 
 def let_go(state, args, rule):
-    window = state["window"]
-    release(window)
+    window = state["window"] or state["revoked"]
+    interrupted = rule in ("revoked", "outcome_unknown")
+    if not interrupted:
+        release(window)
     log("detached", rule = rule, id = window.id)
-    state.update(window = None, lost = rule)
+    state.update(window = None, lost = rule, revoked = window if interrupted else None)
 
-    # A session on a whole domain moves to another device instead.
-    if rule in ("revoked", "outcome_unknown") and (window.device == args["device"] or not args["renew"]):
-        state.update(revoked = window, down = True)
+def note_open(state):
+    """A window opens early if the grid has brought it forward while its commands waited."""
+    early = max(state["start"] - now(), 0.0)
+    state.update(start = state["start"] - early, end = state["end"] - early)
 
 def answer(request, task, **outcome):
     body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], **outcome)
@@ -124,6 +120,8 @@ def run_round(state, args, request, tasks):
                 take_shot(request, running[m.command], m.value)
         else:
             task = running.pop(m.command)
+            if m.error not in WINDOW_LOST:
+                note_open(state)
             error = "device_timeout" if m.kind == "timeout" else m.error
 
             # The commands behind the one that met the window's end never began.
@@ -156,10 +154,9 @@ def next_message(state, args):
     """Waits for a message, and applies the rules for a silent client. None ends the session."""
     if state["backlog"]:
         return state["backlog"].pop(0)
-    window = state["window"]
-    if window:
+    if state["window"] or state["revoked"]:
         # Waiting for a window to open is not idleness, and a booking is kept to its end.
-        until = max(state["active"], window.start) + args["idle"] if args["renew"] else window.end
+        until = max(state["active"], state["start"]) + args["idle"] if args["renew"] else state["end"]
         m = recv(timeout = max(until - now(), 0.0))
         if m:
             return m
@@ -168,7 +165,7 @@ def next_message(state, args):
     return recv(timeout = max(state["active"] + args["expire"] - now(), 0.0))
 
 def serve(args):
-    state = {"window": None, "lost": None, "revoked": None, "down": args["down"], "backlog": [], "active": now()}
+    state = {"window": None, "lost": None, "revoked": None, "start": 0.0, "end": 0.0, "backlog": [], "active": now()}
     while True:
         m = next_message(state, args)
         if m == None:

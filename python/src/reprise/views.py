@@ -90,7 +90,7 @@ class Device:
 
 @dataclass(frozen=True)
 class Reservation:
-    """An entry of the calendar. ``job`` is None for maintenance and for other researchers' time."""
+    """An entry of the calendar. ``job`` is None for others' windows, maintenance, outages and freed time."""
 
     device: str
     start: datetime

@@ -40,6 +40,9 @@ func (j *judge) checkScopes() {
 		}
 		if change := e.Record.GetScope(); change != nil {
 			s.members[member{change.Fault, change.Job}] = true
+			if change.Affected.GetAction() == terminate {
+				s.terminatedAt[change.Job] = cmp.Or(s.terminatedAt[change.Job], e.Epoch)
+			}
 		}
 	}
 	j.verdict.MostRecords = records[largest]

@@ -3,6 +3,8 @@ package check
 import (
 	"cmp"
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -45,12 +47,20 @@ type gridLog struct {
 	windows [][]window
 	// unlogged counts the injected failures that no fault has matched yet, by their devices.
 	unlogged map[string]int
+	// faults holds the devices of each.
+	faults map[uint64]map[int]bool
+	// owed are the holders of far windows that a fault has yet to reach.
+	owed map[member]bool
+	heirs
 }
+
+type member struct{ fault, job uint64 }
 
 func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
 		windows: make([][]window, len(c.Plan.Devices)), unlogged: map[string]int{},
+		faults: map[uint64]map[int]bool{}, owed: map[member]bool{}, heirs: newHeirs(len(c.Plan.Devices)),
 	}
 	for device := range c.Plan.Devices {
 		g.numbers[c.Plan.DeviceName(device)] = device
@@ -73,6 +83,14 @@ func (c *checker) checkGrid(ctx context.Context) {
 		if n > 0 {
 			c.violation(Containment, "no fault was logged when %s went down", devices)
 		}
+	}
+	for m := range g.owed {
+		if c.byID[m.job].closingAt == 0 {
+			c.violation(Containment, "fault %d leaves out job %d", m.fault, m.job)
+		}
+	}
+	for m := range g.unexplained {
+		c.violation(Containment, "job %d is an heir of fault %d, but replaces no job and got none of its time", m.job, m.fault)
 	}
 	for _, j := range c.jobs {
 		if j.terminated() && j.terminatedAt == 0 {
@@ -97,7 +115,7 @@ func (g *gridLog) visit(block *reprisev1.Block, record *reprisev1.Record) error 
 	case *reprisev1.Record_Fault:
 		g.fault(block, r.Fault)
 	case *reprisev1.Record_Scope:
-		g.scopeChange(r.Scope)
+		g.scopeChange(block, r.Scope)
 	}
 	return nil
 }
@@ -123,15 +141,18 @@ func (j *job) enterScope(fault uint64, affected bool) {
 	j.scopes[fault] = affected
 }
 
-func (g *gridLog) scopeChange(change *reprisev1.ScopeChange) {
-	j := g.byID[change.Job]
-	if j == nil {
-		return
-	}
-	j.enterScope(change.Fault, false)
-	// A job that lost time to one fault may borrow what another voided.
-	if change.Heir && j.Replaces == 0 && len(j.scopes) == 1 {
-		g.violation(Containment, "job %d is an heir of fault %d, but replaces no job and lost nothing", j.ID, change.Fault)
+func (g *gridLog) scopeChange(block *reprisev1.Block, change *reprisev1.ScopeChange) {
+	j, m := g.byID[change.Job], member{change.Fault, change.Job}
+	switch {
+	case j == nil:
+	case change.Affected != nil:
+		listed := map[uint64]reprisev1.Action{j.ID: change.Affected.Action, change.Affected.ThroughJob: change.Affected.Action}
+		_, named := g.named(g.faults[m.fault], listed, 0)[j.ID]
+		g.affect(block, m, change.Affected.Action, named)
+	default:
+		if j.enterScope(m.fault, false); change.Heir && (j.Replaces == 0 || change.Device != "") {
+			g.unexplained[m] = true
+		}
 	}
 }
 
@@ -142,6 +163,7 @@ func (g *gridLog) reservationEvent(block *reprisev1.Block, e *reprisev1.Reservat
 	}
 	now, j := block.Time.AsTime().UnixNano(), g.byID[e.Job]
 	w := window{e.Job, reservation{e.Part, e.Id}, e.Start, e.End}
+	g.followFreedTime(device, e, now)
 	switch e.Kind {
 	case reprisev1.ReservationEvent_KIND_GRANTED:
 		g.verdict.Windows++
@@ -231,27 +253,56 @@ func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
 		g.violation(Containment, "fault %d in epoch %d is none of the workload's: %v: %s", f.Id, block.Epoch, f.Reason, f.Detail)
 	}
 
-	named := g.named(failed, listed, block.Time.AsTime().UnixNano())
+	g.faults[f.Id] = failed
+	now := block.Time.AsTime().UnixNano()
+	named, near, all := g.named(failed, listed, now), g.holders(failed, now, now+int64(reachedAtOnce)), g.holders(failed, now, math.MaxInt64)
 	for id, must := range named {
-		if _, ok := listed[id]; must && !ok {
+		switch _, ok := listed[id]; {
+		case ok || !must:
+		case near[id] || !all[id]:
 			g.violation(Containment, "fault %d leaves out job %d", f.Id, id)
+		default:
+			g.owed[member{f.Id, id}] = true
 		}
 	}
 	for id, action := range listed {
-		j, want := g.byID[id], reprisev1.Action_ACTION_TERMINATE
-		if g.Plan.Classes[j.Class].OnFault == workload.Retry {
-			want = reprisev1.Action_ACTION_NOTIFY
-		}
-		if _, ok := named[id]; !ok || action != want {
-			g.violation(Containment, "no rule lets fault %d take %v on job %d", f.Id, action, id)
-		}
-		j.enterScope(f.Id, true)
-		if action == reprisev1.Action_ACTION_TERMINATE {
-			j.terminatedAt = cmp.Or(j.terminatedAt, block.Epoch)
-		} else if j.notices++; j.closingAt == 0 {
-			j.noticesWhileRunning++
+		_, ok := named[id]
+		g.affect(block, member{f.Id, id}, action, ok)
+	}
+}
+
+// reachedAtOnce is how far ahead a fault revokes every window in its own epoch. It may take a very long queue in steps.
+const reachedAtOnce = time.Minute
+
+// affect follows a fault's action on a job.
+func (g *gridLog) affect(block *reprisev1.Block, m member, action reprisev1.Action, named bool) {
+	j, want := g.byID[m.job], reprisev1.Action_ACTION_TERMINATE
+	if g.Plan.Classes[j.Class].OnFault == workload.Retry {
+		want = reprisev1.Action_ACTION_NOTIFY
+	}
+	if !named || action != want {
+		g.violation(Containment, "no rule lets fault %d take %v on job %d", m.fault, action, m.job)
+	}
+	j.enterScope(m.fault, true)
+	delete(g.owed, m)
+	if action == reprisev1.Action_ACTION_TERMINATE {
+		j.terminatedAt = cmp.Or(j.terminatedAt, block.Epoch)
+	} else if j.notices++; j.closingAt == 0 {
+		j.noticesWhileRunning++
+	}
+}
+
+// holders returns the live jobs with a window on some devices that is not over, and starts before a time.
+func (g *gridLog) holders(devices map[int]bool, now, before int64) map[uint64]bool {
+	jobs := map[uint64]bool{}
+	for device := range devices {
+		for _, w := range g.windows[device] {
+			if g.live[w.job] != nil && w.end > now && w.start < before {
+				jobs[w.job] = true
+			}
 		}
 	}
+	return jobs
 }
 
 // named returns the jobs that the rules name when some devices fail. It is true
@@ -264,13 +315,7 @@ func (g *gridLog) named(failed map[int]bool, listed map[uint64]reprisev1.Action,
 			named[id] = false
 		}
 	}
-	for device := range failed {
-		for _, w := range g.windows[device] {
-			if g.live[w.job] != nil && w.end > now {
-				named[w.job] = true
-			}
-		}
-	}
+	maps.Copy(named, g.holders(failed, now, math.MaxInt64))
 	type group struct{ class, owner int }
 	groups := map[group]bool{}
 	for id := range named {

@@ -213,7 +213,8 @@ func (p *provider) announce(c change, report agent.Reporter) {
 		report.Up(indexes)
 	default:
 		p.downs = append(p.downs, numbers)
-		report.Down(p.clock.wall(c.at), indexes, c.reason, "injected by the workload")
+		// The workload format says that a device's reservations are revoked for good.
+		report.Outage(agent.Outage{At: p.clock.wall(c.at), Devices: indexes, Reason: c.reason, Detail: "injected by the workload", ForGood: true})
 	}
 }
 

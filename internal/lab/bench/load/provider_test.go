@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/lab/bench/oracle"
@@ -27,8 +26,10 @@ func (r *recorder) Result(device int, result *agent.Result) *agent.Window {
 	return &r.window
 }
 
-func (r *recorder) Down(_ model.Time, devices []int, _ reprisev1.Reason, _ string) {
-	r.down += len(devices)
+func (r *recorder) Outage(o agent.Outage) {
+	if o.ForGood {
+		r.down += len(o.Devices)
+	}
 }
 
 func (r *recorder) Up(devices []int) { r.down -= len(devices) }

@@ -184,7 +184,7 @@ func (q *queues) failDevices(now time.Duration) {
 		}
 		d.down = down
 	}
-	q.control(provider, &journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{Devices: failed}}})
+	q.control(provider, &journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{Devices: failed, ForGood: true}}})
 	q.control(provider, &journalpb.Control{Kind: &journalpb.Control_DevicesUp{DevicesUp: &journalpb.DevicesUp{Devices: mended}}})
 }
 

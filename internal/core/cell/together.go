@@ -1,0 +1,69 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// party names the reservations of one call that books several devices, until that call returns. Their handles follow each other.
+type party struct {
+	first uint64
+	size  int
+}
+
+// partyOf returns the reservations that are asked for along with one, itself included.
+func (c *Cell) partyOf(r *reservation) (members []*reservation) {
+	if r.party.size == 0 {
+		return []*reservation{r}
+	}
+	for i := range uint64(r.party.size) {
+		if member := c.reservations.get(r.party.first + i); member != nil {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+func (c *Cell) askTogether(members []*reservation) {
+	together := new(journalpb.Together)
+	for _, r := range members {
+		r.state = booking
+		together.Books = append(together.Books, r.book())
+	}
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Together{Together: together}})
+}
+
+// bookingValue returns what the call that made a reservation returns.
+func (c *Cell) bookingValue(r *reservation, reason reprisev1.Reason) vm.Value {
+	if r.party.size == 0 {
+		return c.reservationValue(r, reason)
+	}
+	var values []vm.Value
+	for _, member := range c.partyOf(r) {
+		values = append(values, c.reservationValue(member, reason))
+	}
+	return c.m.Tuple(values...)
+}
+
+// answerParty ends the call once all its windows are granted, or one has failed and so the others are given up.
+func (c *Cell) answerParty(r *reservation, reason reprisev1.Reason) {
+	members := c.partyOf(r)
+	if reason == noReason && slices.ContainsFunc(members, (*reservation).pending) {
+		return
+	}
+	if p := c.waiter(r.holder, waitBooking, r.party.first); p != nil {
+		p.answer = c.bookingValue(r, reason)
+		c.makeReady(p)
+	}
+	for _, member := range members {
+		member.party, member.stalled = party{}, false
+	}
+	for _, member := range members {
+		if reason != noReason {
+			c.release(member)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// waiting handles a request that landed on a device that is down. If any device
+// of a domain would do, it tries the others.
+func (c *Cell) waiting(notice *journalpb.Waiting) {
+	r := c.current(notice.Id)
+	if r == nil || !r.pending() {
+		return
+	}
+	r.window.device = notice.Device
+	c.logReservation(reprisev1.ReservationEvent_KIND_WAITING, r, noReason, notice.Fault)
+	for _, other := range c.partyOf(r) {
+		if other != r {
+			c.forfeit(other.id)
+		}
+	}
+	w, follows := &r.want, c.rules.FollowsOutages()
+	anyDevice := w.device == "" && !r.restOnly()
+	if follows && anyDevice {
+		r.waitingSince = cmp.Or(r.waitingSince, c.now)
+	}
+	// A request that has the rest of a window comes back to that device if no other is free soon enough.
+	if anyDevice && !w.patient && len(w.avoid) < maxAvoided && (!r.takesRest || !slices.Contains(w.avoid, notice.Device)) {
+		c.dodge(r, notice)
+		return
+	}
+	if !follows {
+		if w.movable && r.state == booking {
+			// The job is in the fault's scope now, and the time before its window may be voided.
+			c.tell(&journalpb.Request{Kind: &journalpb.Request_Borrow{Borrow: true}})
+		}
+		return
+	}
+	if r.stalled = r.party.size > 0; notice.Paid {
+		c.keep(r.id)
+	}
+	if anyDevice && w.at == 0 { // another device may come back first
+		c.timers.set(r, c.now+min(max(c.now-r.waitingSince, firstRetry), lastRetry))
+	}
+}
+
+func (c *Cell) dodge(r *reservation, notice *journalpb.Waiting) {
+	if !r.takesRest {
+		c.logReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, noReason, notice.Fault)
+		c.forfeit(r.id)
+	}
+	down := append([]string{notice.Device}, notice.AlsoDown...)
+	down = down[:min(len(down), maxAvoided-len(r.want.avoid))]
+	for _, member := range c.partyOf(r) {
+		member.want.avoid = append(member.want.avoid, down...)
+		member.want.dodged += len(down)
+	}
+	c.askAgain(r, false)
+}
+
+// stopDodging lets a request have the devices again that were found to be down.
+func (c *Cell) stopDodging(r *reservation, patient bool) {
+	for _, member := range c.partyOf(r) {
+		w := &member.want
+		w.avoid, w.dodged, w.patient = w.avoid[:len(w.avoid)-w.dodged], 0, patient
+	}
+}
+
+// retry starts afresh with a request that has waited for a device.
+func (c *Cell) retry(r *reservation) {
+	if c.resumption(r) == nil {
+		c.forfeit(r.id)
+	}
+	c.stopDodging(r, false)
+	c.askAgain(r, false)
+}
+
+// mayAdvance reports whether a window that is not movable may be brought forward while its program waits for it.
+func (c *Cell) mayAdvance(r *reservation) bool {
+	return c.rules.SharesFreedTime() && r.want.at == 0 && !r.want.movable && !r.pinned && !r.restOnly()
+}
+
+// await tells the grid that the program is waiting for a window, unless that is about to open.
+func (c *Cell) await(r *reservation) {
+	if c.mayAdvance(r) && !r.awaited && (r.pending() || r.window.start > c.now+worthAwaiting) {
+		r.awaited = true
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Await{Await: r.id}})
+	}
+}
+
+// survey names the awaited windows that were booked before the grid wanted to know.
+func (c *Cell) survey() {
+	var waitedFor []*reservation
+	for r := range c.holdings {
+		if r.want.at != 0 {
+			return // it may have been read from one of the others
+		}
+		if len(r.commands) > 0 || !r.blocking {
+			waitedFor = append(waitedFor, r)
+		}
+	}
+	for _, r := range waitedFor {
+		c.await(r)
+	}
+}
+
+// accept answers an offer. Being a request, it moves the window whatever a fault would have withheld.
+func (c *Cell) accept(id uint64) {
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Advance{Advance: id}})
+}

@@ -1,0 +1,176 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// reserve answers a booking or a claim.
+func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, claim bool) {
+	if _, taken := p.held.Get(book.Id); taken {
+		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
+		return
+	}
+	r := g.draft(p, book, claim)
+	var reason reprisev1.Reason
+	if book.Resume != nil && g.Rules().FollowsOutages() {
+		reason = g.resume(r, book)
+	} else {
+		reason = g.place(r, book)
+	}
+	if !claim {
+		p.job.refusal = reason
+	}
+	if reason != accepted {
+		g.refuse(r, book, reason)
+		return
+	}
+
+	// The ledger has decided. Only from here on do faults matter.
+	stopped := g.meetOutages(r)
+	g.occupy(r)
+	if stopped {
+		g.withhold(r, book)
+	} else {
+		g.grant(r)
+	}
+}
+
+// draft returns a reservation that has no device or window yet.
+func (g *Grid) draft(p *part, book *journalpb.Book, claim bool) *reservation {
+	if stale, waiting := p.withheld.Get(book.Id); waiting {
+		stale.void()
+	}
+	r := &reservation{
+		part: p, id: book.Id, borrowed: claim, supervised: book.Supervised,
+		movable: book.Movable, spread: book.Spread && len(p.job.parts) > 1,
+	}
+	if g.Rules().SharesFreedTime() {
+		if book.At != 0 && book.Resume == nil {
+			p.plan()
+		}
+		r.borrowed, r.stated, r.awaited = false, book.At != 0 && book.Device != "", book.Awaited && p.mayAwait()
+	}
+	return r
+}
+
+func (g *Grid) refuse(r *reservation, book *journalpb.Book, reason reprisev1.Reason) {
+	g.recordReservationEvent(r.part, &reprisev1.ReservationEvent{
+		Kind: reprisev1.ReservationEvent_KIND_REFUSED, Id: r.id, Device: shorten(book.Device, maxName), Borrowed: r.borrowed, Reason: reason,
+	})
+	g.tellRefused(r.part, r.id, reason)
+}
+
+// place finds a reservation its device and window, and pays for it.
+func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
+	reason := g.search(r, book)
+	if reason == accepted && !r.borrowed && !g.charge(r, 0) {
+		return reprisev1.Reason_REASON_QUOTA
+	}
+	return reason
+}
+
+// check says why no calendar could grant a booking.
+func (g *Grid) check(r *reservation, book *journalpb.Book) reprisev1.Reason {
+	length, at := model.Time(book.Duration), model.Time(book.At)
+	switch least := leastOf(book); {
+	case least <= 0 || least > length || at != 0 && r.movable:
+		return reprisev1.Reason_REASON_MALFORMED
+	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld:
+		return reprisev1.Reason_REASON_LIMIT
+	case at != 0 && at < g.now()+r.lead():
+		return reprisev1.Reason_REASON_LATE
+	}
+	return accepted
+}
+
+func leastOf(book *journalpb.Book) model.Time { return model.Time(cmp.Or(book.AtLeast, book.Duration)) }
+
+// search gives a reservation the earliest window that its booking allows.
+func (g *Grid) search(r *reservation, book *journalpb.Book) reprisev1.Reason {
+	if reason := g.check(r, book); reason != accepted {
+		return reason
+	}
+	at, soonest, candidates := model.Time(book.At), g.now()+r.lead(), g.candidates(book)
+	g.choose(r, book, candidates, cmp.Or(at, soonest))
+	switch {
+	case len(candidates) == 0:
+		return reprisev1.Reason_REASON_NO_SUCH_DEVICE
+	case r.borrowed && (r.device == nil || at == 0 && r.device.mostlyFree(soonest, r.Span)):
+		return reprisev1.Reason_REASON_NO_SPARE_TIME
+	case r.device == nil:
+		return reprisev1.Reason_REASON_TIME_TAKEN
+	}
+	return accepted
+}
+
+// choose gives a reservation the first of the devices that is free soonest after from, or else none.
+func (g *Grid) choose(r *reservation, book *journalpb.Book, devices []*device, from model.Time) {
+	r.device = nil
+	for _, d := range devices {
+		window, found := d.earliest(g.source(r, d), from, leastOf(book), model.Time(book.Duration))
+		found = found && window.Start <= cmp.Or(model.Time(book.At), g.now()+Horizon)
+		if found && (r.device == nil || window.Start < r.Start) {
+			r.device, r.Span = d, window
+		}
+	}
+}
+
+// occupy takes a reservation's window from the free time.
+func (g *Grid) occupy(r *reservation) {
+	d := r.device
+	if g.Rules().SharesFreedTime() {
+		r.borrowed = d.isPartlySpare(r.Span)
+	}
+	d.queued(g.now())
+	g.hold(r)
+	if r.borrowed {
+		g.noteLoan(r, r.Span)
+	}
+	if g.Rules().SharesFreedTime() {
+		d.take(r.Span, g.now())
+		return
+	}
+	free := g.source(r, d)
+	free.Forget(g.now() + Handover)
+	free.Remove(r.Span)
+}
+
+// mostlyFree reports whether the calendar has one hole for half of a long wait
+// for a loan. The loan would then keep a job waiting beside an idle device.
+func (d *device) mostlyFree(from model.Time, loan ledger.Span) bool {
+	const longWait = model.Time(time.Second)
+	wait := loan.Start - from
+	length := max(loan.Length(), wait/2)
+	hole, found := d.earliest(&d.calendar, from, length, length)
+	return wait > longWait && found && hole.End <= loan.Start
+}
+
+// candidates returns the devices that a request allows, in order of name. They may be down.
+func (g *Grid) candidates(book *journalpb.Book) []*device {
+	if book.Device != "" {
+		if d := g.device(book.Device); d != nil {
+			return []*device{d}
+		}
+		return nil
+	}
+	slices.Sort(book.Avoid)
+	return slices.DeleteFunc(g.devices.Values(), func(d *device) bool {
+		_, avoided := slices.BinarySearch(book.Avoid, d.name)
+		return avoided || d.retired || d.domain != book.Domain
+	})
+}
+
+// BooksOf returns the bookings in a request.
+func BooksOf(request *journalpb.Request) []*journalpb.Book {
+	if book := cmp.Or(request.GetBook(), request.GetClaim()); book != nil {
+		return []*journalpb.Book{book}
+	}
+	return request.GetTogether().GetBooks()
+}

@@ -1,0 +1,134 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// freeTime is the time on a device that no window holds.
+type freeTime struct {
+	// spare is what was forfeited because of a fault, and calendar all the rest.
+	calendar, spare ledger.Ledger
+	// open is both together. It is not saved, and is kept only once freed time is shared.
+	open ledger.Ledger
+	// voided is all the time that has been forfeited, whether or not it is held again.
+	// Its labels, which name the faults behind it, are overlay.
+	voided ledger.Ledger
+}
+
+func (f *freeTime) join() {
+	for _, l := range [...]*ledger.Ledger{&f.calendar, &f.spare} {
+		for entry := range l.Overlapping(ledger.Always()) {
+			f.open.Add(entry.Span, 0)
+		}
+	}
+}
+
+func (f *freeTime) take(s ledger.Span, now model.Time) {
+	for _, l := range [...]*ledger.Ledger{&f.calendar, &f.spare, &f.open} {
+		l.Forget(now + Handover)
+		l.Remove(s)
+	}
+}
+
+// giveBack frees a span. What a fault once freed is spare again, so that its next taker is an heir too.
+func (f *freeTime) giveBack(s ledger.Span) {
+	f.open.Add(s, 0)
+	f.calendar.Add(s, 0)
+	for entry := range f.voided.Overlapping(s) {
+		f.calendar.Remove(entry.Within(s))
+		f.spare.Add(entry.Within(s), 0)
+	}
+}
+
+func (f *freeTime) isPartlySpare(s ledger.Span) bool { return f.spare.Next(s.Start) < s.End }
+
+// source returns the ledger of a device from which a reservation may take its time.
+func (g *Grid) source(r *reservation, d *device) *ledger.Ledger {
+	switch {
+	case g.Rules().SharesFreedTime() && !r.part.job.apart:
+		return &d.open
+	case r.borrowed && !g.Rules().SharesFreedTime():
+		return &d.spare
+	}
+	return &d.calendar
+}
+
+// earliest finds the first window of one of the device's ledgers that keeps clear of maintenance.
+func (d *device) earliest(free *ledger.Ledger, from, least, most model.Time) (ledger.Span, bool) {
+	for {
+		window, found := free.Earliest(from, least, most)
+		clash := slices.IndexFunc(d.maintenance, func(m *journalpb.Maintenance) bool { return window.Overlaps(spanOf(m)) })
+		if !found || clash < 0 {
+			return window, found
+		}
+		from = model.Time(d.maintenance[clash].End)
+	}
+}
+
+// beforeMaintenance cuts a span short where it first meets maintenance.
+func (d *device) beforeMaintenance(s ledger.Span) ledger.Span {
+	for _, m := range d.maintenance {
+		if closed := spanOf(m); closed.Overlaps(s) {
+			s.End = max(s.Start, closed.Start)
+		}
+	}
+	return s
+}
+
+// noteLoan makes a reservation's job an heir of the faults that freed the spare time in a span.
+func (g *Grid) noteLoan(r *reservation, span ledger.Span) {
+	d := r.device
+	for spare := range d.spare.Overlapping(span) {
+		for lent := range d.voided.Overlapping(spare.Within(span)) {
+			g.widenScope(lent.Label, r.part.job, d, true)
+		}
+	}
+}
+
+// release frees a window, and refunds it.
+func (g *Grid) release(r *reservation) {
+	d, freed := r.device, r.After(g.now()+Handover)
+	switch {
+	case g.Rules().SharesFreedTime():
+		d.giveBack(freed)
+	case r.borrowed && !r.movable:
+		d.spare.Add(freed, 0)
+	default: // a movable loan may lie in both ledgers
+		d.calendar.Add(freed, 0)
+	}
+	g.refund(r, freed.Length())
+	g.recordReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, accepted)
+}
+
+// forfeit makes a window spare time, and so its next taker an heir.
+func (g *Grid) forfeit(r *reservation) {
+	j := r.part.job
+	r.fault = cmp.Or(r.fault, j.firstTerminator())
+	if g.Rules().SharesFreedTime() {
+		g.refundForFault(r)
+	} else if !r.borrowed {
+		j.prepaid = min(j.prepaid+r.After(g.now()).Length(), Horizon)
+	}
+	g.makeSpare(r, r.After(g.now()+Handover))
+	g.recordReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, accepted)
+}
+
+// makeSpare frees a piece of a window in the name of its fault.
+func (g *Grid) makeSpare(r *reservation, freed ledger.Span) {
+	d := r.device
+	g.keepFault(r.fault, r.End)
+	d.spare.Forget(g.now())
+	d.voided.Forget(g.now())
+	d.voided.Add(freed, r.fault)
+	if g.Rules().SharesFreedTime() {
+		d.giveBack(freed)
+	} else {
+		d.spare.Add(freed, 0)
+	}
+}

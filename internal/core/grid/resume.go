@@ -1,0 +1,116 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// shortestRest is the least that is left of a window for it to answer a booking of more.
+const shortestRest = model.Time(time.Second)
+
+// keep holds the places of windows that wait for their device, and refunds them meanwhile. A window that
+// passes during the outage then costs nothing, and one that is resumed is paid for again.
+func (g *Grid) keep(p *part, ids []uint64) {
+	for _, id := range ids {
+		if r, held := p.held.Get(id); held && !r.kept {
+			r.kept = true
+			r.device.withdraw(r)
+			g.refundForFault(r)
+			g.recordReservation(reprisev1.ReservationEvent_KIND_KEPT, r, accepted)
+		}
+	}
+}
+
+// resume places a reservation instead of an earlier one. All that it does not take of that one is forfeited.
+func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
+	old, held := r.part.held.Get(book.Resume.Id)
+	g.giveUp(r.part, &journalpb.ReservationSet{Ids: []uint64{book.Resume.Id}}, func(*reservation) {})
+	switch {
+	case !held && book.Resume.RestOnly:
+		return reprisev1.Reason_REASON_LATE
+	case !held:
+		return g.place(r, book)
+	}
+	old.fault = cmp.Or(old.fault, r.part.job.firstTerminator())
+	g.refundForFault(old)
+	g.recordReservation(reprisev1.ReservationEvent_KIND_FORFEITED, old, accepted)
+	freed := old.After(g.now() + Handover)
+	old.device.giveBack(freed)
+
+	reason := g.searchAround(r, old, book)
+	if reason == accepted {
+		// What an earlier period paid for could not be refunded, and is not charged again.
+		paid := min(model.Time(old.charged), freed.Length())
+		if book.Resume.RestOnly {
+			g.pay(r, paid)
+		} else if !g.charge(r, paid) {
+			reason = reprisev1.Reason_REASON_QUOTA
+		}
+		if r.charged == 0 {
+			r.charged, r.chargedSince = int64(paid), old.chargedSince
+		}
+	}
+	if reason == accepted && r.device == old.device {
+		g.makeSpare(old, freed.Within(ledger.Span{End: r.Start}))
+		freed = freed.After(r.End)
+	}
+	g.makeSpare(old, freed)
+	return reason
+}
+
+// searchAround is search for a booking that has the first call on what is left of an old window.
+func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1.Reason {
+	d, rest, length := old.device, old.After(g.now()+r.lead()), model.Time(book.Duration)
+	allowed := !d.retired && (book.Device == d.name || book.Device == "" && book.Domain == d.domain)
+	takeRest := func() reprisev1.Reason {
+		r.device, r.Span = d, rest
+		return accepted
+	}
+	if book.Resume.RestOnly {
+		if r.stated, r.movable, r.awaited = true, false, false; d.retired || rest.Length() == 0 {
+			return reprisev1.Reason_REASON_LATE
+		}
+		return takeRest()
+	}
+	if at := model.Time(book.At); at > 0 && length > 0 && length <= MaxWindow && at <= g.now()+Horizon {
+		wanted := ledger.Span{Start: at, End: at + length}.After(g.now() + r.lead())
+		if wanted.Length() < max(model.Time(book.AtLeast), 1) {
+			return reprisev1.Reason_REASON_LATE
+		}
+		book.At, book.Duration = int64(wanted.Start), int64(wanted.Length())
+		allowed, rest = allowed && wanted.Within(rest) == wanted, wanted
+	} else {
+		rest = g.extend(r, d, rest, length)
+		allowed = allowed && rest.Length() >= cmp.Or(model.Time(book.AtLeast), min(length, shortestRest))
+	}
+	if reason := g.check(r, book); reason != accepted {
+		return reason
+	}
+	if reason := g.search(r, book); !allowed {
+		return reason
+	}
+	// Another window will do instead if it is much sooner, or if the cell knows the device to be down and has waited long enough.
+	patience := min(max(model.Time(book.Resume.Patience), Near), Horizon)
+	if r.device != nil && (r.Start+Near < rest.Start || slices.Contains(book.Avoid, d.name) && r.Start <= max(rest.Start, g.now()+patience)) {
+		return accepted
+	}
+	return takeRest()
+}
+
+// extend brings the rest of a window to a length, as far as the free time behind it allows.
+func (g *Grid) extend(r *reservation, d *device, rest ledger.Span, length model.Time) ledger.Span {
+	missing := min(length, MaxWindow) - rest.Length()
+	if missing <= 0 || rest.Length() == 0 {
+		return ledger.Span{Start: rest.Start, End: rest.Start + min(rest.Length(), length)}
+	}
+	if more, found := g.source(r, d).Earliest(rest.End, 1, missing); found && more.Start == rest.End {
+		rest.End = d.beforeMaintenance(more).End
+	}
+	return rest
+}

@@ -1,0 +1,108 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// maxLookups is how many holes a joint booking tries before it goes to the back of its devices' queues.
+// Calendars whose holes never coincide would otherwise cost time in proportion to their length.
+const maxLookups = 1 << 14
+
+// reserveTogether books different devices for the same time. A refusal names the first booking, and
+// stands for all. If a fault stops any window, none is granted, and the cell hears only of that one.
+func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
+	if !wellFormed(p, books) {
+		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
+		return
+	}
+	group := make([]*reservation, len(books))
+	for i, book := range books {
+		book.Duration, book.At, book.AtLeast, book.Movable, book.Awaited = books[0].Duration, books[0].At, 0, false, false
+		group[i] = g.draft(p, book, false)
+	}
+	reason := g.searchTogether(group, books)
+	if reason == accepted && !g.affords(p.job, group[0].Length()*model.Time(len(group))) {
+		reason = reprisev1.Reason_REASON_QUOTA
+	}
+	if p.job.refusal = reason; reason != accepted {
+		g.refuse(group[0], books[0], reason)
+		return
+	}
+	stopped := -1
+	for i, r := range group {
+		if g.pay(r, 0); g.meetOutages(r) && stopped < 0 {
+			stopped = i
+		}
+		g.occupy(r)
+	}
+	for i, r := range group {
+		switch {
+		case stopped < 0:
+			g.grant(r)
+		case i == stopped:
+			g.withhold(r, books[i])
+		default:
+			r.fault = group[stopped].fault
+		}
+	}
+}
+
+func wellFormed(p *part, books []*journalpb.Book) bool {
+	if len(books) == 0 || len(books) > model.MaxTogether {
+		return false
+	}
+	for i, book := range books {
+		_, taken := p.held.Get(book.Id)
+		if taken || slices.ContainsFunc(books[:i], func(other *journalpb.Book) bool { return other.Id == book.Id }) {
+			return false
+		}
+	}
+	return true
+}
+
+// searchTogether gives each reservation a device of its own, and all of them the earliest window that is free on each.
+func (g *Grid) searchTogether(group []*reservation, books []*journalpb.Book) reprisev1.Reason {
+	if reason := g.check(group[0], books[0]); reason != accepted {
+		return reason
+	}
+	// Named devices choose first, since they have no other choice.
+	var named, unnamed []int
+	candidates := make([][]*device, len(books))
+	for i, book := range books {
+		if candidates[i] = g.candidates(book); book.Device != "" {
+			named = append(named, i)
+		} else {
+			unnamed = append(unnamed, i)
+		}
+	}
+	order := slices.Concat(named, unnamed)
+	from := cmp.Or(model.Time(books[0].At), g.now()+Lead)
+	for lookups := 0; ; {
+		var chosen []*device
+		latest := from
+		for _, i := range order {
+			free := slices.DeleteFunc(slices.Clone(candidates[i]), func(d *device) bool { return slices.Contains(chosen, d) })
+			if len(free) == 0 {
+				return reprisev1.Reason_REASON_NO_SUCH_DEVICE
+			}
+			r := group[i]
+			if g.choose(r, books[i], free, from); r.device == nil {
+				return reprisev1.Reason_REASON_TIME_TAKEN
+			}
+			chosen, latest, lookups = append(chosen, r.device), max(latest, r.Start), lookups+len(free)
+		}
+		if latest == from {
+			return accepted
+		}
+		if from = latest; lookups >= maxLookups {
+			for _, d := range chosen {
+				from = max(from, d.bookedUntil())
+			}
+		}
+	}
+}

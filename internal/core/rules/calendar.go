@@ -1,0 +1,16 @@
+package rules
+
+// SharesFreedTime says that the time and quota that a fault frees go to any job that has not opted out,
+// and that a window which a job waits for is brought forward. Before, only a claim could have that time.
+func (s Set) SharesFreedTime() bool { return s.Version() >= 2 }
+
+// FollowsOutages says that a device fault revokes windows only as it reaches them, and that their
+// holders get back what is left. Before, it revoked all of a device's windows at once, and for good.
+func (s Set) FollowsOutages() bool { return s.Version() >= 2 }
+
+// BooksTogether says that one call can book several devices for the same time.
+func (s Set) BooksTogether() bool { return s.Version() >= 2 }
+
+// AnnouncesNearWindows says that an agent hears of a window only when it is near. No hash covers
+// schedules, but an agent joins the changes from all replicas, so they must begin this together.
+func (s Set) AnnouncesNearWindows() bool { return s.Version() >= 2 }

@@ -12,7 +12,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
-const defaultAPIPort = 7400
+const (
+	defaultAPIPort     = 7400
+	productionReplicas = 5
+)
 
 func newInitCommand() *cobra.Command {
 	var (
@@ -36,6 +39,9 @@ func newInitCommand() *cobra.Command {
 				}
 				journals[i] = config.Journal{Name: model.NodeOf(model.Journal, i+1).String(), API: api, Mesh: mesh}
 			}
+			if shape.Replicas == 0 && len(hosts) >= productionReplicas {
+				shape.Replicas = productionReplicas
+			}
 			cluster := shape.Config(journals)
 			if err := config.Found(dir, cluster, shape.Providers); err != nil {
 				return err
@@ -46,6 +52,7 @@ func newInitCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&dir, "dir", ".", "where to write them")
 	command.Flags().AddFlagSet(shapeFlags(&shape))
+	command.Flags().Lookup("replicas").Usage = "replicas of each lane (default: 5 with five hosts or more, and otherwise up to 3)"
 	return command
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -113,11 +114,15 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected 
 			if attempts.Err() != nil {
 				continue
 			}
+			retries.awaited = slices.Contains(busy, true)
 			pause, err := retries.after(a.err)
 			if err != nil {
 				return nil, err
 			}
-			lastSeen = a.err
+			// What a node says is of more use than that another is down.
+			if connect.IsWireError(a.err) || !connect.IsWireError(lastSeen) {
+				lastSeen = a.err
+			}
 			launch.Reset(pause)
 		case <-attempts.Done():
 			if ctx.Err() != nil {
@@ -138,6 +143,8 @@ type invalidText interface {
 type retries struct {
 	client   *Client
 	failures int
+	// awaited says that a node has yet to answer or fail.
+	awaited bool
 }
 
 // after returns how long to wait before the next attempt, or why there is none.
@@ -150,7 +157,7 @@ func (r *retries) after(err error) (time.Duration, error) {
 	}
 	r.failures++
 	n := len(r.client.apis())
-	if r.failures >= 2*n && !r.client.reached.Load() {
+	if r.failures >= 2*n && !r.awaited && !r.client.reached.Load() {
 		return 0, fmt.Errorf("cannot reach the cluster at %s: %w; start it with `reprise up`, or check %s",
 			strings.Join(r.client.config.Endpoints, ", "), err, ConfigEnv)
 	}

@@ -4024,7 +4024,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
 	"overlapped\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\xcc\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\x9c\x13\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4052,7 +4052,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
 	"\n" +
 	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponse\x12W\n" +
-	"\x0eChangeTopology\x12!.reprise.v1.ChangeTopologyRequest\x1a\".reprise.v1.ChangeTopologyResponse\x12T\n" +
+	"\x0eChangeTopology\x12!.reprise.v1.ChangeTopologyRequest\x1a\".reprise.v1.ChangeTopologyResponse\x12N\n" +
+	"\vDeclareLost\x12\x1e.reprise.v1.DeclareLostRequest\x1a\x1f.reprise.v1.DeclareLostResponse\x12T\n" +
 	"\rListNodeUsage\x12 .reprise.v1.ListNodeUsageRequest\x1a!.reprise.v1.ListNodeUsageResponse\x12?\n" +
 	"\x06WhoAmI\x12\x19.reprise.v1.WhoAmIRequest\x1a\x1a.reprise.v1.WhoAmIResponse\x12N\n" +
 	"\vCreateToken\x12\x1e.reprise.v1.CreateTokenRequest\x1a\x1f.reprise.v1.CreateTokenResponse\x12K\n" +
@@ -4158,11 +4159,13 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*DiffRequest)(nil),              // 78: reprise.v1.DiffRequest
 	(*WhatIfRequest)(nil),            // 79: reprise.v1.WhatIfRequest
 	(*ChangeTopologyRequest)(nil),    // 80: reprise.v1.ChangeTopologyRequest
-	(*InspectResponse)(nil),          // 81: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 82: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 83: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 84: reprise.v1.WhatIfResponse
-	(*ChangeTopologyResponse)(nil),   // 85: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),       // 81: reprise.v1.DeclareLostRequest
+	(*InspectResponse)(nil),          // 82: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 83: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 84: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 85: reprise.v1.WhatIfResponse
+	(*ChangeTopologyResponse)(nil),   // 86: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 87: reprise.v1.DeclareLostResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	66, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -4231,48 +4234,50 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	38, // 63: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
 	40, // 64: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
 	80, // 65: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	43, // 66: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	48, // 67: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	51, // 68: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	53, // 69: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	55, // 70: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	58, // 71: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	61, // 72: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	63, // 73: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 74: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 75: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 76: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 77: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 78: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 79: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 80: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 81: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 82: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 83: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 84: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 85: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 86: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 87: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 88: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 89: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 90: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	81, // 91: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	82, // 92: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	83, // 93: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	84, // 94: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	39, // 95: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	41, // 96: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	85, // 97: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	44, // 98: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	49, // 99: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	52, // 100: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	54, // 101: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	56, // 102: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	59, // 103: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	62, // 104: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	64, // 105: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	74, // [74:106] is the sub-list for method output_type
-	42, // [42:74] is the sub-list for method input_type
+	81, // 66: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	43, // 67: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	48, // 68: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	51, // 69: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	53, // 70: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	55, // 71: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	58, // 72: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	61, // 73: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	63, // 74: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 75: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 76: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 77: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 78: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 79: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 80: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 81: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 82: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 83: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 84: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 85: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 86: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 87: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 88: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 89: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 90: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 91: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	82, // 92: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	83, // 93: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	84, // 94: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	85, // 95: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	39, // 96: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	41, // 97: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	86, // 98: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	87, // 99: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	44, // 100: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	49, // 101: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	52, // 102: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	54, // 103: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	56, // 104: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	59, // 105: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	62, // 106: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	64, // 107: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	75, // [75:108] is the sub-list for method output_type
+	42, // [42:75] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name

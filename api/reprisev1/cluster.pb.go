@@ -47,6 +47,8 @@ type NodeStatus struct {
 	Replicas []*LocalReplica `protobuf:"bytes,14,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// How many copies of shards a worker runs.
 	Copies uint32 `protobuf:"varint,15,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Tells this start of a journal node from every other.
+	Run uint64 `protobuf:"fixed64,30,opt,name=run,proto3" json:"run,omitempty"`
 	// The names of the authorities whose certificates it accepts, and of those that issued its own.
 	TrustedAuthorities []string `protobuf:"bytes,20,rep,name=trusted_authorities,json=trustedAuthorities,proto3" json:"trusted_authorities,omitempty"`
 	IssuingAuthorities []string `protobuf:"bytes,21,rep,name=issuing_authorities,json=issuingAuthorities,proto3" json:"issuing_authorities,omitempty"`
@@ -187,6 +189,13 @@ func (x *NodeStatus) GetReplicas() []*LocalReplica {
 func (x *NodeStatus) GetCopies() uint32 {
 	if x != nil {
 		return x.Copies
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
@@ -750,12 +759,102 @@ func (x *ChangeTopologyResponse) GetPending() string {
 	return ""
 }
 
+type DeclareLostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Journal nodes whose disks are gone for good.
+	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostRequest) Reset() {
+	*x = DeclareLostRequest{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostRequest) ProtoMessage() {}
+
+func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeclareLostRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type DeclareLostResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty once every lane has a leader and the other nodes are ready. Until then, repeat the request.
+	Pending       string `protobuf:"bytes,1,opt,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostResponse) Reset() {
+	*x = DeclareLostResponse{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostResponse) ProtoMessage() {}
+
+func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
+func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeclareLostResponse) GetPending() string {
+	if x != nil {
+		return x.Pending
+	}
+	return ""
+}
+
 var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x05\n" +
+	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc1\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -775,7 +874,8 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\fmesh_address\x18\f \x01(\tR\vmeshAddress\x12&\n" +
 	"\x0fdisk_free_bytes\x18\r \x01(\x04R\rdiskFreeBytes\x124\n" +
 	"\breplicas\x18\x0e \x03(\v2\x18.reprise.v1.LocalReplicaR\breplicas\x12\x16\n" +
-	"\x06copies\x18\x0f \x01(\rR\x06copies\x12/\n" +
+	"\x06copies\x18\x0f \x01(\rR\x06copies\x12\x10\n" +
+	"\x03run\x18\x1e \x01(\x06R\x03run\x12/\n" +
 	"\x13trusted_authorities\x18\x14 \x03(\tR\x12trustedAuthorities\x12/\n" +
 	"\x13issuing_authorities\x18\x15 \x03(\tR\x12issuingAuthorities\x12N\n" +
 	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\"\xd5\x01\n" +
@@ -814,7 +914,11 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x0fBalanceReplicas\"]\n" +
 	"\x16ChangeTopologyResponse\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x18\n" +
-	"\apending\x18\x02 \x01(\tR\apendingB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
+	"\apending\x18\x02 \x01(\tR\apending\"*\n" +
+	"\x12DeclareLostRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"/\n" +
+	"\x13DeclareLostResponse\x12\x18\n" +
+	"\apending\x18\x01 \x01(\tR\apendingB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_cluster_proto_rawDescOnce sync.Once
@@ -828,7 +932,7 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
@@ -838,21 +942,23 @@ var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*DrainNode)(nil),              // 5: reprise.v1.DrainNode
 	(*BalanceReplicas)(nil),        // 6: reprise.v1.BalanceReplicas
 	(*ChangeTopologyResponse)(nil), // 7: reprise.v1.ChangeTopologyResponse
-	(*timestamppb.Timestamp)(nil),  // 8: google.protobuf.Timestamp
+	(*DeclareLostRequest)(nil),     // 8: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 9: reprise.v1.DeclareLostResponse
+	(*timestamppb.Timestamp)(nil),  // 10: google.protobuf.Timestamp
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	8, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
-	1, // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	8, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	3, // 3: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	4, // 4: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	5, // 5: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	6, // 6: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	10, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
+	10, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	3,  // 3: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	4,  // 4: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	5,  // 5: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	6,  // 6: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -876,7 +982,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

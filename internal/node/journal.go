@@ -75,7 +75,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	memory := MemoryBudget(o.Cluster)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
-		Problems: health.problems, Removed: members.Removed, Log: o.Log,
+		Problems: health.problems, Stuck: journal.Stuck, Removed: members.Removed, Log: o.Log,
 		LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
 	})
 	defer api.Close()

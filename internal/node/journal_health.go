@@ -40,6 +40,7 @@ type journalHealth struct {
 
 func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus) {
 	lanes, topology := slices.Sorted(slices.Values(h.journal.Lanes())), h.journal.Topology()
+	status.Run = h.journal.Run()
 	status.Replicas = make([]*reprisev1.LocalReplica, len(lanes))
 	var asking sync.WaitGroup
 	for i, id := range lanes {

@@ -92,6 +92,9 @@ const (
 	// RepriseServiceChangeTopologyProcedure is the fully-qualified name of the RepriseService's
 	// ChangeTopology RPC.
 	RepriseServiceChangeTopologyProcedure = "/reprise.v1.RepriseService/ChangeTopology"
+	// RepriseServiceDeclareLostProcedure is the fully-qualified name of the RepriseService's
+	// DeclareLost RPC.
+	RepriseServiceDeclareLostProcedure = "/reprise.v1.RepriseService/DeclareLost"
 	// RepriseServiceListNodeUsageProcedure is the fully-qualified name of the RepriseService's
 	// ListNodeUsage RPC.
 	RepriseServiceListNodeUsageProcedure = "/reprise.v1.RepriseService/ListNodeUsage"
@@ -159,6 +162,8 @@ type RepriseServiceClient interface {
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
 	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
 	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
+	// Says that journal nodes are gone for good, so that restarted replicas stop waiting for them. Operators only.
+	DeclareLost(context.Context, *connect.Request[reprisev1.DeclareLostRequest]) (*connect.Response[reprisev1.DeclareLostResponse], error)
 	// Reports the processor time and memory of each journal node and worker. Operators only.
 	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
@@ -331,6 +336,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("ChangeTopology")),
 			connect.WithClientOptions(opts...),
 		),
+		declareLost: connect.NewClient[reprisev1.DeclareLostRequest, reprisev1.DeclareLostResponse](
+			httpClient,
+			baseURL+RepriseServiceDeclareLostProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("DeclareLost")),
+			connect.WithClientOptions(opts...),
+		),
 		listNodeUsage: connect.NewClient[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse](
 			httpClient,
 			baseURL+RepriseServiceListNodeUsageProcedure,
@@ -408,6 +419,7 @@ type repriseServiceClient struct {
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
 	changeTopology   *connect.Client[reprisev1.ChangeTopologyRequest, reprisev1.ChangeTopologyResponse]
+	declareLost      *connect.Client[reprisev1.DeclareLostRequest, reprisev1.DeclareLostResponse]
 	listNodeUsage    *connect.Client[reprisev1.ListNodeUsageRequest, reprisev1.ListNodeUsageResponse]
 	whoAmI           *connect.Client[reprisev1.WhoAmIRequest, reprisev1.WhoAmIResponse]
 	createToken      *connect.Client[reprisev1.CreateTokenRequest, reprisev1.CreateTokenResponse]
@@ -538,6 +550,11 @@ func (c *repriseServiceClient) ChangeTopology(ctx context.Context, req *connect.
 	return c.changeTopology.CallUnary(ctx, req)
 }
 
+// DeclareLost calls reprise.v1.RepriseService.DeclareLost.
+func (c *repriseServiceClient) DeclareLost(ctx context.Context, req *connect.Request[reprisev1.DeclareLostRequest]) (*connect.Response[reprisev1.DeclareLostResponse], error) {
+	return c.declareLost.CallUnary(ctx, req)
+}
+
 // ListNodeUsage calls reprise.v1.RepriseService.ListNodeUsage.
 func (c *repriseServiceClient) ListNodeUsage(ctx context.Context, req *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error) {
 	return c.listNodeUsage.CallUnary(ctx, req)
@@ -621,6 +638,8 @@ type RepriseServiceHandler interface {
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
 	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
 	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
+	// Says that journal nodes are gone for good, so that restarted replicas stop waiting for them. Operators only.
+	DeclareLost(context.Context, *connect.Request[reprisev1.DeclareLostRequest]) (*connect.Response[reprisev1.DeclareLostResponse], error)
 	// Reports the processor time and memory of each journal node and worker. Operators only.
 	ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error)
 	// Says whose token the call carries.
@@ -789,6 +808,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("ChangeTopology")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceDeclareLostHandler := connect.NewUnaryHandler(
+		RepriseServiceDeclareLostProcedure,
+		svc.DeclareLost,
+		connect.WithSchema(repriseServiceMethods.ByName("DeclareLost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceListNodeUsageHandler := connect.NewUnaryHandler(
 		RepriseServiceListNodeUsageProcedure,
 		svc.ListNodeUsage,
@@ -887,6 +912,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceGetClusterHandler.ServeHTTP(w, r)
 		case RepriseServiceChangeTopologyProcedure:
 			repriseServiceChangeTopologyHandler.ServeHTTP(w, r)
+		case RepriseServiceDeclareLostProcedure:
+			repriseServiceDeclareLostHandler.ServeHTTP(w, r)
 		case RepriseServiceListNodeUsageProcedure:
 			repriseServiceListNodeUsageHandler.ServeHTTP(w, r)
 		case RepriseServiceWhoAmIProcedure:
@@ -1006,6 +1033,10 @@ func (UnimplementedRepriseServiceHandler) GetCluster(context.Context, *connect.R
 
 func (UnimplementedRepriseServiceHandler) ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ChangeTopology is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) DeclareLost(context.Context, *connect.Request[reprisev1.DeclareLostRequest]) (*connect.Response[reprisev1.DeclareLostResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.DeclareLost is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) ListNodeUsage(context.Context, *connect.Request[reprisev1.ListNodeUsageRequest]) (*connect.Response[reprisev1.ListNodeUsageResponse], error) {

@@ -96,18 +96,18 @@ func public(ctx context.Context, err error) error {
 }
 
 // errorCodes applies public to every handler.
-type errorCodes struct{}
+type errorCodes struct{ explain func(error) error }
 
-func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+func (c errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, req)
-		return response, public(ctx, err)
+		return response, public(ctx, c.explain(err))
 	}
 }
 
-func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+func (c errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return public(ctx, next(ctx, conn))
+		return public(ctx, c.explain(next(ctx, conn)))
 	}
 }
 

@@ -41,6 +41,8 @@ type Config struct {
 	SigningKey func() ed25519.PrivateKey
 	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
 	Problems func() []string
+	// Stuck, if set, returns what an operator must do for a lane to get a leader, if anything.
+	Stuck func() string
 	// Removed, if set, reports whether a node's certificate is to be refused.
 	Removed func(model.NodeID) bool
 	// LargestPart, if set, is the most memory in bytes that the workers can give one part of a job.
@@ -56,6 +58,7 @@ type Gateway struct {
 	node     *live.Node
 	history  records.Source
 	problems func() []string
+	stuck    func() string
 	removed  func(model.NodeID) bool
 	log      *slog.Logger
 	metrics  callMetrics
@@ -77,7 +80,7 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Gateway{
-		node: config.Node, history: config.History, problems: config.Problems, signer: config.SigningKey,
+		node: config.Node, history: config.History, problems: config.Problems, stuck: config.Stuck, signer: config.SigningKey,
 		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
@@ -85,19 +88,20 @@ func Start(config Config) *Gateway {
 	}
 	g.tokens = access.NewTokens(config.Bootstrap, func(ctx context.Context) ([]*journalpb.Token, error) {
 		tokens, err := g.savedTokens(ctx)
-		return tokens, public(ctx, err)
+		return tokens, public(ctx, g.explain(err))
 	})
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)
 
 	options := append(codecs(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{}, shares{g.door}),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{g.explain}, shares{g.door}),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
-	// The cluster's status is most wanted when there is no majority to confirm a token.
-	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure))
+	// The cluster's status is most wanted, and a lost node declared, when there is no majority to confirm a token.
+	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure,
+		reprisev1connect.RepriseServiceDeclareLostProcedure))
 	path, summaries := reprisev1connect.NewViewServiceHandler(newViews(g), options...)
 	g.mux.Handle(path, g.Authenticated(summaries))
 	g.mux.Handle("/", web.Page())

@@ -206,7 +206,19 @@ func newMemberCommands() []*cobra.Command {
 		Example: "  reprise cluster replace worker-2\n  reprise cluster replace --dir grid journal-1 j4.example.org",
 		Args:    cobra.RangeArgs(1, 2),
 	}, replaceNode)
-	return []*cobra.Command{addWorker, addAgent, addJournal, drain, resume, remove, replace}
+	lost := patient(&cobra.Command{
+		Use:   "lost NODE...",
+		Short: "Restore service when replicas wait for a journal node that is gone for good",
+		Long: "Tell the journal nodes that a machine's disk is gone for good, so that those that have restarted stop waiting for it.\n" +
+			"No acknowledged input is lost, as long as the lost disks and any that were wiped or restored from a copy\n" +
+			"are together a minority of each lane's replicas. Afterwards, `reprise cluster replace` the node.",
+		Example: "  reprise cluster lost journal-3",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
+		return fmt.Sprintf("The cluster serves without %s. Next, run `reprise cluster replace %s HOST`.", strings.Join(args, ", "), args[0]),
+			cluster.DeclareLost(ctx, args)
+	})
+	return []*cobra.Command{addWorker, addAgent, addJournal, drain, resume, remove, lost, replace}
 }
 
 func replaceNode(ctx context.Context, f folder, args []string) (string, error) {

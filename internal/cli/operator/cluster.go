@@ -68,6 +68,14 @@ func (c Cluster) Change(ctx context.Context, request *reprisev1.ChangeTopologyRe
 	})
 }
 
+// DeclareLost says that some journal nodes are gone for good, and waits until the others serve without them.
+func (c Cluster) DeclareLost(ctx context.Context, nodes []string) error {
+	return c.until(ctx, func() (string, error) {
+		response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.DeclareLost, &reprisev1.DeclareLostRequest{Nodes: nodes})
+		return response.GetPending(), err
+	})
+}
+
 // await waits until there are no objections, and an epoch has been verified that
 // began after the first look without any. That shows two copies of every shard to be at work.
 func (c Cluster) await(ctx context.Context, objections func(*reprisev1.GetClusterResponse) []string) error {

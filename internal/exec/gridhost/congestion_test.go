@@ -20,12 +20,17 @@ func TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled(t *testing.T) {
 	c := nodetest.New(t, local.Shape{Journals: 1, Replicas: 1, Epoch: time.Millisecond})
 	isWorker := func(id model.NodeID) bool { return id.Role() == model.Worker }
 	c.Start(slices.DeleteFunc(c.Nodes(), isWorker)...)
+	// A sole replica begins only once a worker has answered.
+	witness := model.NodeOf(model.Worker, 1)
+	c.Start(witness)
 
 	first := &reprisev1.SubmitRequest{RequestId: "first", Source: source}
 	admitted, err := c.Client.Submit(t.Context(), first)
 	if err != nil {
 		t.Fatal(err)
 	}
+
+	c.Stop(witness)
 
 	// Each part's start has a copy of the arguments.
 	large := &reprisev1.JobSpec{Parts: 20, ArgsJson: `{"text": "` + strings.Repeat("x", 1_000_000) + `"}`}

@@ -189,7 +189,9 @@ type LaneConfig struct {
 	// Its replicas have changed, so it holds entries: founders with empty logs must not begin it again.
 	Moved bool `protobuf:"varint,4,opt,name=moved,proto3" json:"moved,omitempty"`
 	// The node that was last dropped from the replicas. It may still be a voter.
-	Leaving       uint32 `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving uint32 `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// For a lane that was added: the runs of its founders that began before it, and so have forgotten nothing of it.
+	FoundingRuns  []uint64 `protobuf:"fixed64,6,rep,packed,name=founding_runs,json=foundingRuns,proto3" json:"founding_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *LaneConfig) GetLeaving() uint32 {
 		return x.Leaving
 	}
 	return 0
+}
+
+func (x *LaneConfig) GetFoundingRuns() []uint64 {
+	if x != nil {
+		return x.FoundingRuns
+	}
+	return nil
 }
 
 // The body of a digests input: what two copies of every shard of a lane agreed on.
@@ -972,7 +981,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
 	"\vapi_address\x18\x03 \x01(\tR\n" +
-	"apiAddress\"\x95\x01\n" +
+	"apiAddress\"\xba\x01\n" +
 	"\n" +
 	"LaneConfig\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +
@@ -980,7 +989,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\rR\aleaving\"\xb0\x01\n" +
+	"\aleaving\x18\x05 \x01(\rR\aleaving\x12#\n" +
+	"\rfounding_runs\x18\x06 \x03(\x06R\ffoundingRuns\"\xb0\x01\n" +
 	"\aDigests\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +

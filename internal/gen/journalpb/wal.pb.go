@@ -21,6 +21,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Absence_Stage int32
+
+const (
+	Absence_STAGE_UNSPECIFIED Absence_Stage = 0
+	Absence_STAGE_OPEN        Absence_Stage = 1
+	// The others can restart without the absent.
+	Absence_STAGE_SETTLED Absence_Stage = 2
+	Absence_STAGE_ENDING  Absence_Stage = 3
+	// The absent may take part again.
+	Absence_STAGE_OVER Absence_Stage = 4
+)
+
+// Enum value maps for Absence_Stage.
+var (
+	Absence_Stage_name = map[int32]string{
+		0: "STAGE_UNSPECIFIED",
+		1: "STAGE_OPEN",
+		2: "STAGE_SETTLED",
+		3: "STAGE_ENDING",
+		4: "STAGE_OVER",
+	}
+	Absence_Stage_value = map[string]int32{
+		"STAGE_UNSPECIFIED": 0,
+		"STAGE_OPEN":        1,
+		"STAGE_SETTLED":     2,
+		"STAGE_ENDING":      3,
+		"STAGE_OVER":        4,
+	}
+)
+
+func (x Absence_Stage) Enum() *Absence_Stage {
+	p := new(Absence_Stage)
+	*p = x
+	return p
+}
+
+func (x Absence_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Absence_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_journal_v1_wal_proto_enumTypes[0].Descriptor()
+}
+
+func (Absence_Stage) Type() protoreflect.EnumType {
+	return &file_reprise_journal_v1_wal_proto_enumTypes[0]
+}
+
+func (x Absence_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Absence_Stage.Descriptor instead.
+func (Absence_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // The replicas of a lane, each list sorted.
 type Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -223,7 +280,11 @@ type LaneVote struct {
 	// Writes are known to be lost, and peers have not yet made up for them.
 	Damaged bool `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// This disk has been here since before the lane's first entry.
-	Founded       bool `protobuf:"varint,5,opt,name=founded,proto3" json:"founded,omitempty"`
+	Founded bool `protobuf:"varint,5,opt,name=founded,proto3" json:"founded,omitempty"`
+	// The newest that the replica has heard of.
+	Absence *Absence `protobuf:"bytes,6,opt,name=absence,proto3" json:"absence,omitempty"`
+	// The founders that the lane began without, so that their empty disks are no sign of a loss.
+	Latecomers    *Members `protobuf:"bytes,7,opt,name=latecomers,proto3" json:"latecomers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +354,106 @@ func (x *LaneVote) GetFounded() bool {
 	return false
 }
 
+func (x *LaneVote) GetAbsence() *Absence {
+	if x != nil {
+		return x.Absence
+	}
+	return nil
+}
+
+func (x *LaneVote) GetLatecomers() *Members {
+	if x != nil {
+		return x.Latecomers
+	}
+	return nil
+}
+
+// An agreement of a lane's other voters to do without some that are silent.
+type Absence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its leader's term and commit index, which order absences.
+	Term          uint64        `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64        `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Stage         Absence_Stage `protobuf:"varint,3,opt,name=stage,proto3,enum=reprise.journal.v1.Absence_Stage" json:"stage,omitempty"`
+	Voters        []uint32      `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Absent        []uint32      `protobuf:"varint,5,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	Witnesses     []uint32      `protobuf:"varint,6,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Absence) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Absence) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Absence) GetStage() Absence_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Absence_STAGE_UNSPECIFIED
+}
+
+func (x *Absence) GetVoters() []uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Absence) GetAbsent() []uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+func (x *Absence) GetWitnesses() []uint32 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
 // values[i] holds from index starts[i] until the next start.
 type IndexRuns struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +465,7 @@ type IndexRuns struct {
 
 func (x *IndexRuns) Reset() {
 	*x = IndexRuns{}
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +477,7 @@ func (x *IndexRuns) String() string {
 func (*IndexRuns) ProtoMessage() {}
 
 func (x *IndexRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +490,7 @@ func (x *IndexRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRuns.ProtoReflect.Descriptor instead.
 func (*IndexRuns) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IndexRuns) GetStarts() []uint64 {
@@ -356,7 +517,7 @@ type MembersAt struct {
 
 func (x *MembersAt) Reset() {
 	*x = MembersAt{}
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +529,7 @@ func (x *MembersAt) String() string {
 func (*MembersAt) ProtoMessage() {}
 
 func (x *MembersAt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +542,7 @@ func (x *MembersAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersAt.ProtoReflect.Descriptor instead.
 func (*MembersAt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MembersAt) GetIndex() uint64 {
@@ -408,7 +569,7 @@ type SegmentIndex struct {
 
 func (x *SegmentIndex) Reset() {
 	*x = SegmentIndex{}
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +581,7 @@ func (x *SegmentIndex) String() string {
 func (*SegmentIndex) ProtoMessage() {}
 
 func (x *SegmentIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +594,7 @@ func (x *SegmentIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentIndex.ProtoReflect.Descriptor instead.
 func (*SegmentIndex) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentIndex) GetLanes() []*LaneSlots {
@@ -456,7 +617,7 @@ type LaneSlots struct {
 
 func (x *LaneSlots) Reset() {
 	*x = LaneSlots{}
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +629,7 @@ func (x *LaneSlots) String() string {
 func (*LaneSlots) ProtoMessage() {}
 
 func (x *LaneSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_wal_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_wal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +642,7 @@ func (x *LaneSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneSlots.ProtoReflect.Descriptor instead.
 func (*LaneSlots) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_wal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LaneSlots) GetLane() uint32 {
@@ -529,13 +690,32 @@ const file_reprise_journal_v1_wal_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x123\n" +
 	"\x05terms\x18\x05 \x01(\v2\x1d.reprise.journal.v1.IndexRunsR\x05terms\x129\n" +
 	"\bsegments\x18\x06 \x01(\v2\x1d.reprise.journal.v1.IndexRunsR\bsegments\x127\n" +
-	"\amembers\x18\a \x03(\v2\x1d.reprise.journal.v1.MembersAtR\amembers\"~\n" +
+	"\amembers\x18\a \x03(\v2\x1d.reprise.journal.v1.MembersAtR\amembers\"\xf2\x01\n" +
 	"\bLaneVote\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x18\n" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x12\x18\n" +
-	"\afounded\x18\x05 \x01(\bR\afounded\";\n" +
+	"\afounded\x18\x05 \x01(\bR\afounded\x125\n" +
+	"\aabsence\x18\x06 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12;\n" +
+	"\n" +
+	"latecomers\x18\a \x01(\v2\x1b.reprise.journal.v1.MembersR\n" +
+	"latecomers\"\x9f\x02\n" +
+	"\aAbsence\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x127\n" +
+	"\x05stage\x18\x03 \x01(\x0e2!.reprise.journal.v1.Absence.StageR\x05stage\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\rR\x06voters\x12\x16\n" +
+	"\x06absent\x18\x05 \x03(\rR\x06absent\x12\x1c\n" +
+	"\twitnesses\x18\x06 \x03(\rR\twitnesses\"c\n" +
+	"\x05Stage\x12\x15\n" +
+	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"STAGE_OPEN\x10\x01\x12\x11\n" +
+	"\rSTAGE_SETTLED\x10\x02\x12\x10\n" +
+	"\fSTAGE_ENDING\x10\x03\x12\x0e\n" +
+	"\n" +
+	"STAGE_OVER\x10\x04\";\n" +
 	"\tIndexRuns\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\x04R\x06starts\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x04R\x06values\"X\n" +
@@ -562,30 +742,36 @@ func file_reprise_journal_v1_wal_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_wal_proto_rawDescData
 }
 
-var file_reprise_journal_v1_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_reprise_journal_v1_wal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_reprise_journal_v1_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_reprise_journal_v1_wal_proto_goTypes = []any{
-	(*Members)(nil),       // 0: reprise.journal.v1.Members
-	(*LogDirectory)(nil),  // 1: reprise.journal.v1.LogDirectory
-	(*LaneDirectory)(nil), // 2: reprise.journal.v1.LaneDirectory
-	(*LaneVote)(nil),      // 3: reprise.journal.v1.LaneVote
-	(*IndexRuns)(nil),     // 4: reprise.journal.v1.IndexRuns
-	(*MembersAt)(nil),     // 5: reprise.journal.v1.MembersAt
-	(*SegmentIndex)(nil),  // 6: reprise.journal.v1.SegmentIndex
-	(*LaneSlots)(nil),     // 7: reprise.journal.v1.LaneSlots
+	(Absence_Stage)(0),    // 0: reprise.journal.v1.Absence.Stage
+	(*Members)(nil),       // 1: reprise.journal.v1.Members
+	(*LogDirectory)(nil),  // 2: reprise.journal.v1.LogDirectory
+	(*LaneDirectory)(nil), // 3: reprise.journal.v1.LaneDirectory
+	(*LaneVote)(nil),      // 4: reprise.journal.v1.LaneVote
+	(*Absence)(nil),       // 5: reprise.journal.v1.Absence
+	(*IndexRuns)(nil),     // 6: reprise.journal.v1.IndexRuns
+	(*MembersAt)(nil),     // 7: reprise.journal.v1.MembersAt
+	(*SegmentIndex)(nil),  // 8: reprise.journal.v1.SegmentIndex
+	(*LaneSlots)(nil),     // 9: reprise.journal.v1.LaneSlots
 }
 var file_reprise_journal_v1_wal_proto_depIdxs = []int32{
-	2, // 0: reprise.journal.v1.LogDirectory.lanes:type_name -> reprise.journal.v1.LaneDirectory
-	3, // 1: reprise.journal.v1.LaneDirectory.vote:type_name -> reprise.journal.v1.LaneVote
-	4, // 2: reprise.journal.v1.LaneDirectory.terms:type_name -> reprise.journal.v1.IndexRuns
-	4, // 3: reprise.journal.v1.LaneDirectory.segments:type_name -> reprise.journal.v1.IndexRuns
-	5, // 4: reprise.journal.v1.LaneDirectory.members:type_name -> reprise.journal.v1.MembersAt
-	0, // 5: reprise.journal.v1.MembersAt.members:type_name -> reprise.journal.v1.Members
-	7, // 6: reprise.journal.v1.SegmentIndex.lanes:type_name -> reprise.journal.v1.LaneSlots
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3,  // 0: reprise.journal.v1.LogDirectory.lanes:type_name -> reprise.journal.v1.LaneDirectory
+	4,  // 1: reprise.journal.v1.LaneDirectory.vote:type_name -> reprise.journal.v1.LaneVote
+	6,  // 2: reprise.journal.v1.LaneDirectory.terms:type_name -> reprise.journal.v1.IndexRuns
+	6,  // 3: reprise.journal.v1.LaneDirectory.segments:type_name -> reprise.journal.v1.IndexRuns
+	7,  // 4: reprise.journal.v1.LaneDirectory.members:type_name -> reprise.journal.v1.MembersAt
+	5,  // 5: reprise.journal.v1.LaneVote.absence:type_name -> reprise.journal.v1.Absence
+	1,  // 6: reprise.journal.v1.LaneVote.latecomers:type_name -> reprise.journal.v1.Members
+	0,  // 7: reprise.journal.v1.Absence.stage:type_name -> reprise.journal.v1.Absence.Stage
+	1,  // 8: reprise.journal.v1.MembersAt.members:type_name -> reprise.journal.v1.Members
+	9,  // 9: reprise.journal.v1.SegmentIndex.lanes:type_name -> reprise.journal.v1.LaneSlots
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_wal_proto_init() }
@@ -598,13 +784,14 @@ func file_reprise_journal_v1_wal_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_wal_proto_rawDesc), len(file_reprise_journal_v1_wal_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_reprise_journal_v1_wal_proto_goTypes,
 		DependencyIndexes: file_reprise_journal_v1_wal_proto_depIdxs,
+		EnumInfos:         file_reprise_journal_v1_wal_proto_enumTypes,
 		MessageInfos:      file_reprise_journal_v1_wal_proto_msgTypes,
 	}.Build()
 	File_reprise_journal_v1_wal_proto = out.File

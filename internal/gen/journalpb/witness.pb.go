@@ -28,6 +28,7 @@ type LaneRecord struct {
 	Term          uint64   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Members       *Members `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
+	Absence       *Absence `protobuf:"bytes,4,opt,name=absence,proto3" json:"absence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +80,13 @@ func (x *LaneRecord) GetIndex() uint64 {
 func (x *LaneRecord) GetMembers() *Members {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *LaneRecord) GetAbsence() *Absence {
+	if x != nil {
+		return x.Absence
 	}
 	return nil
 }
@@ -141,12 +149,13 @@ var File_reprise_journal_v1_witness_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/witness.proto\x12\x12reprise.journal.v1\x1a\x1creprise/journal/v1/wal.proto\"m\n" +
+	" reprise/journal/v1/witness.proto\x12\x12reprise.journal.v1\x1a\x1creprise/journal/v1/wal.proto\"\xa4\x01\n" +
 	"\n" +
 	"LaneRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
-	"\amembers\x18\x03 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"\xc1\x01\n" +
+	"\amembers\x18\x03 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\x125\n" +
+	"\aabsence\x18\x04 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\"\xc1\x01\n" +
 	"\vWitnessFile\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12@\n" +
 	"\x05lanes\x18\x02 \x03(\v2*.reprise.journal.v1.WitnessFile.LanesEntryR\x05lanes\x1aX\n" +
@@ -173,16 +182,18 @@ var file_reprise_journal_v1_witness_proto_goTypes = []any{
 	(*WitnessFile)(nil), // 1: reprise.journal.v1.WitnessFile
 	nil,                 // 2: reprise.journal.v1.WitnessFile.LanesEntry
 	(*Members)(nil),     // 3: reprise.journal.v1.Members
+	(*Absence)(nil),     // 4: reprise.journal.v1.Absence
 }
 var file_reprise_journal_v1_witness_proto_depIdxs = []int32{
 	3, // 0: reprise.journal.v1.LaneRecord.members:type_name -> reprise.journal.v1.Members
-	2, // 1: reprise.journal.v1.WitnessFile.lanes:type_name -> reprise.journal.v1.WitnessFile.LanesEntry
-	0, // 2: reprise.journal.v1.WitnessFile.LanesEntry.value:type_name -> reprise.journal.v1.LaneRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: reprise.journal.v1.LaneRecord.absence:type_name -> reprise.journal.v1.Absence
+	2, // 2: reprise.journal.v1.WitnessFile.lanes:type_name -> reprise.journal.v1.WitnessFile.LanesEntry
+	0, // 3: reprise.journal.v1.WitnessFile.LanesEntry.value:type_name -> reprise.journal.v1.LaneRecord
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_witness_proto_init() }

@@ -584,7 +584,9 @@ func (x *RaftSnapshot) GetMembers() *journalpb.Members {
 
 // Asks for a ReplicaReport.
 type ReplicaProbe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest that the sender has heard of.
+	Absence       *journalpb.Absence `protobuf:"bytes,1,opt,name=absence,proto3" json:"absence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (*ReplicaProbe) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *ReplicaProbe) GetAbsence() *journalpb.Absence {
+	if x != nil {
+		return x.Absence
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stamp of the probe that this answers.
@@ -632,7 +641,12 @@ type ReplicaReport struct {
 	// The sender finds its leader slow.
 	LeaderSlow bool `protobuf:"varint,7,opt,name=leader_slow,json=leaderSlow,proto3" json:"leader_slow,omitempty"`
 	// The version of the topology that the sender has its witnesses from.
-	Topology      uint64 `protobuf:"varint,8,opt,name=topology,proto3" json:"topology,omitempty"`
+	Topology uint64 `protobuf:"varint,8,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The newest that the sender has heard of, and the newest on its disk.
+	Absence      *journalpb.Absence `protobuf:"bytes,9,opt,name=absence,proto3" json:"absence,omitempty"`
+	SavedAbsence *journalpb.Absence `protobuf:"bytes,10,opt,name=saved_absence,json=savedAbsence,proto3" json:"saved_absence,omitempty"`
+	// The founders that the lane began without.
+	Latecomers    []uint32 `protobuf:"varint,11,rep,packed,name=latecomers,proto3" json:"latecomers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +735,27 @@ func (x *ReplicaReport) GetTopology() uint64 {
 		return x.Topology
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetAbsence() *journalpb.Absence {
+	if x != nil {
+		return x.Absence
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetSavedAbsence() *journalpb.Absence {
+	if x != nil {
+		return x.SavedAbsence
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetLatecomers() []uint32 {
+	if x != nil {
+		return x.Latecomers
+	}
+	return nil
 }
 
 // Asks for the entries from an index that the sender cannot read from its own disk.
@@ -914,8 +949,9 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x125\n" +
-	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"\x0e\n" +
-	"\fReplicaProbe\"\x92\x02\n" +
+	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"E\n" +
+	"\fReplicaProbe\x125\n" +
+	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\"\xab\x03\n" +
 	"\rReplicaReport\x12\x1f\n" +
 	"\vprobe_stamp\x18\x01 \x01(\x03R\n" +
 	"probeStamp\x12\x1b\n" +
@@ -927,7 +963,13 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x06leader\x18\x06 \x01(\bR\x06leader\x12\x1f\n" +
 	"\vleader_slow\x18\a \x01(\bR\n" +
 	"leaderSlow\x12\x1a\n" +
-	"\btopology\x18\b \x01(\x04R\btopology\"%\n" +
+	"\btopology\x18\b \x01(\x04R\btopology\x125\n" +
+	"\aabsence\x18\t \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12@\n" +
+	"\rsaved_absence\x18\n" +
+	" \x01(\v2\x1b.reprise.journal.v1.AbsenceR\fsavedAbsence\x12\x1e\n" +
+	"\n" +
+	"latecomers\x18\v \x03(\rR\n" +
+	"latecomers\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"y\n" +
 	"\x06Repair\x124\n" +
@@ -960,6 +1002,7 @@ var file_reprise_mesh_v1_replica_proto_goTypes = []any{
 	(*Repair)(nil),            // 7: reprise.mesh.v1.Repair
 	(*Diverged)(nil),          // 8: reprise.mesh.v1.Diverged
 	(*journalpb.Members)(nil), // 9: reprise.journal.v1.Members
+	(*journalpb.Absence)(nil), // 10: reprise.journal.v1.Absence
 }
 var file_reprise_mesh_v1_replica_proto_depIdxs = []int32{
 	1,  // 0: reprise.mesh.v1.ReplicaMessage.raft:type_name -> reprise.mesh.v1.RaftMessage
@@ -972,14 +1015,17 @@ var file_reprise_mesh_v1_replica_proto_depIdxs = []int32{
 	3,  // 7: reprise.mesh.v1.RaftMessage.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
 	9,  // 8: reprise.mesh.v1.RaftEntry.members:type_name -> reprise.journal.v1.Members
 	9,  // 9: reprise.mesh.v1.RaftSnapshot.members:type_name -> reprise.journal.v1.Members
-	9,  // 10: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
-	2,  // 11: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
-	3,  // 12: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 10: reprise.mesh.v1.ReplicaProbe.absence:type_name -> reprise.journal.v1.Absence
+	9,  // 11: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
+	10, // 12: reprise.mesh.v1.ReplicaReport.absence:type_name -> reprise.journal.v1.Absence
+	10, // 13: reprise.mesh.v1.ReplicaReport.saved_absence:type_name -> reprise.journal.v1.Absence
+	2,  // 14: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
+	3,  // 15: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_replica_proto_init() }

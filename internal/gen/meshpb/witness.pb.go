@@ -80,7 +80,9 @@ type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Unset if the witness knows nothing of the lane.
-	Record        *journalpb.LaneRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Record *journalpb.LaneRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// The witness has failed to save it.
+	Unsaved       bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,58 @@ func (x *Testimony) GetRecord() *journalpb.LaneRecord {
 	return nil
 }
 
+func (x *Testimony) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
+}
+
+// To a journal node's relay, which tells its lanes: an operator says that these nodes are gone for good.
+type NodesLost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodesLost) Reset() {
+	*x = NodesLost{}
+	mi := &file_reprise_mesh_v1_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodesLost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodesLost) ProtoMessage() {}
+
+func (x *NodesLost) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodesLost.ProtoReflect.Descriptor instead.
+func (*NodesLost) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodesLost) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // From a worker's witness to every journal node. Workers do not listen, so this opens the way to it.
 type WitnessPresent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +192,7 @@ type WitnessPresent struct {
 
 func (x *WitnessPresent) Reset() {
 	*x = WitnessPresent{}
-	mi := &file_reprise_mesh_v1_witness_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +204,7 @@ func (x *WitnessPresent) String() string {
 func (*WitnessPresent) ProtoMessage() {}
 
 func (x *WitnessPresent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_witness_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +217,7 @@ func (x *WitnessPresent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessPresent.ProtoReflect.Descriptor instead.
 func (*WitnessPresent) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_witness_proto_rawDescGZIP(), []int{2}
+	return file_reprise_mesh_v1_witness_proto_rawDescGZIP(), []int{3}
 }
 
 var File_reprise_mesh_v1_witness_proto protoreflect.FileDescriptor
@@ -173,10 +227,13 @@ const file_reprise_mesh_v1_witness_proto_rawDesc = "" +
 	"\x1dreprise/mesh/v1/witness.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/witness.proto\"R\n" +
 	"\x06Attest\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"U\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"o\n" +
 	"\tTestimony\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x126\n" +
-	"\x06record\x18\x02 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\"\x10\n" +
+	"\x06record\x18\x02 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x18\n" +
+	"\aunsaved\x18\x03 \x01(\bR\aunsaved\"!\n" +
+	"\tNodesLost\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x10\n" +
 	"\x0eWitnessPresentB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
@@ -191,16 +248,17 @@ func file_reprise_mesh_v1_witness_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_witness_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_mesh_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_mesh_v1_witness_proto_goTypes = []any{
 	(*Attest)(nil),               // 0: reprise.mesh.v1.Attest
 	(*Testimony)(nil),            // 1: reprise.mesh.v1.Testimony
-	(*WitnessPresent)(nil),       // 2: reprise.mesh.v1.WitnessPresent
-	(*journalpb.LaneRecord)(nil), // 3: reprise.journal.v1.LaneRecord
+	(*NodesLost)(nil),            // 2: reprise.mesh.v1.NodesLost
+	(*WitnessPresent)(nil),       // 3: reprise.mesh.v1.WitnessPresent
+	(*journalpb.LaneRecord)(nil), // 4: reprise.journal.v1.LaneRecord
 }
 var file_reprise_mesh_v1_witness_proto_depIdxs = []int32{
-	3, // 0: reprise.mesh.v1.Attest.record:type_name -> reprise.journal.v1.LaneRecord
-	3, // 1: reprise.mesh.v1.Testimony.record:type_name -> reprise.journal.v1.LaneRecord
+	4, // 0: reprise.mesh.v1.Attest.record:type_name -> reprise.journal.v1.LaneRecord
+	4, // 1: reprise.mesh.v1.Testimony.record:type_name -> reprise.journal.v1.LaneRecord
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -219,7 +277,7 @@ func file_reprise_mesh_v1_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_witness_proto_rawDesc), len(file_reprise_mesh_v1_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
@@ -40,6 +41,8 @@ type Config struct {
 	View     *View
 	// Configured are the journal nodes that the node's configuration names, which may be newer than its disk.
 	Configured []model.NodeID
+	// Elder is as in replica.Config.
+	Elder bool
 }
 
 // Lane is the actor at a LanePort.
@@ -87,7 +90,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	l.ledger = l.loadLedger()
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
-		Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved,
+		Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder,
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()
@@ -123,6 +126,8 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.raft.SetMembers(replicas)
 	l.raft.SetPreferred(replicas[0])
 	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
+	inForce, _ := rules.For(topology.Semantics) // The first seal of an unknown version stops the node.
+	l.raft.AllowAbsences(inForce.ExcusesAbsentReplicas())
 }
 
 // announceTopology tells the relay, which tells every lane of the node.
@@ -175,6 +180,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case slowTick:
 		l.expireFeeds()
+		l.View.setStuck(l.raft.Stuck())
 		l.reach.expire(l.env.Uptime())
 		if l.ID == model.ControlLane {
 			l.clocks.expire(l.env.Uptime())
@@ -187,6 +193,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		}
 	case *journalpb.Topology:
 		l.adopt(m)
+	case *meshpb.NodesLost:
+		l.raft.DeclareLost(nodeIDs(m.Nodes))
 	case *feedRead:
 		l.feedFromDisk(m)
 	case TellLeadership:

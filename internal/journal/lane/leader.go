@@ -116,7 +116,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 
 // mayRunCopies reports whether a node's digests count. A node that has left the control lane may not know it yet.
 func (l *leader) mayRunCopies(node model.NodeID) bool {
-	return node.Role() == l.copyRole() && (l.ID != model.ControlLane || slices.Contains(l.Topology.Lanes[l.ID].Replicas, uint32(node)))
+	return node.Role() == l.copyRole() && (l.ID != model.ControlLane || slices.Contains(gridHosts(l.Topology), node))
 }
 
 // copyRole is the role of the nodes that run the lane's shards.

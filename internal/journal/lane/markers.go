@@ -42,7 +42,7 @@ func (d *dataDuties) watchMarkers() {
 	if d.ticks%watchTicks != 0 {
 		return
 	}
-	replicas := nodeIDs(d.Topology.Lanes[model.ControlLane].Replicas)
+	replicas := gridHosts(d.Topology)
 	s := &d.markers
 	s.hosts = slices.DeleteFunc(s.hosts, func(h *markerSource) bool { return !slices.Contains(replicas, h.node) })
 	for _, node := range replicas {

@@ -53,12 +53,22 @@ func NextTopology(current, wanted *journalpb.Topology, epoch model.Epoch) (*jour
 				return nil, fmt.Errorf("lane %d names %s, which is not a journal node of the cluster", i, model.NodeID(id))
 			}
 		}
-		next.Lanes[i] = &journalpb.LaneConfig{Replicas: lane.Replicas, Founders: lane.Replicas, AfterEpoch: uint64(epoch)}
+		next.Lanes[i] = &journalpb.LaneConfig{Replicas: lane.Replicas, Founders: lane.Replicas, FoundingRuns: lane.FoundingRuns, AfterEpoch: uint64(epoch)}
 		if i < len(current.Lanes) {
 			next.Lanes[i] = withReplicas(current.Lanes[i], lane.Replicas)
 		}
 	}
 	return next, nil
+}
+
+// gridHosts are the nodes that may run the grid. One that is leaving the control lane does until its successor has caught up.
+func gridHosts(t *journalpb.Topology) []model.NodeID {
+	control := t.Lanes[model.ControlLane]
+	hosts := nodeIDs(control.Replicas)
+	if leaver := control.Leaving; leaver != 0 && !slices.Contains(control.Replicas, leaver) && !slices.Contains(t.Removed, leaver) {
+		hosts = append(hosts, model.NodeID(leaver))
+	}
+	return hosts
 }
 
 func withReplicas(current *journalpb.LaneConfig, replicas []uint32) *journalpb.LaneConfig {

@@ -13,6 +13,7 @@ type View struct {
 	applied uint64
 	// advanced exists while somebody waits, and is closed when applied grows.
 	advanced chan struct{}
+	stuck    string
 	workers  [model.ShardsPerLane][]model.NodeID
 }
 
@@ -51,6 +52,19 @@ func (v *View) Await(ctx context.Context, index uint64) (uint64, error) {
 			return 0, ctx.Err()
 		}
 	}
+}
+
+func (v *View) setStuck(reason string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.stuck = reason
+}
+
+// Stuck returns what an operator had to do, a second ago at most, for the lane to get a leader. It is usually empty.
+func (v *View) Stuck() string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.stuck
 }
 
 func (v *View) setWorkers(shard int, workers []model.NodeID) {

@@ -36,11 +36,19 @@ func TestChaos(t *testing.T) {
 	})
 }
 
+// Here faults last long enough for absences to open and end.
+func TestChaosWithAbsences(t *testing.T) {
+	eachSeed(t, *chaosSeeds/3, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		runFaults(t, seed, slices.Repeat([]time.Duration{1500 * ms}, 30), true)
+	})
+}
+
 // Faults seldom meet the few milliseconds in which a lane begins, unless they are aimed there.
 func TestChaosFromTheFirstMoment(t *testing.T) {
 	eachSeed(t, *chaosSeeds, func(t *testing.T, seed uint64) {
 		t.Parallel()
-		runFaults(t, seed, slices.Concat(slices.Repeat([]time.Duration{2 * ms}, 6), slices.Repeat([]time.Duration{300 * ms}, 14)))
+		runFaults(t, seed, slices.Concat(slices.Repeat([]time.Duration{2 * ms}, 6), slices.Repeat([]time.Duration{300 * ms}, 14)), false)
 	})
 }
 
@@ -96,15 +104,17 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 }
 
 func runChaos(t *testing.T, seed uint64) (checksum uint64) {
-	return runFaults(t, seed, slices.Repeat([]time.Duration{300 * ms}, 60))
+	return runFaults(t, seed, slices.Repeat([]time.Duration{300 * ms}, 60), false)
 }
 
 // runFaults injects a fault after each of some random gaps, which have those means.
-func runFaults(t *testing.T, seed uint64, gaps []time.Duration) (checksum uint64) {
+func runFaults(t *testing.T, seed uint64, gaps []time.Duration, witnessed bool) (checksum uint64) {
 	replicas := []int{3, 5, 3, 1, 3, 5, 3}[seed%7]
 	c := &chaos{backups: map[model.NodeID]*disk.Mem{}}
 	c.cluster = newCluster(t, seed, replicas, 2, func(c *cluster) {
-		c.pace = 20 * ms
+		if c.pace = 20 * ms; witnessed {
+			withWorkers(c)
+		}
 		c.config = func(config *Config) {
 			config.Preferred = c.founders[int(config.Lane)%replicas]
 		}
@@ -144,7 +154,7 @@ func runFaults(t *testing.T, seed uint64, gaps []time.Duration) (checksum uint64
 	return c.sim.Checksum()
 }
 
-func (c *chaos) pick() model.NodeID { return c.sim.Nodes()[c.random.IntN(len(c.sim.Nodes()))].ID() }
+func (c *chaos) pick() model.NodeID { return node(1 + c.random.IntN(len(c.logs))) }
 
 func (c *cluster) cure(n *simnet.Node) {
 	n.SendDelay = 0
@@ -176,6 +186,25 @@ func (c *chaos) mayGoStale(id model.NodeID) bool {
 	return true
 }
 
+// troubleWitness may restart a worker, with or without its disk. One worker's disk may also go back in time.
+func (c *chaos) troubleWitness() {
+	n := c.sim.Node(c.witnesses[c.random.IntN(len(c.witnesses))])
+	switch c.random.IntN(12) {
+	case 0:
+		n.Crash()
+	case 1:
+		n.Crash()
+		n.Disk().Wipe()
+	case 2, 3:
+		if backup := c.backups[n.ID()]; backup != nil && n.ID() == worker(1) {
+			n.Crash()
+			n.Disk().Restore(backup)
+		}
+		c.backups[n.ID()] = n.Disk().Clone()
+	}
+	c.sim.After(time.Duration(c.random.Int64N(int64(time.Second))), n.Start)
+}
+
 func (c *chaos) inject() {
 	id, lane := c.pick(), c.random.IntN(len(c.lanes))
 	if leader := c.leader(lane); leader != nil && c.random.IntN(3) == 0 {
@@ -183,7 +212,12 @@ func (c *chaos) inject() {
 	}
 	n := c.sim.Node(id)
 	c.on(c.pick(), lane, (*host).read)
-	c.sim.After(time.Duration(c.random.ExpFloat64()*float64(700*ms)), func() { c.cure(n) })
+	lasts := 700 * ms
+	if c.witnesses != nil {
+		lasts = 4 * absentAfter
+		c.troubleWitness()
+	}
+	c.sim.After(time.Duration(c.random.ExpFloat64()*float64(lasts)), func() { c.cure(n) })
 	switch c.random.IntN(19) {
 	case 0:
 		n.Crash()
@@ -229,8 +263,8 @@ func (c *chaos) inject() {
 	case 16:
 		c.on(id, lane, (*host).compact)
 	case 17:
-		if len(c.sim.Nodes()) > len(c.founders) {
-			c.wanted = convert(c.random.Perm(len(c.sim.Nodes()))[:len(c.founders)], func(i int) model.NodeID { return node(i + 1) })
+		if len(c.logs) > len(c.founders) {
+			c.wanted = convert(c.random.Perm(len(c.logs))[:len(c.founders)], func(i int) model.NodeID { return node(i + 1) })
 		}
 	case 18:
 		for _, n := range c.sim.Nodes() {

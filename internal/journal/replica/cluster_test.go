@@ -133,6 +133,7 @@ func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
 	h.Group = New(env, config, h)
 	h.SetMembers(c.wanted)
 	h.SetWitnesses(c.witnesses, 0)
+	h.AllowAbsences(true)
 	c.started(h.Group)
 	c.hosts[env.Self().Node][lane] = h
 	env.After(0, tick{})

@@ -10,6 +10,7 @@
 //   - guard.go: a disk may be empty, old or damaged at any start. A replica takes
 //     no part until peers have shown it all that it can have promised.
 //   - witnesses.go: nodes outside the lane confirm that those peers are still its members.
+//   - absence.go, lost.go: how a replica can start although a voter is gone for good.
 //   - speed.go: followers replace a leader that is alive but slower than they are (cost.go), unless only from load (load.go).
 //   - repair.go: an entry that cannot be read is fetched from a peer.
 //   - members.go: the leader moves towards the wanted replicas and preferred leader.

@@ -46,6 +46,8 @@ type Config struct {
 	// Begun says that the lane is known to hold entries. Its founders may have left it and dropped
 	// their logs, so their being empty is then no reason to begin it again.
 	Begun bool
+	// Elder says that this process began before the lane did, and has not run it yet. So it has forgotten nothing.
+	Elder bool
 	// AcceptLoss is the operator's override. It lets a bare majority of replicas go on
 	// from the best log among them, even though that may lack committed entries.
 	AcceptLoss bool
@@ -94,18 +96,19 @@ type Group struct {
 	members   *journalpb.Members
 	wanted    []model.NodeID
 
-	now    time.Duration // read once for each call from the actor
-	alarm  time.Duration // the earliest timer that is set
-	due    time.Duration // the earliest that this Flush needs
-	guard  guard
-	roll   rollCall
-	writes writes
-	lead   leadership
-	vote   election
-	speed  speed
-	work   work
-	repair repair
-	reads  reads
+	now     time.Duration // read once for each call from the actor
+	alarm   time.Duration // the earliest timer that is set
+	due     time.Duration // the earliest that this Flush needs
+	guard   guard
+	roll    rollCall
+	absence absence
+	writes  writes
+	lead    leadership
+	vote    election
+	speed   speed
+	work    work
+	repair  repair
+	reads   reads
 }
 
 // alarm is the Group's timer message.
@@ -123,10 +126,12 @@ func New(env actor.Env, config Config, machine Machine) *Group {
 		env: env, config: config, machine: machine, logger: env.Log().With("lane", config.Lane),
 		self: env.Self().Node, run: env.Rand().Uint64() ^ uint64(env.Now()) | 1,
 		delivered: config.Applied, now: env.Uptime(), alarm: never,
-		roll: rollCall{answers: map[model.NodeID]*meshpb.Testimony{}, seen: map[model.NodeID]span{}},
+		roll: rollCall{
+			answers: map[model.NodeID]*meshpb.Testimony{}, answeredAt: map[model.NodeID]time.Duration{}, seen: map[model.NodeID]span{},
+		},
 	}
 	state, base := config.Log.State(config.Lane), config.Log.First(config.Lane)-1
-	g.writes.state = state
+	g.writes.state, g.absence.known, g.absence.saved = state, state.Absence, state.Absence
 	g.guard.started, g.guard.founded = g.now, state.Founded
 	g.last, g.committed = g.durable(config.Log.Last(config.Lane)), g.durable(state.Commit)
 	g.applied = max(base, min(config.Applied, state.Commit))
@@ -165,6 +170,7 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 	}
 	switch msg := msg.(type) {
 	case *meshpb.Testimony:
+		g.now = g.env.Uptime()
 		g.receiveTestimony(from.Node, msg)
 	case *meshpb.ReplicaMessage:
 		if from.Node.Role() == model.Journal && from.Node != g.self && from.Port == actor.LanePort(g.config.Lane) {
@@ -200,6 +206,7 @@ func (g *Group) Flush() {
 	g.drain()
 	g.checkGuard()
 	g.checkDamage()
+	g.checkAbsence()
 	if g.role == raft.StateLeader {
 		g.checkLeadership()
 	}

@@ -35,6 +35,9 @@ const (
 	slowProbeInterval = 500 * time.Millisecond
 	patientAfter      = 2 * voteLifetime
 
+	// foundersWithin is how long an elder waits for the other founders.
+	foundersWithin = 300 * time.Millisecond
+
 	// eraTerms is how far the override moves the term, clear of any that an absent replica has used.
 	eraTerms = 1 << 32
 
@@ -73,6 +76,7 @@ type census struct {
 	members  *journalpb.Members
 	floor    floor
 	unheard  []model.NodeID
+	gone     int  // unheard, and declared lost
 	unproven int  // heard, and possibly stale
 	lost     int  // heard, and known to be stale
 	led      bool // the leader of the highest term was heard
@@ -95,26 +99,29 @@ func (g *Group) newestMembers() *journalpb.Members {
 func (g *Group) takeCensus(since time.Duration) census {
 	c := census{members: g.newestMembers()}
 	var reports []*meshpb.ReplicaMessage
+	var heard, latecomers []uint32
 	for _, voter := range c.members.GetVoters() {
 		if node := model.NodeID(voter); node == g.self {
-			reports = append(reports, g.report(0))
+			reports, heard = append(reports, g.report(0)), append(heard, voter)
 		} else if m := g.peer(node).reportedSince(since); m != nil {
-			reports = append(reports, m)
-		} else {
-			c.unheard = append(c.unheard, node)
+			reports, heard = append(reports, m), append(heard, voter)
+		} else if c.unheard = append(c.unheard, node); g.peer(node).lost {
+			c.gone++
 		}
 	}
 	for _, m := range reports {
+		latecomers = append(latecomers, m.GetReport().GetLatecomers()...)
 		c.floor.term, c.floor.commit = max(c.floor.term, m.GetTerm()), max(c.floor.commit, m.GetCommittedIndex())
 		if last := (position{m.GetReport().GetLastTerm(), m.GetReport().GetLastIndex()}); c.floor.log.before(last) {
 			c.floor.log = last
 		}
 	}
-	for _, m := range reports {
+	for i, m := range reports {
 		c.led = c.led || m.GetReport().GetLeader() && m.GetTerm() == c.floor.term
 		if !m.GetProven() {
 			c.unproven++
-			if m.GetReport().GetDamaged() || m.GetReport().GetLastIndex() == 0 && !m.GetFounded() && c.floor.commit > 0 {
+			wiped := m.GetReport().GetLastIndex() == 0 && !m.GetFounded() && c.floor.commit > 0 && !slices.Contains(latecomers, heard[i])
+			if wiped || m.GetReport().GetDamaged() {
 				c.lost++
 			}
 		}
@@ -125,7 +132,7 @@ func (g *Group) takeCensus(since time.Duration) census {
 // coversEveryMajority reports whether no majority can consist only of unheard and stale voters.
 func (c census) coversEveryMajority() bool {
 	quorum := majority(c.members)
-	stale := max(c.lost, min(c.unproven, quorum-1))
+	stale := max(c.lost, min(c.unproven, quorum-1-c.gone))
 	return len(c.unheard)+stale < quorum
 }
 
@@ -139,7 +146,11 @@ func (g *Group) checkGuard() {
 	}
 	g.wakeBy(gd.probeAt)
 
-	if c := g.takeCensus(0); len(c.unheard) == 0 && c.coversEveryMajority() && !g.sawOnlyLeavers(c) && g.doubt(c) == "" {
+	if g.config.Elder {
+		g.beginAsElder()
+	} else if c := g.takeCensus(0); len(c.unheard) > 0 && g.excused(c) && g.doubt(c) == "" {
+		g.fence(c.floor)
+	} else if len(c.unheard) == 0 && c.coversEveryMajority() && !g.sawOnlyLeavers(c) && g.doubt(c) == "" {
 		if c.floor.log.index > 0 || g.found(c) {
 			g.fence(c.floor)
 		}
@@ -148,14 +159,14 @@ func (g *Group) checkGuard() {
 	// expires, so reports made after that tell of any election it won. An acknowledgement does not,
 	// so the newest leader must itself report how far its log goes.
 	if settled := gd.started + voteLifetime; g.now >= settled {
-		if c := g.takeCensus(settled); c.led && c.coversEveryMajority() && g.doubt(c) == "" {
+		if c := g.takeCensus(settled); (c.led || c.gone > 0 && c.gone == len(c.unheard) && !g.sawOnlyLeavers(c)) && c.coversEveryMajority() && g.doubt(c) == "" {
 			g.fence(c.floor)
 		} else if g.config.AcceptLoss && g.leader == 0 && g.now >= settled+slowProbeInterval {
 			g.override()
 		}
 	}
 	durable := g.durable(g.config.Log.Last(g.config.Lane))
-	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term {
+	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term && g.absence.saved == g.absence.known {
 		g.prove()
 	}
 }
@@ -171,6 +182,18 @@ func (g *Group) found(c census) bool {
 		g.probeForFloor() // which also tells the peers
 	}
 	return g.guard.founded && len(g.unmarked(c)) == 0
+}
+
+// beginAsElder needs no census. A majority of elders can begin a lane although its other founders are down.
+func (g *Group) beginAsElder() {
+	c := g.takeCensus(0)
+	if g.guard.fenced || !g.found(c) && (!g.guard.founded || !g.reached(g.guard.started+foundersWithin)) {
+		return
+	}
+	if late := g.unmarked(c); len(late) > 0 {
+		g.writes.state.Latecomers = &journalpb.Members{Voters: convert(late, func(node model.NodeID) uint32 { return uint32(node) })}
+	}
+	g.fence(floor{})
 }
 
 // unmarked returns the voters that have yet to mark their disks.
@@ -235,6 +258,7 @@ func (g *Group) override() {
 	}
 	if !gd.overridden {
 		gd.overridden, gd.fenced = true, false
+		g.moveAbsence(journalpb.Absence_STAGE_OVER)
 		c.floor.term = (max(c.floor.term, g.witnessed().term)/eraTerms + 1) * eraTerms
 		g.logger.Warn("going on by the operator's override; committed entries may be lost", "unheard", c.unheard, "last_index", c.floor.log.index)
 	}
@@ -261,14 +285,19 @@ func (g *Group) Waiting() string {
 		return fmt.Sprintf("catching up with its peers: at entry %d of %d", g.applied, g.guard.floor.log.index)
 	}
 	c := g.takeCensus(0)
-	if doubt := g.doubt(c); doubt != "" && len(c.unheard) == 0 {
+	if doubt := g.doubt(c); doubt != "" && (len(c.unheard) == c.gone || g.excused(c)) {
 		return doubt
 	}
 	if c.lost >= majority(c.members) || len(c.unheard) == 0 && (!c.coversEveryMajority() || g.sawOnlyLeavers(c)) {
 		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), overrideAdvice)
 	}
 	if len(c.unheard) > 0 {
-		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; start what is down, %s", names(c.unheard), overrideAdvice)
+		// Would an operator's word be enough?
+		advice := "start what is down, " + overrideAdvice
+		if c.gone = len(c.unheard); c.coversEveryMajority() {
+			advice = startOrDeclare(c.unheard)
+		}
+		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; %s", names(c.unheard), advice)
 	}
 	if unmarked := g.unmarked(c); c.floor.log.index == 0 && len(unmarked) > 0 {
 		return fmt.Sprintf("the lane begins once every replica has written to its disk; check that %s can", names(unmarked))

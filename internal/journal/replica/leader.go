@@ -46,6 +46,10 @@ type leadership struct {
 	attested *journalpb.Members
 	attestAt time.Duration
 
+	opening              opening
+	openedAt             uint64 // the index of the last absence that it opened
+	pollAt, changesUntil time.Duration
+
 	// leavers are removed, but still needed after a power cut.
 	leavers []model.NodeID
 
@@ -151,6 +155,7 @@ func (g *Group) checkLeadership() {
 	g.trimWindows()
 	if g.Leading() {
 		g.steer()
+		g.watchAbsences()
 	}
 	lead.beatCommit = g.commit
 }

@@ -142,7 +142,7 @@ func (g *Group) steer() {
 		return
 	}
 	if next := g.nextMembers(keepingUp); next != nil {
-		if g.node.ProposeConfChange(confChange(next)) == nil {
+		if (slices.Equal(next.GetVoters(), g.members.GetVoters()) || g.mayChangeVoters()) && g.node.ProposeConfChange(confChange(next)) == nil {
 			g.last.index++
 			g.lead.changeIndex = g.last.index
 		}

@@ -33,6 +33,8 @@ type peer struct {
 	full, proven bool
 	founded      bool
 
+	lost bool // by an operator's word
+
 	report *meshpb.ReplicaMessage // its answer to the latest probe that it answered
 
 	backedUntil time.Duration // it was granted a pre-vote, and may ask for the vote
@@ -102,6 +104,9 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		return // to forgetProgress's stand-in
 	}
 	p := g.peer(model.NodeID(m.GetTo()))
+	if g.shunsAbsent(p.node) && m.GetType() != raftpb.MsgHeartbeat {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		if p.justRestarted {
@@ -137,9 +142,14 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		p.run, p.runSince, p.unfitAt, p.held = m.GetFromRun(), g.now, g.now, position{}
 		g.guard.probeAt = 0
 	}
-	p.heardAt, p.stamp, p.founded = g.now, time.Duration(m.GetStamp()), m.GetFounded()
+	p.heardAt, p.stamp, p.founded, p.lost = g.now, time.Duration(m.GetStamp()), m.GetFounded(), false
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
 	g.measure(p, m)
+
+	g.learnAbsence(cmp.Or(m.GetProbe().GetAbsence(), m.GetReport().GetAbsence()))
+	if g.shunsAbsent(p.node) || g.shunsAbsent(g.self) {
+		g.endAbsence()
+	}
 
 	if g.diverged(m) {
 		g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
@@ -180,7 +190,7 @@ func suitsAnyRun(m *meshpb.ReplicaMessage) bool {
 
 func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 	wire := envelope.GetRaft()
-	if !wellFormed(wire) || !g.guard.admits(wire) {
+	if !wellFormed(wire) || !g.guard.admits(wire) || g.shunsAbsent(p.node) {
 		return
 	}
 	m := receivedMessage(p.node, g.self, wire)
@@ -236,7 +246,7 @@ func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
 }
 
 func (g *Group) probe(p *peer) {
-	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Probe{Probe: new(meshpb.ReplicaProbe)}})
+	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Probe{Probe: &meshpb.ReplicaProbe{Absence: g.absence.known}}})
 }
 
 func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
@@ -247,7 +257,7 @@ func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
 		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
 		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.findsLeaderSlow(),
-		Topology: g.roll.topology,
+		Topology: g.roll.topology, Absence: g.absence.known, SavedAbsence: g.absence.saved, Latecomers: g.writes.state.Latecomers.GetVoters(),
 	}}}
 	g.describe(m)
 	return m

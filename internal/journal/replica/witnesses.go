@@ -29,9 +29,10 @@ const (
 
 // rollCall is what a replica has heard from witnesses since it started.
 type rollCall struct {
-	witnesses []model.NodeID
-	topology  uint64 // the version that names them
-	answers   map[model.NodeID]*meshpb.Testimony
+	witnesses  []model.NodeID
+	topology   uint64 // the version that names them
+	answers    map[model.NodeID]*meshpb.Testimony
+	answeredAt map[model.NodeID]time.Duration
 	// seen is how long each node has been sending something without a break.
 	seen   map[model.NodeID]span
 	record *journalpb.LaneRecord // all answers merged
@@ -73,6 +74,11 @@ func (g *Group) callRoll() {
 			g.askTopology(node) // which every release answers
 		}
 	}
+	for _, node := range convert(g.absence.known.GetWitnesses(), nodeID) {
+		if inForce(g.absence.known) && (!slices.Contains(g.roll.witnesses, node) || g.roll.answers[node].GetUnsaved()) {
+			g.toWitness(node, &meshpb.Attest{Run: g.run})
+		}
+	}
 	if p := g.betterInformed(); p != nil {
 		g.askTopology(p.node)
 	}
@@ -106,6 +112,8 @@ func (g *Group) receiveTestimony(from model.NodeID, m *meshpb.Testimony) {
 		return
 	}
 	g.roll.answers[from], g.roll.record = m, witness.Merge(g.roll.record, m.Record)
+	g.roll.answeredAt[from] = g.now
+	g.learnAbsence(m.Record.GetAbsence())
 }
 
 // witnessed is the latest entry that a witness knows to be committed.
@@ -124,7 +132,7 @@ func (g *Group) outsiders(c census) []model.NodeID {
 	nodes := slices.Concat(g.roll.witnesses, g.wanted)
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node model.NodeID) bool {
-		return node.Role() != model.Journal || node == g.self || isVoter(c.members, node) || g.answered(node) || g.peer(node).report != nil
+		return node.Role() != model.Journal || node == g.self || isVoter(c.members, node) || g.answered(node) || g.peer(node).lost || g.peer(node).report != nil
 	})
 }
 
@@ -151,7 +159,7 @@ func (g *Group) doubt(c census) string {
 	outsiders, few := g.outsiders(c), len(c.members.GetVoters()) < selfReliant
 	switch hasWorkers := slices.ContainsFunc(g.roll.witnesses, func(node model.NodeID) bool { return node.Role() == model.Worker }); {
 	case len(outsiders) > 1:
-		return fmt.Sprintf("waiting to hear from %s, in case the lane has grown since this disk's time; start what is down", names(outsiders))
+		return fmt.Sprintf("waiting to hear from %s, in case the lane has grown since this disk's time; %s", names(outsiders), startOrDeclare(outsiders))
 	case hasWorkers && workers == 0 && (few || len(outsiders) > 0):
 		return "waiting to hear from a worker, in case the lane has grown since this disk's time; start one"
 	case g.now >= g.guard.started+rollCallFor:

@@ -57,13 +57,19 @@ func (p *plan) addLanes(total int) error {
 	for lane := range p.next.Lanes {
 		p.awaitSettled(lane)
 	}
-	// Epoch hashes wait for every lane, and a lane begins only once all its founders have met.
+	// Epoch hashes wait for every lane, so it needs founders that are up. Those that stay so can begin it without the rest.
 	for size := len(p.next.Lanes[model.ControlLane].Replicas); len(p.next.Lanes) <= total; {
 		free := p.candidates(nil)
 		if len(free) < size {
 			return fmt.Errorf("a new lane needs %d journal nodes that are up and not drained, and there are %d", size, len(free))
 		}
-		p.next.Lanes = append(p.next.Lanes, &journalpb.LaneConfig{Replicas: p.ledByIdlest(free[:size])})
+		config := &journalpb.LaneConfig{Replicas: p.ledByIdlest(free[:size])}
+		for _, id := range config.Replicas {
+			if run := p.node(id).GetRun(); run != 0 {
+				config.FoundingRuns = append(config.FoundingRuns, run)
+			}
+		}
+		p.next.Lanes = append(p.next.Lanes, config)
 	}
 	return nil
 }

@@ -56,6 +56,9 @@ func (s *supervisor) leave(id model.LaneID) {
 	s.mu.Lock()
 	s.lanes = slices.DeleteFunc(s.lanes, func(running model.LaneID) bool { return running == id })
 	s.mu.Unlock()
+	if id == model.ControlLane {
+		s.hostGrid(false)
+	}
 	s.env.Spawn(actor.ReaderPort(id), vacate)
 	// An actor starts only once the one at its port has ended, so the drop follows the replica's last write.
 	s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -38,6 +39,7 @@ type Node struct {
 	cfg     Config
 	log     *wal.Log
 	changes history.Changes
+	run     atomic.Uint64
 
 	mu       sync.Mutex
 	topology *journalpb.Topology
@@ -76,6 +78,19 @@ func (n *Node) Topology() *journalpb.Topology {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.topology
+}
+
+// Run tells this start of the node from every other. It is 0 until the node has started.
+func (n *Node) Run() uint64 { return n.run.Load() }
+
+// Stuck returns what an operator must do for the node's first lane that needs one to get a leader, if any does.
+func (n *Node) Stuck() string {
+	for _, id := range n.Lanes() {
+		if reason := n.View(id).Stuck(); reason != "" {
+			return fmt.Sprintf("lane %d: %s", id, reason)
+		}
+	}
+	return ""
 }
 
 // Lanes lists the lanes that the node runs.

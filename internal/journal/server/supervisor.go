@@ -41,6 +41,7 @@ type tick struct{}
 // Start is the start function of the node's actor at PortMain.
 func (n *Node) Start(env actor.Env) actor.Actor {
 	s := &supervisor{Node: n, env: env, relay: newRelay(env.Uptime()), departures: map[model.LaneID]departure{}}
+	n.run.Store(env.Rand().Uint64() ^ uint64(env.Now()) | 1)
 	wal.Start(env, n.log)
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log) })
 	s.adopt(n.Topology())
@@ -68,6 +69,12 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	case *reprisev1.LaneStatus:
 		if from.Node.Role() == model.Journal {
 			s.considerLeaving(m)
+		}
+	case *meshpb.NodesLost:
+		for _, id := range s.Lanes() {
+			if from.Node.Role() == model.Journal {
+				s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, m)
+			}
 		}
 	case laneDropped:
 		s.departures[m.lane] = departure{dropped: true}
@@ -97,6 +104,7 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 			s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, topology)
 		} else if s.mayBeMember(id, config) {
 			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id), Configured: s.cfg.Configured}
+			cfg.Elder = !config.Moved && slices.Contains(config.FoundingRuns, s.Run())
 			s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
 			running = append(running, id)
 			delete(s.departures, id)
@@ -105,7 +113,7 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 	if s.cfg.OnTopology != nil {
 		s.cfg.OnTopology(topology)
 	}
-	s.hostGrid(s.wanted(topology.Lanes[model.ControlLane]) && slices.Contains(running, model.ControlLane))
+	s.hostGrid(slices.Contains(running, model.ControlLane))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.topology, s.lanes = topology, running

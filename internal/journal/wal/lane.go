@@ -133,11 +133,16 @@ func (l *lane) rebase(index, term uint64, members *journalpb.Members) {
 }
 
 func stateOf(v *journalpb.LaneVote) State {
-	return State{Term: v.GetTerm(), Vote: v.GetVote(), Commit: v.GetCommit(), Damaged: v.GetDamaged(), Founded: v.GetFounded()}
+	return State{
+		Term: v.GetTerm(), Vote: v.GetVote(), Commit: v.GetCommit(), Damaged: v.GetDamaged(), Founded: v.GetFounded(),
+		Absence: v.GetAbsence(), Latecomers: v.GetLatecomers(),
+	}
 }
 
 func (s State) encoded() *journalpb.LaneVote {
-	return &journalpb.LaneVote{Term: s.Term, Vote: s.Vote, Commit: s.Commit, Damaged: s.Damaged, Founded: s.Founded}
+	return &journalpb.LaneVote{
+		Term: s.Term, Vote: s.Vote, Commit: s.Commit, Damaged: s.Damaged, Founded: s.Founded, Absence: s.Absence, Latecomers: s.Latecomers,
+	}
 }
 
 func (l *lane) directory(id model.LaneID) *journalpb.LaneDirectory {

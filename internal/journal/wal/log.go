@@ -61,6 +61,9 @@ type State struct {
 	Damaged bool
 	// Founded marks a disk that was here before the lane's first entry, so that its being empty is no sign of a loss.
 	Founded bool
+	// Absence and Latecomers are as in journalpb.LaneVote, and are never changed in place.
+	Absence    *journalpb.Absence
+	Latecomers *journalpb.Members
 }
 
 // Snapshot stands for a lane's entries through Index.

@@ -6,6 +6,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -30,7 +31,7 @@ const (
 	tickEvery = 500 * time.Millisecond
 	// callsPerTick is how many journal nodes a worker calls on, in turn, after its first round of all.
 	callsPerTick = 7
-	// saveEvery is how long mere progress may stay in memory. A new term or new members are saved at once.
+	// saveEvery is how long mere progress may stay in memory. All else is saved at once.
 	saveEvery = 5 * time.Second
 )
 
@@ -56,7 +57,19 @@ func Of(topology *journalpb.Topology, configured []model.NodeID) []model.NodeID 
 
 // Merge returns all that two records say. Either may be nil, and neither is changed.
 func Merge(a, b *journalpb.LaneRecord) *journalpb.LaneRecord {
-	if a.GetTerm() < b.GetTerm() || a.GetTerm() == b.GetTerm() && a.GetIndex() < b.GetIndex() {
+	later := a
+	if cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex())) < 0 {
+		later = b
+	}
+	if absence := LaterAbsence(a.GetAbsence(), b.GetAbsence()); absence != later.GetAbsence() {
+		return &journalpb.LaneRecord{Term: later.GetTerm(), Index: later.GetIndex(), Members: later.GetMembers(), Absence: absence}
+	}
+	return later
+}
+
+// LaterAbsence returns the later of two absences or of two stages of one, and the first if they are the same. Either may be nil.
+func LaterAbsence(a, b *journalpb.Absence) *journalpb.Absence {
+	if cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()), cmp.Compare(a.GetStage(), b.GetStage())) < 0 {
 		return b
 	}
 	return a
@@ -71,8 +84,15 @@ type Witness struct {
 	log      *wal.Log
 
 	called int
-	dirty  bool
-	saveAt time.Duration
+	asked  []question
+	// dirty says that the file is behind, and unsaved that it could not be written.
+	dirty, unsaved bool
+	saveAt         time.Duration
+}
+
+type question struct {
+	from actor.Addr
+	run  uint64
 }
 
 type tick struct{}
@@ -127,7 +147,7 @@ func (w *Witness) Receive(from actor.Addr, msg any) {
 		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
 			w.note(uint32(lane), m.Record)
 			if m.Run != 0 {
-				w.env.Send(from, &meshpb.Testimony{Run: m.Run, Record: Merge(w.lanes[uint32(lane)], w.logged(lane))})
+				w.asked = append(w.asked, question{from, m.Run})
 			}
 		}
 	case tick:
@@ -143,7 +163,7 @@ func (w *Witness) note(lane uint32, told *journalpb.LaneRecord) {
 		return
 	}
 	w.lanes[lane], w.dirty = merged, true
-	if merged.Term != known.GetTerm() || !proto.Equal(merged.Members, known.GetMembers()) {
+	if merged.Term != known.GetTerm() || merged.Absence != known.GetAbsence() || !proto.Equal(merged.Members, known.GetMembers()) {
 		w.saveAt = 0
 	}
 }
@@ -165,11 +185,15 @@ func (w *Witness) showPresence() {
 	}
 }
 
-// Flush implements actor.Actor.
+// Flush implements actor.Actor. It saves before it answers.
 func (w *Witness) Flush() {
-	if !w.dirty || w.env.Uptime() < w.saveAt {
-		return
+	if w.dirty && w.env.Uptime() >= w.saveAt {
+		err := disk.WriteChecked(w.disk, fileName, model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes}))
+		w.dirty, w.unsaved, w.saveAt = err != nil, err != nil, w.env.Uptime()+saveEvery
 	}
-	err := disk.WriteChecked(w.disk, fileName, model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes}))
-	w.dirty, w.saveAt = err != nil, w.env.Uptime()+saveEvery
+	for _, q := range w.asked {
+		lane, _ := q.from.Port.Lane()
+		w.env.Send(q.from, &meshpb.Testimony{Run: q.run, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved})
+	}
+	w.asked = nil
 }

@@ -46,6 +46,10 @@ func (w *world) scheduleFaults() {
 		w.cutOneSideForGood()
 		return
 	}
+	if w.losesAMachine() {
+		w.loseAMachine()
+		return
+	}
 	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == w.spared })
 	w.rand.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+w.rand.IntN(len(kinds))]

@@ -14,7 +14,9 @@ import (
 // One seed in grownEvery founds its cluster with two replicas fewer, and adds those later.
 const grownEvery = 13
 
-func (w *world) grows() bool { return w.seed%grownEvery == grownEvery-1 && !w.reshapes() }
+func (w *world) grows() bool {
+	return w.seed%grownEvery == grownEvery-1 && !w.reshapes() && !w.cutsOneSide()
+}
 
 // growth takes every lane from 1 replica to 3, or from 3 to 5. Then the power fails, and
 // the founders come back first, as many as the promises allow with the disks of before.

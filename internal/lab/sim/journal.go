@@ -89,6 +89,9 @@ func (j *journal) checkReplicas() {
 		want[lane] = uint64(len(entries))
 	}
 	for _, m := range w.journals {
+		if m.ID() == w.gone {
+			continue
+		}
 		clear(m.compared)
 		complete := func() bool {
 			j.compare(m)

@@ -116,6 +116,9 @@ func (o *operator) step() {
 			Node: n.ID().String(), Up: n.Up(), Drained: slices.Contains(o.inForce.Drained, uint32(n.ID())),
 		})
 	}
+	for i, m := range o.journals {
+		status.Nodes[i].Run = m.running.Run()
+	}
 	for i, config := range o.inForce.Lanes {
 		lane := o.lanes[uint32(i)]
 		if lane == nil {

@@ -54,6 +54,8 @@ type world struct {
 	devices  deviceLog
 	clocks   clocks
 	journal  *journal
+	// gone is the journal node that is lost for good, if any.
+	gone model.NodeID
 	// spared names a kind of fault that is not drawn.
 	spared string
 	// faultsEnd is when the last fault runs out.

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// DeclareLost tells every journal node that some are gone for good, and says what is still awaited. It needs no leader.
+func (g *Gateway) DeclareLost(ctx context.Context, req *connect.Request[reprisev1.DeclareLostRequest]) (*connect.Response[reprisev1.DeclareLostResponse], error) {
+	if err := operatorOnly(ctx, "declare a node lost"); err != nil {
+		return nil, err
+	}
+	status, _ := g.survey(ctx, true)
+	topology := g.uplink.Topology()
+	lost, pending, err := reshape.Lost(topology, status, req.Msg.Nodes)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	for _, node := range topology.Nodes {
+		if !slices.Contains(lost, node.Id) {
+			g.node.Post(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, &meshpb.NodesLost{Nodes: lost})
+		}
+	}
+	return respond(&reprisev1.DeclareLostResponse{Pending: pending}, ctx.Err())
+}
+
+// explain adds to the lack of a majority what an operator must do about it, if this node knows.
+func (g *Gateway) explain(err error) error {
+	if _, coded := errors.AsType[*connect.Error](err); coded || g.stuck == nil || !errors.Is(err, producer.ErrNoMajority) {
+		return err
+	}
+	if reason := g.stuck(); reason != "" {
+		return fmt.Errorf("%w: %s", producer.ErrNoMajority, reason)
+	}
+	return err
+}

@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// settledWithin is how long after a voter's death the others can restart without it.
+const settledWithin = absentAfter + time.Second
+
+var keptOrLost = map[string]func(*simnet.Node, *disk.Mem){
+	"kept": func(*simnet.Node, *disk.Mem) {}, "wiped": losses["wiped"], "rolled back": losses["rolled back"],
+}
+
+func (c *cluster) backUp() map[model.NodeID]*disk.Mem {
+	backups := map[model.NodeID]*disk.Mem{}
+	for _, n := range c.sim.Nodes() {
+		backups[n.ID()] = n.Disk().Clone()
+	}
+	return backups
+}
+
+func TestReplicasRestartWithoutOnesThatAreGone(t *testing.T) {
+	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 2}} {
+		for fate, befall := range keptOrLost {
+			for _, powerCut := range []bool{false, true} {
+				replicas, gone := size[0], size[1]
+				t.Run(fmt.Sprintf("%d of %d gone, disk %s, power cut %v", gone, replicas, fate, powerCut), func(t *testing.T) {
+					c := warm(t, uint64(replicas+gone), replicas, withWorkers)
+					backups, leader := c.backUp(), c.leader(0).self
+					order := append([]model.NodeID{leader}, c.others(leader)...)
+					for _, id := range order[:gone] {
+						c.sim.Node(id).Crash()
+					}
+					left := order[gone:]
+					for _, restarted := range left {
+						c.sim.Run(settledWithin)
+						if c.sim.Node(restarted).Crash(); powerCut {
+							c.cutPower()
+						}
+						befall(c.sim.Node(restarted), backups[restarted])
+						c.start(slices.Concat(left, c.witnesses)...)
+						c.settle(3*time.Second, left...)
+					}
+					c.start(order...)
+					c.settle(5*time.Second, order...)
+				})
+			}
+		}
+	}
+}
+
+// standIn cuts one replica of three off until it is absent, and then the leader in its place.
+// The two others commit entries that the leader lacks. It returns backups from before those.
+func standIn(c *cluster) (leader, absent, other model.NodeID, backups map[model.NodeID]*disk.Mem) {
+	leader = c.leader(0).self
+	absent, other = c.others(leader)[0], c.others(leader)[1]
+	c.sim.Isolate(absent)
+	c.await(settledWithin, "an absence", func() bool { return c.host(other, 0).absence.saved.GetStage() == journalpb.Absence_STAGE_SETTLED })
+	backups = c.backUp()
+	c.sim.Heal()
+	c.sim.Isolate(leader)
+	c.settle(time.Second, absent, other)
+	return leader, absent, other, backups
+}
+
+func TestAbsentReplicaStandsInAndIsThenWaitedFor(t *testing.T) {
+	run := func(t *testing.T, seed uint64, rolledBack ...model.NodeID) (c *cluster, absent, other model.NodeID) {
+		c = warm(t, seed, 3, withWorkers)
+		_, absent, other, backups := standIn(c)
+		c.sim.Node(absent).Crash()
+		for _, id := range append(rolledBack, other) {
+			c.sim.Node(id).Crash()
+			c.sim.Node(id).Disk().Restore(backups[id])
+			c.start(id)
+		}
+		c.sim.Heal()
+		return c, absent, other
+	}
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		c, absent, other := run(t, seed, worker(1+int(seed)%3))
+		c.sim.Run(time.Second)
+		c.refuses(other, "waiting to hear from "+absent.String())
+		c.start(absent)
+		c.settle(3*time.Second, c.founders...)
+	})
+	t.Run("entries are lost if every witness forgets too", func(t *testing.T) {
+		c, _, _ := run(t, 1, worker(1), worker(2), worker(3))
+		if c.sim.Run(5 * time.Second); len(c.violations) == 0 {
+			t.Fatal("the scenario does no harm")
+		}
+	})
+}
+
+func TestAbsenceEndsWithoutItsWitnesses(t *testing.T) {
+	c := warm(t, 1, 3, withWorkers)
+	absent := c.others(c.leader(0).self)[0]
+	c.sim.Node(absent).Crash()
+	c.sim.Run(settledWithin)
+	for _, id := range c.witnesses {
+		c.sim.Node(id).Crash()
+	}
+	c.start(absent)
+	c.settle(time.Second, c.founders...)
+}
+
+func TestAbsenceOutlivesAWitness(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		c := warm(t, 1, 3, withWorkers)
+		c.sim.Node(node(3)).Crash()
+		c.sim.Run(settledWithin)
+		if c.sim.Node(worker(1)).Crash(); wiped {
+			c.sim.Node(worker(1)).Disk().Wipe()
+			c.start(worker(1))
+		}
+		c.sim.Run(witnessLostAfter + settledWithin)
+		c.sim.Node(node(2)).Crash()
+		c.start(node(2))
+		c.settle(time.Second, node(1), node(2))
+	}
+}
+
+func TestAbsentReplicaIsReplaced(t *testing.T) {
+	c := warm(t, 1, 3, withWorkers)
+	c.sim.Node(node(3)).Crash()
+	c.sim.Run(settledWithin)
+	c.wanted = []model.NodeID{node(1), node(2), node(4)}
+	c.add(node(4))
+	c.await(5*time.Second, "the new members", func() bool { h := c.leader(0); return h != nil && slices.Equal(h.Members(), c.wanted) })
+	if c.settle(time.Second, c.wanted...); inForce(c.leader(0).absence.known) {
+		t.Errorf("an absence is left: %v", c.leader(0).absence.known)
+	}
+}
+
+func (c *cluster) declareLost(lost []model.NodeID, to ...model.NodeID) {
+	for _, id := range to {
+		c.on(id, 0, func(h *host) { h.DeclareLost(lost) })
+	}
+}
+
+func TestOperatorNamesWhatWasLostInAPowerCut(t *testing.T) {
+	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 2}} {
+		for fate, befall := range keptOrLost {
+			replicas, gone := size[0], size[1]
+			t.Run(fmt.Sprintf("%d of %d gone, another disk %s", gone, replicas, fate), func(t *testing.T) {
+				c := warm(t, 1, replicas, withWorkers)
+				backups, lost, left := c.backUp(), c.founders[:gone], c.founders[gone:]
+				c.sim.Run(attestEvery + quietBeat)
+				c.cutPower()
+				befall(c.sim.Node(left[0]), backups[left[0]])
+				c.start(slices.Concat(left, c.witnesses)...)
+				if fate == "wiped" && gone == replicas/2 {
+					c.sim.Run(ms)
+					c.declareLost(lost, left...)
+					c.refuses(left[1], "--accept-loss")
+					return
+				}
+				c.refuses(left[1], "run `reprise cluster lost "+strings.ReplaceAll(names(lost), ",", "")+"`")
+				c.declareLost(lost, left...)
+				c.settle(time.Second, left...)
+			})
+		}
+	}
+}
+
+func TestRunningReplicaSaysWhatARestartedOneWaitsFor(t *testing.T) {
+	c := warm(t, 1, 3)
+	c.sim.Node(node(1)).Crash()
+	c.sim.Node(node(2)).Crash()
+	c.start(node(2))
+	c.sim.Run(3 * time.Second)
+	if why := c.host(node(3), 0).Stuck(); !strings.Contains(why, "journal-2 must hear from journal-1") || !strings.Contains(why, "cluster lost journal-1`") {
+		t.Errorf("it says %q", why)
+	}
+}
+
+func TestNodeThatIsHeardIsNotTakenForLost(t *testing.T) {
+	c := warm(t, 1, 3)
+	leader := c.leader(0).self
+	restarted := c.others(leader)[0]
+	c.sim.Filter = func(from, _ actor.Addr, msg any) bool {
+		return from.Node != leader || msg.(*meshpb.ReplicaMessage).GetReport() == nil
+	}
+	c.sim.Node(restarted).Crash()
+	c.start(restarted)
+	for range 10 {
+		c.sim.Run(time.Second)
+		c.declareLost([]model.NodeID{leader}, restarted)
+	}
+	if c.host(restarted, 0).guard.fenced {
+		t.Error("it went on without the leader's report")
+	}
+}
+
+func TestEldersBeginALaneWithoutADeadFounder(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		c := newCluster(t, 1, replicas, 1, func(c *cluster) { c.config = func(config *Config) { config.Elder = true } })
+		c.sim.Node(node(replicas)).Crash()
+		c.settle(time.Second, c.others(node(replicas))...)
+		// Its disk has no mark, but is merely behind.
+		c.config = func(*Config) {}
+		c.restartAll(c.founders[:replicas/2]...)
+		c.settle(2*time.Second, c.founders...)
+	}
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// A silent voter may hold promises that a stale disk has forgotten. But if its machine is gone for good, it is itself
+// one of the minority of disks that may fail, and that many fewer of the others can be stale. Only an operator can know.
+
+// DeclareLost takes an operator's word that these nodes' disks are gone. It holds until this replica
+// restarts or hears from the node, and is ignored for one that it has just heard.
+func (g *Group) DeclareLost(nodes []model.NodeID) {
+	for _, node := range nodes {
+		if p := g.peer(node); node != g.self && !p.lost && (p.run == 0 || g.env.Uptime()-p.heardAt > absentAfter) {
+			p.lost = true
+			g.logger.Warn("an operator says that this node is gone for good", "lost", node)
+		}
+	}
+}
+
+// startOrDeclare says what to do about nodes that are waited for.
+func startOrDeclare(nodes []model.NodeID) string {
+	return fmt.Sprintf("start what is down, or if it is gone for good, run `reprise cluster lost %s`",
+		strings.Join(convert(nodes, model.NodeID.String), " "))
+}
+
+// Stuck says what an operator must do before the lane can have a leader. It is empty if this replica knows of nothing.
+func (g *Group) Stuck() string {
+	if g.leader != 0 || g.now < g.guard.started+absentAfter {
+		return ""
+	}
+	if !g.guard.proven {
+		return g.Waiting()
+	}
+	if a := g.absence.known; a.GetStage() == journalpb.Absence_STAGE_ENDING && g.now > g.absence.movedAt+absentAfter {
+		return fmt.Sprintf("%s can take part again once every other replica has answered, or two of %s; start what is down",
+			names(convert(a.Absent, nodeID)), names(convert(a.Witnesses, nodeID)))
+	}
+	var silent, starting []model.NodeID
+	for _, node := range convert(g.members.GetVoters(), nodeID) {
+		if node == g.self {
+			continue
+		}
+		if p := g.peer(node); g.now-p.heardAt > absentAfter {
+			silent = append(silent, node)
+		} else if !p.proven {
+			starting = append(starting, node)
+		}
+	}
+	if len(silent) == 0 || len(starting) == 0 || len(g.members.GetVoters())-len(silent) < majority(g.members) {
+		return ""
+	}
+	return fmt.Sprintf("%s must hear from %s after a restart, to rule out a stale disk; %s", names(starting), names(silent), startOrDeclare(silent))
+}

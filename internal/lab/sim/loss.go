@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+// One seed in lossEvery loses a journal machine for good, and must finish without it.
+const lossEvery = 17
+
+func (w *world) losesAMachine() bool {
+	return w.seed%lossEvery == lossEvery-1 && !w.grows() && !w.cutsOneSide()
+}
+
+// loseAMachine is the run's only kind of fault. With an operator, it strikes during a change.
+func (w *world) loseAMachine() {
+	w.result.Coverage.Faults++
+	switch turn := w.seed / lossEvery; {
+	case w.reshapes() && turn%2 == 0:
+		w.net.After(0, w.loseAFounder)
+	case w.reshapes():
+		w.net.After(0, w.loseOneWhileANewcomerFills)
+	case turn%2 == 0:
+		w.net.After(w.between(time.Second, 2*time.Second), w.loseOneThenRestart)
+	default:
+		w.net.After(w.between(time.Second, faultsFor), w.loseOneInAPowerCut)
+	}
+}
+
+func (w *world) lose(node model.NodeID) {
+	w.log.Info("fault", "at", w.net.Now(), "kind", "gone for good", "node", node)
+	w.gone = node
+	w.net.Node(node).Crash()
+}
+
+func (w *world) anyReplica() model.NodeID {
+	return model.NodeID(pick(w.rand, pick(w.rand, w.topology.Lanes...).Replicas...))
+}
+
+func (w *world) survivors() []*simnet.Node {
+	return slices.DeleteFunc(w.machines(), func(n *simnet.Node) bool { return n.ID() == w.gone })
+}
+
+// loseOneThenRestart needs no operator, even if a disk is stale by then.
+func (w *world) loseOneThenRestart() {
+	const absenceSettles = 2500 * time.Millisecond
+	w.lose(w.anyReplica())
+	restarted := w.survivors()[w.rand.IntN(len(w.journals)-1)]
+	backup := restarted.Disk().Clone()
+	w.faultsEnd = w.net.Now() + absenceSettles
+	w.net.After(absenceSettles, func() {
+		stopped := pick(w.rand, []*simnet.Node{restarted}, w.survivors())
+		for _, n := range stopped {
+			n.Crash()
+		}
+		if w.rand.IntN(2) == 0 {
+			restarted.Disk().Restore(backup)
+		}
+		for _, n := range stopped {
+			n.Start()
+		}
+	})
+}
+
+func (w *world) loseOneInAPowerCut() {
+	for _, n := range w.machines() {
+		n.Crash()
+	}
+	w.lose(w.anyReplica())
+	for _, n := range w.survivors() {
+		w.net.After(w.between(0, 300*time.Millisecond), n.Start)
+	}
+	w.net.After(time.Second, w.followAdvice)
+}
+
+var lostAdvice = regexp.MustCompile("`reprise cluster lost (.*)`")
+
+// followAdvice is an operator who runs the command that a node's errors name, for as long as they do.
+func (w *world) followAdvice() {
+	for _, m := range w.journals {
+		advice := lostAdvice.FindStringSubmatch(m.running.Stuck())
+		if !m.Up() || advice == nil {
+			continue
+		}
+		if strings.Fields(advice[1])[0] != w.gone.String() {
+			w.violated(Progress, "%s blames %s, but %s is gone", m.ID(), advice[1], w.gone)
+		}
+		for _, other := range w.journals {
+			other.Post(actor.Addr{Node: other.ID(), Port: actor.PortMain}, &meshpb.NodesLost{Nodes: []uint32{uint32(w.gone)}})
+		}
+	}
+	w.net.After(time.Second, w.followAdvice)
+}
+
+// loseAFounder strikes as the operator asks for a new lane.
+func (w *world) loseAFounder() {
+	lanes := len(w.topology.Lanes)
+	w.operator.changes = []*reprisev1.ChangeTopologyRequest{{Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: uint32(lanes)}}}
+	w.onChange(func(m *meshpb.SetTopology) { w.lose(model.NodeID(pick(w.rand, m.Topology.Lanes[lanes].Replicas...))) })
+}
+
+// loseOneWhileANewcomerFills moves a replica of the control lane to a node that gets no entry. Epochs must go on.
+func (w *world) loseOneWhileANewcomerFills() {
+	const within = 3 * time.Second
+	replicas := w.topology.Lanes[model.ControlLane].Replicas
+	stay, newcomer := replicas[1:], w.journals[len(w.journals)-1].ID()
+	set := &reprisev1.SetReplicas{}
+	for _, node := range append(slices.Clone(stay), uint32(newcomer)) {
+		set.Nodes = append(set.Nodes, model.NodeID(node).String())
+	}
+	w.operator.changes = []*reprisev1.ChangeTopologyRequest{{Change: &reprisev1.ChangeTopologyRequest_Replicas{Replicas: set}}}
+	filling := true
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		m, _ := msg.(*meshpb.ReplicaMessage)
+		return !filling || to != actor.Addr{Node: newcomer, Port: actor.LanePort(model.ControlLane)} || len(m.GetRaft().GetEntries()) == 0
+	})
+	w.onChange(func(*meshpb.SetTopology) {
+		w.faultsEnd = w.net.Now() + time.Second + within
+		w.net.After(time.Second, func() {
+			w.lose(model.NodeID(pick(w.rand, stay...)))
+			sealed := w.journal.ledgers[0].Seal.Epoch
+			w.net.After(within, func() {
+				if filling = false; w.journal.ledgers[0].Chained <= sealed+1 {
+					w.violated(Progress, "epochs stopped while a newcomer filled: %s", w.journal.describe())
+				}
+			})
+		})
+	})
+}
+
+// onChange runs a function just after the operator first asks for a new topology.
+func (w *world) onChange(do func(*meshpb.SetTopology)) {
+	asked := false
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.SetTopology); ok && !asked {
+			asked = true
+			w.net.After(w.between(0, 3*time.Millisecond), func() { do(m) })
+		}
+		return true
+	})
+}

@@ -83,6 +83,7 @@ type job struct {
 	overhead  int64      // fuel for the cell's own work outside the machine
 	allowance int64      // the value of spent up to which processes may run
 	refilled  model.Time // when allowance was last raised
+	pacing
 
 	processes   table[process]
 	spawned     uint64 // the number of the next process
@@ -143,6 +144,7 @@ func (c *Cell) Begin(epoch model.Epoch, now model.Time, inForce rules.Set) {
 	}
 	if c.live {
 		c.causedBy(&model.Input{Kind: model.KindMarker})
+		c.refillPace()
 		c.refill()
 		c.fireTimers()
 		c.expireCalls()
@@ -244,7 +246,7 @@ func (c *Cell) solventAt() model.Time {
 	return (c.refilled/1000 + model.Time(debt/c.millicores) + 1) * 1000
 }
 
-func (c *Cell) throttled() bool { return c.spent() >= c.allowance || c.epochFull() }
+func (c *Cell) throttled() bool { return c.spent() >= c.fuelLimit() || c.epochFull() }
 func (c *Cell) epochFull() bool { return len(c.records)+c.sentBytes >= maxEpochBytes }
 
 // takeInput takes one item or envelope. Its route runs before the next is
@@ -252,6 +254,7 @@ func (c *Cell) epochFull() bool { return len(c.records)+c.sentBytes >= maxEpochB
 func (c *Cell) takeInput() {
 	in := &c.input
 	c.causedByItem(in)
+	c.paceInput()
 	var item model.Item
 	var letter envelope
 	var size int

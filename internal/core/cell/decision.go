@@ -58,6 +58,8 @@ func (c *Cell) decide(in *model.Input) {
 			if c.phase == draining {
 				c.phase = drained
 			}
+		case *journalpb.Decision_Slow:
+			c.slow(d.Slow)
 		case *journalpb.Decision_LinkDown:
 			c.linkDown(model.JobID(d.LinkDown))
 		}
@@ -78,6 +80,7 @@ func (c *Cell) start(s *journalpb.Start) {
 		argsJSON:   cmp.Or(spec.GetArgsJson(), "{}"),
 	}
 	c.allowance, c.refilled = c.earned(0, burst), c.now
+	c.refillPace()
 	c.sent, c.received = make([]uint64, c.parts), make([]uint64, c.parts)
 	for _, l := range s.Links[:min(len(s.Links), noLink)] {
 		c.links = append(c.links, &link{

@@ -108,7 +108,7 @@ func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, err
 func (c *Cell) walkShared(k *codec) {
 	c.walkPartsAndAgents(k)
 	bounded(k, &c.lanes, 1, model.MaxLanes)
-	bounded(k, &c.millicores, 1, MaxMillicores)
+	c.walkPace(k)
 	bounded(k, &c.spawned, 1, 1<<pidNumberBits)
 	bounded(k, &c.phase, accepting, told)
 	bounded(k, &c.overhead, 0, maxCounter)

@@ -38,7 +38,7 @@ func (c *Cell) advance(slice int64) {
 	}
 	c.cause, c.m.Postmortem = c.step.cause, c.env.Observer != nil
 	var result vm.Result
-	if fuel := min(slice, c.allowance-c.spent(), MaxStepFuel-c.step.fuel); c.stopsAtMix {
+	if fuel := min(slice, c.fuelLimit()-c.spent(), MaxStepFuel-c.step.fuel); c.stopsAtMix {
 		result, c.atMix = c.m.RunToMix(p.thread, fuel)
 	} else {
 		result = c.m.Run(p.thread, fuel)

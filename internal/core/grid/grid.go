@@ -183,6 +183,9 @@ func (g *Grid) executeControl(in *input) {
 	case model.Worker:
 		if shed := in.control.GetShed(); shed != nil {
 			reason = g.shed(in.ordinal, model.SourceNode(in.source), shed)
+		} else if overload := in.control.GetOverload(); overload != nil {
+			reason = accepted
+			g.overload(model.SourceNode(in.source), overload)
 		}
 	}
 	if reason != accepted {

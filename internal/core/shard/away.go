@@ -46,7 +46,7 @@ func (s *Set) long(fuel int64) {
 // depart returns on the other thread.
 func (s *Set) depart(sl *slot, fuel int64, brief bool) {
 	s.fuel += turnFuel
-	sl.trips++
+	s.noteTrip(sl)
 	t := &trip{set: s, slot: sl, fuel: fuel, brief: brief, yield: s.env.Yield, long: s.env.Long}
 	t.place = s.stepAside(sl)
 	t.env.Sink, t.env.Yield, t.env.Long = t, t.yieldAway, t.longAway

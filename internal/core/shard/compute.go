@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -19,8 +21,6 @@ const (
 	awayInputs = 256
 	// shortFuel divides cells that will soon be done from those that may never be.
 	shortFuel = 2 * awayFuel
-	// The decisions for a cell that is urgentLag behind are looked through for an order to stop.
-	urgentLag = model.Time(30 * time.Millisecond)
 )
 
 // Rank orders the work that waits for a core. The lowest goes first.
@@ -47,13 +47,18 @@ type Errand struct {
 
 // computing is what a slot knows of its cell's use of the cores.
 type computing struct {
-	stopping bool
+	// decided says that decisions have come since they were last looked through for an order to stop.
+	decided, stopping bool
 	// inRun says that the cell's trips are for its program, and not for saving or weighing it.
 	inRun bool
 	trips int
 	// These count since the last call of Loads.
-	ranFuel, timedFuel int64
-	timed              time.Duration
+	timedFuel      int64
+	timed          time.Duration
+	listedComputer bool // in Set.computers
+
+	strain        cell.Strain
+	strainedSince model.Time
 }
 
 // lag returns how far a cell is behind the latest marker.
@@ -65,6 +70,11 @@ func (s *Set) lag(sl *slot) model.Time {
 }
 
 func (sl *slot) rank() Rank {
+	if sl.decided && !sl.stopping {
+		sl.decided, sl.stopping = false, slices.ContainsFunc(sl.inputs.all(), func(next pending) bool {
+			return next.input.Kind == model.KindDecision && cell.Stops(&next.input)
+		})
+	}
 	switch {
 	case sl.stopping:
 		return Stopping
@@ -79,7 +89,7 @@ func (s *Set) compute(sl *slot, limit int64) {
 	trips := sl.trips
 	s.running, sl.inRun = sl, true
 	var used int64
-	if s.governor != nil && sl.spent >= homeFuel {
+	if s.governor != nil && (sl.spent >= homeFuel || sl.strain.Hindered) {
 		used = s.computeAway(sl)
 		sl.spend(used)
 	} else {
@@ -88,7 +98,7 @@ func (s *Set) compute(sl *slot, limit int64) {
 		s.endRunning(sl)
 		s.fuel, sl.unsettled = s.fuel+used, !settled
 	}
-	if sl.ranFuel, sl.inRun = sl.ranFuel+used, false; sl.trips != trips {
+	if sl.inRun = false; sl.trips != trips {
 		sl.timedFuel += used
 	}
 }

@@ -62,7 +62,8 @@ type governing struct {
 	running          *slot   // the same, while it may be suspended by Yield
 	held, throttled  []*slot
 	weighing, closed bool
-	spilled          int // slots with an image
+	spilled          int     // slots with an image
+	computers        []*slot // for Loads
 }
 
 // governed is the part of a slot that only a Set with a Governor uses.

@@ -198,6 +198,7 @@ func (s *Set) leave(sl *slot) {
 		s.sink.Block(model.CellDigest{Epoch: sl.at.epoch, Cell: sl.cell.ID(), Digest: s.digest(sl, block)}, block)
 		s.fuel += int64(len(block))
 	}
+	sl.noteStrain()
 	sl.cell.Close()
 	s.moveOn(sl, sl.at.epoch)
 }

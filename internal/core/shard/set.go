@@ -105,9 +105,7 @@ func (s *Set) Push(in *model.Input) error {
 		next.late = s.meet(stamp{in.Source, in.Seq})
 		next.late.waiter = sl
 	}
-	if s.governor != nil && in.Kind == model.KindDecision && s.lag(sl) > urgentLag && cell.Stops(in) {
-		sl.stopping = true
-	}
+	sl.decided = sl.decided || in.Kind == model.KindDecision
 	sl.inputs.push(next)
 	s.backlog += next.size()
 	s.rouse(sl)

@@ -42,6 +42,7 @@ type Control struct {
 	//	*Control_Maintenance
 	//	*Control_Shed
 	//	*Control_RemovedAgents
+	//	*Control_Overload
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -210,6 +211,15 @@ func (x *Control) GetRemovedAgents() *RemovedAgents {
 	return nil
 }
 
+func (x *Control) GetOverload() *Overload {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Overload); ok {
+			return x.Overload
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -270,6 +280,10 @@ type Control_RemovedAgents struct {
 	RemovedAgents *RemovedAgents `protobuf:"bytes,20,opt,name=removed_agents,json=removedAgents,proto3,oneof"`
 }
 
+type Control_Overload struct {
+	Overload *Overload `protobuf:"bytes,30,opt,name=overload,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -298,6 +312,53 @@ func (*Control_Shed) isControl_Kind() {}
 
 func (*Control_RemovedAgents) isControl_Kind() {}
 
+func (*Control_Overload) isControl_Kind() {}
+
+// A worker's cores cannot keep up with these cells, which should spend their fuel more slowly.
+type Overload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ceilings      []*Overload_Ceiling    `protobuf:"bytes,1,rep,name=ceilings,proto3" json:"ceilings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overload) Reset() {
+	*x = Overload{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overload) ProtoMessage() {}
+
+func (x *Overload) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overload.ProtoReflect.Descriptor instead.
+func (*Overload) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Overload) GetCeilings() []*Overload_Ceiling {
+	if x != nil {
+		return x.Ceilings
+	}
+	return nil
+}
+
 // A worker had no room for a job, which is therefore terminated. A repeat does nothing.
 // Only workers of the first release send it, and their journals must replay.
 type Shed struct {
@@ -312,7 +373,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +385,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +398,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Shed) GetJob() uint64 {
@@ -372,7 +433,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +445,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +458,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Program) GetFilename() string {
@@ -439,7 +500,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +512,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +525,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Submit) GetOwner() string {
@@ -519,7 +580,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +592,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +605,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -572,7 +633,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +645,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +658,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -624,7 +685,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +697,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +710,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -674,7 +735,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +747,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +760,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -746,7 +807,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +819,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +832,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -801,7 +862,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +874,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +887,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -893,7 +954,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +966,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +979,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Token) GetId() string {
@@ -969,7 +1030,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1042,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1055,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Quota) GetProject() string {
@@ -1037,7 +1098,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1110,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1123,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1093,11 +1154,64 @@ func (x *Maintenance) GetEnd() int64 {
 	return 0
 }
 
+type Overload_Ceiling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// It replaces this worker's last for the cell. 0 lifts that.
+	Millicores    uint32 `protobuf:"varint,2,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overload_Ceiling) Reset() {
+	*x = Overload_Ceiling{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overload_Ceiling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overload_Ceiling) ProtoMessage() {}
+
+func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overload_Ceiling.ProtoReflect.Descriptor instead.
+func (*Overload_Ceiling) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Overload_Ceiling) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Overload_Ceiling) GetMillicores() uint32 {
+	if x != nil {
+		return x.Millicores
+	}
+	return 0
+}
+
 var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\x90\x06\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\xcc\x06\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1118,8 +1232,16 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x05quota\x18\v \x01(\v2\x19.reprise.journal.v1.QuotaH\x00R\x05quota\x12C\n" +
 	"\vmaintenance\x18\f \x01(\v2\x1f.reprise.journal.v1.MaintenanceH\x00R\vmaintenance\x12.\n" +
 	"\x04shed\x18\r \x01(\v2\x18.reprise.journal.v1.ShedH\x00R\x04shed\x12J\n" +
-	"\x0eremoved_agents\x18\x14 \x01(\v2!.reprise.journal.v1.RemovedAgentsH\x00R\rremovedAgentsB\x06\n" +
-	"\x04kind\"D\n" +
+	"\x0eremoved_agents\x18\x14 \x01(\v2!.reprise.journal.v1.RemovedAgentsH\x00R\rremovedAgents\x12:\n" +
+	"\boverload\x18\x1e \x01(\v2\x1c.reprise.journal.v1.OverloadH\x00R\boverloadB\x06\n" +
+	"\x04kind\"\x8b\x01\n" +
+	"\bOverload\x12@\n" +
+	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x1a=\n" +
+	"\aCeiling\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
+	"\n" +
+	"millicores\x18\x02 \x01(\rR\n" +
+	"millicores\"D\n" +
 	"\x04Shed\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +
@@ -1195,46 +1317,50 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_control_proto_rawDescData
 }
 
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Control)(nil),           // 0: reprise.journal.v1.Control
-	(*Shed)(nil),              // 1: reprise.journal.v1.Shed
-	(*Program)(nil),           // 2: reprise.journal.v1.Program
-	(*Submit)(nil),            // 3: reprise.journal.v1.Submit
-	(*Share)(nil),             // 4: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 5: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 6: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 7: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 8: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 9: reprise.journal.v1.Divergence
-	(*Token)(nil),             // 10: reprise.journal.v1.Token
-	(*Quota)(nil),             // 11: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 12: reprise.journal.v1.Maintenance
-	(*reprisev1.JobSpec)(nil), // 13: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 14: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 15: reprise.v1.Reason
+	(*Overload)(nil),          // 1: reprise.journal.v1.Overload
+	(*Shed)(nil),              // 2: reprise.journal.v1.Shed
+	(*Program)(nil),           // 3: reprise.journal.v1.Program
+	(*Submit)(nil),            // 4: reprise.journal.v1.Submit
+	(*Share)(nil),             // 5: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 6: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),     // 7: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 8: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 9: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 10: reprise.journal.v1.Divergence
+	(*Token)(nil),             // 11: reprise.journal.v1.Token
+	(*Quota)(nil),             // 12: reprise.journal.v1.Quota
+	(*Maintenance)(nil),       // 13: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 14: reprise.journal.v1.Overload.Ceiling
+	(*reprisev1.JobSpec)(nil), // 15: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 16: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 17: reprise.v1.Reason
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
-	3,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	4,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	5,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	7,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	8,  // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	9,  // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	10, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	11, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	12, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
-	1,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	6,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	13, // 11: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	2,  // 12: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	14, // 13: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	15, // 14: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
+	5,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	6,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	8,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	9,  // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	10, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	11, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	12, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	13, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	2,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
+	7,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	1,  // 11: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
+	14, // 12: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	15, // 13: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	3,  // 14: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	16, // 15: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	17, // 16: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1257,6 +1383,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Maintenance)(nil),
 		(*Control_Shed)(nil),
 		(*Control_RemovedAgents)(nil),
+		(*Control_Overload)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1264,7 +1391,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

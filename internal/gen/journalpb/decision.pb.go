@@ -849,6 +849,7 @@ type Decision struct {
 	//	*Decision_Returned
 	//	*Decision_Survey
 	//	*Decision_Agent
+	//	*Decision_Slow
 	Kind          isDecision_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1026,6 +1027,15 @@ func (x *Decision) GetAgent() uint32 {
 	return 0
 }
 
+func (x *Decision) GetSlow() *Slow {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Slow); ok {
+			return x.Slow
+		}
+	}
+	return nil
+}
+
 type isDecision_Kind interface {
 	isDecision_Kind()
 }
@@ -1098,6 +1108,10 @@ type Decision_Agent struct {
 	Agent uint32 `protobuf:"varint,15,opt,name=agent,proto3,oneof"`
 }
 
+type Decision_Slow struct {
+	Slow *Slow `protobuf:"bytes,30,opt,name=slow,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -1128,6 +1142,61 @@ func (*Decision_Survey) isDecision_Kind() {}
 
 func (*Decision_Agent) isDecision_Kind() {}
 
+func (*Decision_Slow) isDecision_Kind() {}
+
+// One ceiling of a worker's Overload.
+type Slow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Millicores    uint32                 `protobuf:"varint,2,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slow) Reset() {
+	*x = Slow{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slow) ProtoMessage() {}
+
+func (x *Slow) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slow.ProtoReflect.Descriptor instead.
+func (*Slow) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Slow) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Slow) GetMillicores() uint32 {
+	if x != nil {
+		return x.Millicores
+	}
+	return 0
+}
+
 type Start struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Owner       string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1150,7 +1219,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1231,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1244,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Start) GetOwner() string {
@@ -1258,7 +1327,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1339,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1352,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1312,7 +1381,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1393,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1406,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Link) GetName() string {
@@ -1384,7 +1453,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1465,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1478,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -1473,7 +1542,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1554,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1567,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -1538,7 +1607,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1619,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1632,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -1604,7 +1673,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1685,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1698,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -1662,7 +1731,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1743,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1756,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -1743,7 +1812,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1824,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1837,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -1839,7 +1908,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1920,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1933,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -1943,7 +2012,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2024,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2037,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2071,7 +2140,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xfb\x04\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xab\x05\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -2088,8 +2157,14 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05offer\x18\f \x01(\x04H\x00R\x05offer\x12\x1c\n" +
 	"\breturned\x18\r \x01(\x04H\x00R\breturned\x12\x18\n" +
 	"\x06survey\x18\x0e \x01(\bH\x00R\x06survey\x12\x16\n" +
-	"\x05agent\x18\x0f \x01(\rH\x00R\x05agentB\x06\n" +
-	"\x04kind\"\xfc\x02\n" +
+	"\x05agent\x18\x0f \x01(\rH\x00R\x05agent\x12.\n" +
+	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slowB\x06\n" +
+	"\x04kind\">\n" +
+	"\x04Slow\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1e\n" +
+	"\n" +
+	"millicores\x18\x02 \x01(\rR\n" +
+	"millicores\"\xfc\x02\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
@@ -2174,7 +2249,7 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
@@ -2187,24 +2262,25 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Ended)(nil),             // 8: reprise.journal.v1.Ended
 	(*Decisions)(nil),         // 9: reprise.journal.v1.Decisions
 	(*Decision)(nil),          // 10: reprise.journal.v1.Decision
-	(*Start)(nil),             // 11: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 12: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 13: reprise.journal.v1.Link
-	(*Granted)(nil),           // 14: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 15: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 16: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 17: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 18: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 19: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 20: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 21: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 22: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 23: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 24: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 25: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 26: reprise.v1.JobSpec
-	(*Program)(nil),           // 27: reprise.journal.v1.Program
-	(reprisev1.Action)(0),     // 28: reprise.v1.Action
+	(*Slow)(nil),              // 11: reprise.journal.v1.Slow
+	(*Start)(nil),             // 12: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 13: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 14: reprise.journal.v1.Link
+	(*Granted)(nil),           // 15: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 16: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 17: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 18: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 19: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 20: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 21: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 22: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 23: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 24: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 25: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 26: reprise.v1.Payload
+	(*reprisev1.JobSpec)(nil), // 27: reprise.v1.JobSpec
+	(*Program)(nil),           // 28: reprise.journal.v1.Program
+	(reprisev1.Action)(0),     // 29: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -2218,35 +2294,36 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	5,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
 	2,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
 	3,  // 10: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	22, // 11: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	23, // 11: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
 	4,  // 12: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	23, // 13: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	24, // 14: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	25, // 15: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	24, // 13: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	25, // 14: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	26, // 15: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
 	10, // 16: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	11, // 17: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	14, // 18: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	17, // 19: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	18, // 20: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	19, // 21: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	24, // 22: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	15, // 23: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	16, // 24: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	26, // 25: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	27, // 26: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	13, // 27: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	12, // 28: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	22, // 29: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	23, // 30: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	23, // 31: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	28, // 32: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	20, // 33: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	20, // 34: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	12, // 17: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	15, // 18: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	18, // 19: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	19, // 20: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	20, // 21: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	25, // 22: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	16, // 23: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	17, // 24: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	11, // 25: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	27, // 26: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	28, // 27: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	14, // 28: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	13, // 29: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	23, // 30: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	24, // 31: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	24, // 32: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	29, // 33: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	21, // 34: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	21, // 35: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -2285,6 +2362,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Returned)(nil),
 		(*Decision_Survey)(nil),
 		(*Decision_Agent)(nil),
+		(*Decision_Slow)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2292,7 +2370,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,6 +94,8 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 		return w.end(rootInput, in.Epoch, "devices_up", "the device of reservation %d came back", d.Returned)
 	case *journalpb.Decision_Survey:
 		return w.end(rootInput, in.Epoch, "upgrade", "new rules came into force")
+	case *journalpb.Decision_Slow:
+		return w.end(rootInput, in.Epoch, "overload", "%v changed the pace that its cores allow this part", model.NodeID(d.Slow.Worker))
 	case *journalpb.Decision_Refused:
 		return w.refusal(in, d.Refused)
 	case *journalpb.Decision_Stop:

@@ -1,0 +1,130 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// These are part of the semantics.
+const (
+	// FullPace is the most millicores at which a cell spends its allowance: about what a fast core does.
+	FullPace = 1500
+	// CeilingLife is how long a worker's ceiling holds, unless it is renewed.
+	CeilingLife = 5 * time.Second
+	// stride is how far a cell may run ahead of its pace.
+	stride = model.Time(50 * time.Millisecond)
+	// fuelPerInput is added for each input while there is no ceiling, so that routes go on while logical time stands still.
+	fuelPerInput = 1_000_000
+	maxCeilings  = 8
+)
+
+// pacing spreads a computation over as many epochs as it takes a core, so that no epoch waits long for it.
+type pacing struct {
+	// paceLimit is the value of spent up to which processes may run. It is 0 under rules that have no pace.
+	paceLimit int64
+	// ceilings are oldest first. The lowest holds.
+	ceilings []ceiling
+}
+
+// ceiling is the pace that one worker can keep up with.
+type ceiling struct {
+	worker     uint32
+	millicores int64
+	until      model.Time
+}
+
+func (p *pacing) paceMillicores() int64 {
+	lowest := int64(FullPace)
+	for _, c := range p.ceilings {
+		lowest = min(lowest, c.millicores)
+	}
+	return lowest
+}
+
+// paced returns the fuel that the pace gives in that long.
+func (p *pacing) paced(span model.Time) int64 { return int64(span/1000) * p.paceMillicores() }
+
+// fuelLimit returns the value of spent up to which processes may run.
+func (c *Cell) fuelLimit() int64 {
+	if c.paceLimit == 0 {
+		return c.allowance
+	}
+	return min(c.allowance, c.paceLimit)
+}
+
+// refillPace must come before the allowance is refilled.
+func (c *Cell) refillPace() {
+	if !c.rules.PacesCells() {
+		return
+	}
+	c.ceilings = slices.DeleteFunc(c.ceilings, func(old ceiling) bool { return old.until <= c.now })
+	elapsed, ahead := c.now/1000*1000-c.refilled/1000*1000, stride
+	if c.runnable() { // it has waited for this marker, so a long epoch must not cost it fuel
+		ahead = max(stride, elapsed)
+	}
+	full := c.spent() + c.paced(ahead)
+	if c.paceLimit == 0 {
+		c.paceLimit = full
+	} else {
+		c.paceLimit = min(c.paceLimit+c.paced(elapsed), full)
+	}
+}
+
+func (c *Cell) paceInput() {
+	if c.paceLimit != 0 && len(c.ceilings) == 0 {
+		c.paceLimit = max(c.paceLimit, min(c.paceLimit+fuelPerInput, c.spent()+c.paced(stride)))
+	}
+}
+
+// slow replaces a worker's ceiling.
+func (c *Cell) slow(s *journalpb.Slow) {
+	if !c.rules.PacesCells() {
+		return
+	}
+	c.ceilings = slices.DeleteFunc(c.ceilings, func(old ceiling) bool { return old.worker == s.GetWorker() })
+	if s.GetMillicores() > 0 {
+		c.ceilings = append(c.ceilings, ceiling{s.Worker, int64(min(s.Millicores, FullPace)), c.now + model.Time(CeilingLife)})
+		c.ceilings = c.ceilings[max(0, len(c.ceilings)-maxCeilings):]
+		c.paceLimit = min(c.paceLimit, c.spent()+c.paced(stride))
+	}
+}
+
+// walkPace covers the rate of fuel and the pace. A cell without a pace has the bytes of the first rules.
+func (c *Cell) walkPace(k *codec) {
+	rate := c.millicores
+	if c.paceLimit != 0 {
+		rate += MaxMillicores
+	}
+	bounded(k, &rate, 1, 2*MaxMillicores)
+	if c.millicores = (rate-1)%MaxMillicores + 1; rate <= MaxMillicores {
+		return
+	}
+	bounded(k, &c.paceLimit, 1, maxCounter)
+	list(k, &c.ceilings, func(saved *ceiling) {
+		numbers(k, &saved.worker)
+		bounded(k, &saved.millicores, 1, FullPace)
+		numbers(k, &saved.until)
+	})
+}
+
+// Strain says what keeps a settled cell from going on. Asking changes nothing.
+type Strain struct {
+	// OutOfFuel says that its own millicores do, and Hindered that a ceiling does.
+	OutOfFuel, Hindered bool
+	// Ceiling is the lowest, in millicores, or 0 if there is none.
+	Ceiling int
+	// MailBytes is the size of the messages from outside that no process has taken.
+	MailBytes int64
+}
+
+// Strain describes the cell as it stands.
+func (c *Cell) Strain() Strain {
+	s := Strain{OutOfFuel: c.runnable() && c.spent() >= c.allowance, MailBytes: c.mailBytes}
+	if len(c.ceilings) > 0 {
+		s.Ceiling, s.Hindered = int(c.paceMillicores()), c.runnable() && c.spent() >= c.paceLimit
+	}
+	return s
+}

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Standing is how a cell is getting on. It varies between copies, and changes no output.
+type Standing struct {
+	Cell model.CellID
+	// Done is the epoch through which the cell's blocks have all gone to the Sink.
+	Done model.Epoch
+	// At is the logical time that it has come to, which is Lag behind the latest marker.
+	At  model.Time
+	Lag time.Duration
+	// Strain is as of the last epoch that it left, and has lasted for Strained.
+	cell.Strain
+	Strained time.Duration
+	Spilled  bool
+	// Since the last call of Loads, it has been on other threads for AwayTime, and done AwayFuel there.
+	AwayTime time.Duration
+	AwayFuel int64
+}
+
+// Standing describes any cell. One that the Set does not hold has nothing to do.
+func (s *Set) Standing(id model.CellID) Standing {
+	load := Standing{Cell: id, Done: s.epoch, At: s.time}
+	if s.current != nil {
+		load.Done--
+	}
+	sl := s.byID[id]
+	if sl == nil {
+		return load
+	}
+	if sl.at != nil {
+		load.Done, load.At, load.Lag = sl.at.epoch-1, sl.at.time, time.Duration(s.lag(sl))
+	}
+	if sl.strainedSince != 0 {
+		load.Strained = time.Duration(load.At - sl.strainedSince)
+	}
+	load.Strain, load.Spilled, load.AwayTime, load.AwayFuel = sl.strain, sl.image != nil, sl.timed, sl.timedFuel
+	return load
+}
+
+// Loads describes the cells that have computed on other threads since the last call, or wait to.
+// It leaves out those whose rules have no pace, since nothing can be done about them.
+func (s *Set) Loads() (loads []Standing) {
+	s.computers = slices.DeleteFunc(s.computers, func(sl *slot) bool {
+		if s.byID[sl.id] == sl {
+			loads = append(loads, s.Standing(sl.id))
+		}
+		sl.timed, sl.timedFuel, sl.listedComputer = 0, 0, sl.inRun && s.byID[sl.id] == sl
+		return !sl.listedComputer
+	})
+	return loads
+}
+
+func (s *Set) noteTrip(sl *slot) {
+	if sl.trips++; sl.inRun && !sl.listedComputer && sl.at.rules.PacesCells() {
+		sl.listedComputer = true
+		s.computers = append(s.computers, sl)
+	}
+}
+
+// noteStrain comes as a cell leaves an epoch.
+func (sl *slot) noteStrain() {
+	if sl.strain = sl.cell.Strain(); !sl.strain.OutOfFuel && !sl.strain.Hindered {
+		sl.strainedSince = 0
+	} else if sl.strainedSince == 0 {
+		sl.strainedSince = sl.at.time
+	}
+}

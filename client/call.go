@@ -77,6 +77,7 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected 
 		lastSeen = errors.New("no node answered")
 	)
 	defer launch.Stop()
+	c.watchGateways(apis)
 	if rand.N(probeOneIn) == 0 {
 		hedge = expected + minHedge
 	}

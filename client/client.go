@@ -51,7 +51,8 @@ type cluster struct {
 	plainTransport *http.Transport
 	endpoints      atomic.Pointer[endpoints]
 	// preferred is the endpoint that last answered first.
-	preferred atomic.Int32
+	preferred  atomic.Int32
+	comparison comparison
 	// latency is a moving average of the time to an answer, in nanoseconds.
 	latency atomic.Int64
 	reached atomic.Bool

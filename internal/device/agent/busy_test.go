@@ -36,6 +36,8 @@ func (d *desk) Rand() *rand.Rand      { return d.random }
 
 func (*desk) Learn(model.NodeID, string) {}
 
+func (*desk) Loss(model.NodeID) float64 { return 0 }
+
 func (d *desk) After(_ time.Duration, msg any) {
 	if d.beat == nil {
 		d.beat = msg

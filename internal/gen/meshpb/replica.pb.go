@@ -52,7 +52,7 @@ type ReplicaMessage struct {
 	Lateness int64 `protobuf:"varint,21,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	// From a leader that makes a majority with the receiver: the last entry on its disk.
 	Held uint64 `protobuf:"varint,22,opt,name=held,proto3" json:"held,omitempty"`
-	// What the sender's lost packets are taken to add to a round trip.
+	// What the packets lost on their way to the receiver are taken to add to a round trip.
 	LossDelay int64 `protobuf:"varint,23,opt,name=loss_delay,json=lossDelay,proto3" json:"loss_delay,omitempty"`
 	// The sender finds the leader of this term slow, and asks it for the lead.
 	AsksIn uint64 `protobuf:"varint,24,opt,name=asks_in,json=asksIn,proto3" json:"asks_in,omitempty"`

@@ -157,7 +157,7 @@ func runFaults(t *testing.T, seed uint64, gaps []time.Duration, witnessed bool) 
 func (c *chaos) pick() model.NodeID { return node(1 + c.random.IntN(len(c.logs))) }
 
 func (c *cluster) cure(n *simnet.Node) {
-	n.SendDelay = 0
+	n.SendDelay, n.PacketLoss = 0, 0
 	n.Disk().SetSpeed(simnet.HealthyDisk)
 	n.Disk().SetCapacity(1 << 40)
 	n.Resume()

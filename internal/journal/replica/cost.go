@@ -17,6 +17,9 @@ const (
 	// noticeable is the least difference between two delays that counts.
 	noticeable = 3 * time.Millisecond
 	gaugeSpan  = 50 * time.Millisecond
+	// lossCost is charged for each lost packet. Few cost that much, but those few make the tail of the routes.
+	lossCost  = time.Second
+	lossEvery = 20 * time.Millisecond
 	// fullDisk stands for the delay of a disk that has no room.
 	fullDisk = 10 * time.Second
 )
@@ -50,6 +53,9 @@ type link struct {
 	// asksIn is the term whose leader it has asked for the lead, or 0.
 	asksIn uint64
 
+	// ownLossDelay is for the packets that this node sends it, as of lossAt.
+	ownLossDelay, lossAt time.Duration
+
 	// Kept by a leader.
 	fastAt, slowUntil time.Duration
 }
@@ -57,6 +63,9 @@ type link struct {
 func (g *Group) measure(p *peer, m *meshpb.ReplicaMessage) {
 	p.diskDelay, p.lossDelay, p.backlog = time.Duration(m.GetDiskDelay()), time.Duration(m.GetLossDelay()), time.Duration(m.GetBacklog())
 	p.asksIn = m.GetAsksIn()
+	if g.now >= p.lossAt+lossEvery {
+		p.ownLossDelay, p.lossAt = time.Duration(g.env.Loss(p.node)*float64(lossCost)), g.now
+	}
 	if m.GetToRun() == g.run {
 		p.roundTrip = max(g.now-time.Duration(m.GetEcho()), 0)
 		p.roundTrips.note(g.now, p.roundTrip)
@@ -83,9 +92,6 @@ func (g *Group) writeCost() time.Duration {
 	return g.diskDelay()
 }
 
-// lossDelay stands for the waits that this node's lost packets cause. One in a hundred reaches the 99th percentile of routes.
-func (g *Group) lossDelay() time.Duration { return 0 }
-
 // ackCost is how long the peer takes to acknowledge an entry, at best.
 func (p *peer) ackCost() time.Duration { return p.costAfter(p.roundTrips.best()) }
 
@@ -96,7 +102,7 @@ func (p *peer) costAfter(roundTrip time.Duration) time.Duration {
 	if p.full {
 		return fullDisk
 	}
-	return roundTrip + p.diskDelay + p.lossDelay
+	return roundTrip + p.diskDelay + p.lossDelay + p.ownLossDelay
 }
 
 // commitCost is how long this replica would take to commit with the help of those peers, or never if they are too few.
@@ -114,6 +120,6 @@ func (g *Group) commitCost(helps func(*peer) bool) time.Duration {
 	case needed > len(acks):
 		return never
 	default:
-		return max(g.writeCost(), acks[needed-1]) + g.lossDelay()
+		return max(g.writeCost(), acks[needed-1])
 	}
 }

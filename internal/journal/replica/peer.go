@@ -78,7 +78,7 @@ func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) { g.sendWithin(0, p, m) 
 
 func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
 	g.describe(m)
-	m.ToRun = p.run
+	m.ToRun, m.LossDelay = p.run, int64(p.ownLossDelay)
 	if p.run != 0 {
 		m.Echo = int64(p.stamp + g.now - p.heardAt)
 	}
@@ -92,7 +92,7 @@ func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(max(g.lead.beatAt-g.now, 0))
-	m.AsksIn, m.LossDelay = g.speed.asksIn, int64(g.lossDelay())
+	m.AsksIn = g.speed.asksIn
 	m.Takeover = g.role == raft.StateCandidate && g.speed.takeoverTerm == g.term
 }
 

@@ -64,6 +64,7 @@ func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
 		{"5 ms", 2 * ms, delayBy(5 * ms)},
 		{"20 ms", 2 * ms, delayBy(20 * ms)},
 		{"20 ms between sites", 20 * ms, delayBy(20 * ms)},
+		{"lost packets", 2 * ms, func(n *simnet.Node) { n.PacketLoss = 0.02 }},
 		{"sluggish disk", 2 * ms, func(n *simnet.Node) { n.Disk().SetSpeed(disk.Speed{Sync: 10 * ms}) }},
 		{"slow disk", 2 * ms, func(n *simnet.Node) { n.Disk().SetSpeed(slowDisk) }},
 	} {

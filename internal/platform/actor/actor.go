@@ -58,6 +58,8 @@ type Env interface {
 	Stop()
 	// Learn tells the node where a journal node listens.
 	Learn(node model.NodeID, address string)
+	// Loss is the share of the packets lately sent to a node that had to be sent again.
+	Loss(node model.NodeID) float64
 	// Fail stops the whole node, for a cause that it cannot safely carry on from.
 	Fail(err error)
 	Rand() *rand.Rand

@@ -63,6 +63,9 @@ func (*Env) Stop() {}
 // Learn implements actor.Env.
 func (*Env) Learn(model.NodeID, string) {}
 
+// Loss implements actor.Env.
+func (*Env) Loss(model.NodeID) float64 { return 0 }
+
 // Fail implements actor.Env.
 func (e *Env) Fail(err error) { e.Err = err }
 

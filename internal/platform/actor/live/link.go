@@ -49,6 +49,7 @@ type link struct {
 	stop     context.CancelCauseFunc
 	// spoke says that a frame was sent since the last tick of the heartbeat.
 	spoke atomic.Bool
+	loss  lossMeter
 
 	// claimed, under the peer's lock, says that some goroutine is writing. The rest belongs to it.
 	claimed bool

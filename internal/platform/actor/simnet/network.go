@@ -153,6 +153,9 @@ func (s *Sim) depart(n *Node, e *event) {
 		return
 	}
 	arrival, straggle := s.now+n.SendDelay+c.Latency+s.upTo(c.Jitter), cmp.Or(c.Straggle, 20*time.Millisecond)
+	if s.chance(n.PacketLoss) {
+		arrival += 2 * (c.Latency + c.Jitter)
+	}
 	if s.chance(c.Reorder) {
 		arrival += s.upTo(straggle)
 	} else {

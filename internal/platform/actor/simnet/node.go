@@ -19,6 +19,8 @@ type Node struct {
 	Skew time.Duration
 	// SendDelay is added to everything that the node sends to others.
 	SendDelay time.Duration
+	// PacketLoss is the share of what it sends that has to be sent again, which takes a round trip more.
+	PacketLoss float64
 	// Work is how long each message keeps an actor busy.
 	Work time.Duration
 

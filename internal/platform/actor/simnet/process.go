@@ -136,6 +136,8 @@ func (p *process) Stop() {
 // Learn does nothing, since simulated nodes need no addresses.
 func (p *process) Learn(model.NodeID, string) {}
 
+func (p *process) Loss(model.NodeID) float64 { return p.node.PacketLoss }
+
 func (p *process) Fail(err error) {
 	if p.node.boot == p.boot {
 		p.Log().Error("node stopped", "error", err)

@@ -90,7 +90,11 @@ func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 	l.raft.Advise(better, unfit)
 }
 
-// feedersOf returns the followers that can feed a worker's copies.
+// feedersOf returns the followers that can feed a worker's copies: the fast ones, if there are any.
 func (l *leader) feedersOf(worker model.NodeID) []model.NodeID {
-	return slices.DeleteFunc(l.healthyFollowers(), func(node model.NodeID) bool { return l.reach.fails(worker, node) })
+	feeders := slices.DeleteFunc(l.healthyFollowers(), func(node model.NodeID) bool { return l.reach.fails(worker, node) })
+	if fast := slices.DeleteFunc(slices.Clone(feeders), l.raft.Slow); len(fast) > 0 {
+		return fast
+	}
+	return feeders
 }

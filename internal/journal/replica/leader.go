@@ -85,8 +85,6 @@ type Peer struct {
 	Lag uint64
 	// Healthy means that it answers, is current, has room on its disk and is taking entries.
 	Healthy bool
-	// Slow means that it has lately been clearly slower than the majority.
-	Slow bool
 }
 
 // Peers returns a view of each of the Members, this one too, in order. It returns none unless this one is the leader.
@@ -101,7 +99,6 @@ func (g *Group) Peers() (peers []Peer) {
 		} else {
 			p := g.peer(view.Node)
 			view.Healthy = g.following(p) && p.proven && !p.full && pr.State == tracker.StateReplicate
-			view.Slow = g.now < p.slowUntil
 		}
 		peers = append(peers, view)
 	})

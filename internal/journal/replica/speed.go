@@ -134,3 +134,6 @@ func (g *Group) rate(p *peer) {
 		p.slowUntil = g.now + probation
 	}
 }
+
+// Slow reports whether this replica, as leader, has lately found another clearly slower than the majority.
+func (g *Group) Slow(node model.NodeID) bool { return g.now < g.peer(node).slowUntil }

@@ -81,9 +81,10 @@ func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
 				if leaders, lost := len(c.lanes[0].leaders), old.lost(); leaders != 2 || lost > 0 {
 					t.Fatalf("seed %d: %d leaders, and %d entries lost", seed, leaders, lost)
 				}
-				for _, p := range c.steadyLeader().Peers() {
-					if p.Slow != (p.Node == old.self) {
-						t.Errorf("seed %d: %+v", seed, p)
+				leader := c.steadyLeader()
+				for _, id := range c.others(leader.self) {
+					if leader.Slow(id) != (id == old.self) {
+						t.Errorf("seed %d: %s is misjudged", seed, id)
 					}
 				}
 				c.cure(c.sim.Node(old.self))

@@ -7,3 +7,6 @@ func (s Set) ReadsSignedNaN() bool { return s.Version() >= 2 }
 
 // HashesMethods reports whether a bound method, such as "ab".upper, can be a key.
 func (s Set) HashesMethods() bool { return s.Version() >= 2 }
+
+// HasLinearAlgebra reports whether programs have complex numbers, matrices, statistics, ** and @.
+func (s Set) HasLinearAlgebra() bool { return s.Version() >= 2 }

@@ -149,7 +149,7 @@ func resultKind(op opcode, x, y Value) Kind {
 		}
 	case !floating:
 		return KindInts
-	case op <= opMod:
+	case op <= opMod || op == opPow:
 		return KindFloats
 	}
 	panic(errOperands(op, x, y))
@@ -180,10 +180,12 @@ func (m *Machine) arrayOp(op opcode, x, y Value) Value {
 	m.chargeEach(v.Len(), 2+2*int64(count(op >= opDiv && op <= opMod)))
 	out := v.array()
 	for i := range out {
-		switch left, right := a[i*strideA], b[i*strideB]; kind {
-		case KindWords:
+		switch left, right := a[i*strideA], b[i*strideB]; {
+		case op == opPow:
+			out[i] = m.elementPower(kind, left, right)
+		case kind == KindWords:
 			out[i] = wordOp(op, left, right)
-		case KindInts:
+		case kind == KindInts:
 			out[i] = uint64(intOp(op, int64(left), int64(right)))
 		default:
 			out[i] = detmath.Bits(m.floatOp(op, math.Float64frombits(left), math.Float64frombits(right)))

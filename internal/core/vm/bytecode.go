@@ -67,6 +67,8 @@ const (
 	opCallConst                                               // the same, calling the site's constant
 	opCallMethod                                              // the same, calling the site's method of b
 	opReturn                                                  // return b
+	opPow                                                     // a = b ** c
+	opMatMul                                                  // a = b @ c
 	opCount
 )
 
@@ -128,6 +130,7 @@ var opTable = func() (table [opCount][3]operand) {
 		opCall:    {aRegister, aRegister, aSite}, opCallConst: {aRegister, aRegister, aSite},
 		opCallMethod: {aRegister, aRegister, aSite},
 		opReturn:     {unused, aValue},
+		opPow:        {aRegister, aValue, aValue}, opMatMul: {aRegister, aValue, aValue},
 	}
 	for op := opAdd; op < opJumpWhen; op++ {
 		table[op] = [3]operand{aRegister, aValue, aValue}

@@ -30,7 +30,7 @@ func (m *Machine) equal(x, y Value, depth int) bool {
 	}
 	kind := x.Kind()
 	if kind != y.Kind() {
-		return x.isNumber() && y.isNumber() && orderNumbers(x, y) == 0
+		return x.isScalar() && y.isScalar() && equalScalars(x, y)
 	}
 	if kind == KindInt {
 		return x.n == y.n
@@ -47,6 +47,10 @@ func (m *Machine) equal(x, y Value, depth int) bool {
 	case KindString, KindBytes:
 		m.charge(int64(x.Len()) / (4 * bytesPerFuel))
 		return x.text() == y.text()
+	case KindComplex:
+		return equalScalars(x, y)
+	case KindMatrix:
+		return m.equalMatrices(x.matrix(), y.matrix())
 	case KindRange:
 		a, b := x.span(), y.span()
 		return a.count == 0 || a.start == b.start && (a.count == 1 || a.step == b.step)

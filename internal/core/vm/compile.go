@@ -20,13 +20,14 @@ var dialect = &syntax.FileOptions{Set: true, While: true, TopLevelControl: true,
 func Compile(under rules.Set, filename string, source []byte, hostNames []string) (*Program, error) {
 	isHost := func(name string) bool { return slices.Contains(hostNames, name) }
 	return compile(under, filename, source, isHost, func(name string) bool {
-		return !strings.HasPrefix(name, "_") && !library[name].IsAbsent()
+		return !strings.HasPrefix(name, "_") && !libraryValue(under, name).IsAbsent()
 	})
 }
 
 func compile(under rules.Set, filename string, source []byte, isHost, isLibrary func(string) bool) (*Program, error) {
 	c := &compiler{
 		program: &Program{rules: under, filename: filename}, literals: map[literal]int{}, names: map[string]int{}, unconditional: map[*syntax.AssignStmt]bool{}, known: map[int]literal{},
+		disguises: map[place]disguise{}, formats: map[place]string{},
 	}
 	if file := c.parse(source, isHost, isLibrary); c.err == nil {
 		module := file.Module.(*resolve.Module)
@@ -58,6 +59,9 @@ type compiler struct {
 	assignments   []int // to each global
 	unconditional map[*syntax.AssignStmt]bool
 	known         map[int]literal // the globals that are constants by now
+
+	disguises map[place]disguise
+	formats   map[place]string // of the f-strings
 }
 
 func (c *compiler) errorf(pos syntax.Position, format string, args ...any) {
@@ -85,7 +89,11 @@ func (c *compiler) parse(source []byte, isHost, isLibrary func(string) bool) *sy
 		c.errorf(syntax.MakePosition(nil, int32(line), int32(column)), `the source has a NUL byte; save it as UTF-8, or in a string write \x00`)
 		return nil
 	}
-	file, err := dialect.Parse(c.program.filename, text, 0)
+	scanned := c.prescan(text)
+	if c.err != nil {
+		return nil
+	}
+	file, err := dialect.Parse(c.program.filename, string(scanned), 0)
 	if err != nil {
 		problem, _ := errors.AsType[syntax.Error](err)
 		c.errorf(problem.Pos, "%s", problem.Msg)
@@ -111,7 +119,7 @@ func (c *compiler) parse(source []byte, isHost, isLibrary func(string) bool) *sy
 	return file
 }
 
-// checkTree bounds the recursion of the passes that follow. The parser bounds
+// checkTree undoes disguises, and bounds the recursion of the passes that follow. The parser bounds
 // its own, but builds chains such as 1+1+... in a loop.
 func (c *compiler) checkTree(file *syntax.File) {
 	// The resolver records each name in every scope around its use, so their
@@ -125,12 +133,13 @@ func (c *compiler) checkTree(file *syntax.File) {
 		if c.err != nil {
 			return false
 		}
+		c.undisguise(node)
 		scope := scopes[len(scopes)-1]
 		switch node := node.(type) {
 		case *syntax.DefStmt, *syntax.LambdaExpr:
 			scope++
 		case *syntax.LoadStmt:
-			c.errorf(node.Load, "load is not supported: a job is one file, and math, json, random and word are built in")
+			c.errorf(node.Load, "load is not supported: a job is one file, and the library is built in")
 		case *syntax.Ident:
 			if len(node.Name) > MaxNameBytes {
 				c.errorf(node.NamePos, "a name has %d bytes; the limit is %d", len(node.Name), MaxNameBytes)

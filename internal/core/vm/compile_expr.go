@@ -79,6 +79,8 @@ func (f *functionCompiler) literal(e syntax.Expr) (literal, bool) {
 			return literal{kind: KindString, text: value}, true
 		case float64:
 			return literal{kind: KindFloat, bits: math.Float64bits(value)}, true
+		case imaginary:
+			return literal{kind: KindComplex, bits: math.Float64bits(float64(value))}, true
 		case int64:
 			return literal{kind: KindInt, bits: uint64(value)}, true
 		case *big.Int:
@@ -127,7 +129,7 @@ func (f *functionCompiler) expression(e syntax.Expr, dst int32) {
 		f.move(dst, value)
 		return
 	}
-	switch e := unparen(e).(type) {
+	switch e := f.regrouped(unparen(e)).(type) {
 	case *syntax.Ident:
 		binding, op := e.Binding.(*resolve.Binding), opGetGlobal
 		switch binding.Scope {
@@ -244,7 +246,7 @@ func (f *functionCompiler) binary(e *syntax.BinaryExpr, dst int32) {
 	if !ok {
 		op = opCompare + relations[e.Op]
 	}
-	f.emitAt(e.OpPos, op, dst, f.operand(e.X), f.operand(e.Y))
+	f.emitAt(e.OpPos, f.operatorAt(e.OpPos, op), dst, f.operand(e.X), f.operand(e.Y))
 	if e.Op == syntax.NOT_IN {
 		f.emit(opNot, dst, dst, 0)
 	}

@@ -275,7 +275,7 @@ var augmentedOps = map[syntax.Token]opcode{
 }
 
 func (f *functionCompiler) augmentedAssignment(s *syntax.AssignStmt) {
-	op := augmentedOps[s.Op]
+	op := f.operatorAt(s.OpPos, augmentedOps[s.Op])
 	target, indexed := unparen(s.LHS).(*syntax.IndexExpr)
 	if !indexed {
 		f.store(s.LHS, s.OpPos, func(dst int32) { f.emitAt(s.OpPos, op, dst, f.operand(s.LHS), f.operand(s.RHS)) })

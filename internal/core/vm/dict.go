@@ -231,6 +231,9 @@ func (m *Machine) hash(v Value, depth int) uint64 {
 			hash = mix(hash ^ m.hash(e, deeper(depth)))
 		}
 		return hash
+	case KindComplex:
+		re, im := v.parts()
+		return m.hash(re, depth) + golden*(m.hash(im, depth)-mix(0)) // that of the real part, if that is all
 	case KindFunction:
 		return mix(uint64(v.function().proto.index))
 	case KindBuiltin:

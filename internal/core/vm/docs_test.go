@@ -11,10 +11,11 @@ import (
 
 func TestTheManual(t *testing.T) {
 	manual := string(must(os.ReadFile("../../../docs/language.md")))
-	example := regexp.MustCompile("(?s)```python(.*?)```").FindStringSubmatch(manual)[1]
-	example = strings.Replace(example, "main(args)", "main(args = {})", 1) // the test host passes none
-	if r := runSource(t, example); r.err != nil || !r.inMain {
-		t.Errorf("the example: %s", outcome(r))
+	for i, match := range regexp.MustCompile("(?s)```python(.*?)```").FindAllStringSubmatch(manual, -1) {
+		example := strings.Replace(match[1], "main(args)", "main(args = {})", 1) // the test host passes none
+		if r := runSource(t, example); r.err != nil || i == 0 && !r.inMain {
+			t.Errorf("example %d: %s", i, outcome(r))
+		}
 	}
 	words := regexp.MustCompile(`\w+`).FindAllString(manual, -1)
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(library)), slices.Sorted(maps.Keys(methodTables))) {

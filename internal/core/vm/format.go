@@ -52,7 +52,7 @@ func (m *Machine) parseConversion(pattern *regexp.Regexp, s string) (conversion,
 }
 
 func (p *printer) convert(c conversion, v Value) {
-	if c.verb == 0 && c.precision >= 0 && v.isFloat() {
+	if c.verb == 0 && c.precision >= 0 && (v.isFloat() || v.is(KindComplex)) {
 		c.verb = 'g'
 	}
 	if c.width == 0 && c.sign == "" && c.precision < 0 {
@@ -63,14 +63,14 @@ func (p *printer) convert(c conversion, v Value) {
 	bare.convertBare(c, v)
 	p.m.charge(fuelObject + int64(len(bare.buf)))
 	sign, text := "", ownedText(bare.buf)
-	if v.isNumber() {
+	if v.isScalar() {
 		if sign = c.sign; text[0] == '-' || text[0] == '+' {
 			sign, text = text[:1], text[1:]
 		}
 	} else if c.precision >= 0 {
 		text = firstRunes(text, c.precision)
 	}
-	if c.align == 0 && c.verb != 'r' && !v.isNumber() {
+	if c.align == 0 && c.verb != 'r' && !v.isScalar() {
 		c.align = '<'
 	}
 	padding := max(0, c.width-len(sign)-utf8.RuneCountInString(text))
@@ -112,6 +112,11 @@ func (p *printer) convertBare(c conversion, v Value) {
 		p.put(v.text())
 	case verb == 'c' && v.isInt():
 		p.put(string(runeOf(v.int())))
+	case v.is(KindComplex) && strings.IndexByte("eEfgG", verb) >= 0:
+		if c.precision < 0 {
+			c.precision = 6
+		}
+		p.complex(v.scalar(), verb, c.precision)
 	case verb == 'c' || !v.isNumber():
 		raise(CodeType, "format %c cannot show %s", verb, v)
 	case strings.IndexByte("dibxXo", verb) >= 0:

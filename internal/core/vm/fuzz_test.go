@@ -27,7 +27,7 @@ func exercise(t *testing.T, r *runner) {
 
 func seedSources(t testing.TB) []string {
 	sources := []string{everyKind, generateProgram(1), generateProgram(2)}
-	for _, source := range languagePrograms(t) {
+	for _, source := range append(languagePrograms(t), laterPrograms(t)...) {
 		sources = append(sources, strings.ReplaceAll(source, "\n\n", "\n"))
 	}
 	return sources
@@ -66,7 +66,7 @@ func FuzzDecodeProgram(f *testing.F) {
 
 const statefulSource = everyKind + `
 def main():
-    d, push, data = {i: [i] for i in range(12)}, [].append, [list(x), math, len, wait]
+    d, push, data = {i: [i] for i in range(12)}, [].append, [list(x) + [1j, matrix([[1, 2j]])], math, len, wait]
     def key(k):
         push(wait(d[k]))
         return -k
@@ -145,14 +145,14 @@ func TestDamagedBytesAreSafe(t *testing.T) {
 // Every function and method of the library meets every awkward argument.
 func TestTheLibraryHasNoBadArgument(t *testing.T) {
 	r := runSource(t, everyKind+`
-x += [0, 1, 70, -9223372036854775808, 0x7fffffffffffffff, -1e308, math.nan, "", "{}%s", [], ["a"], ints(0), len, range(-1, -9223372036854775808, -7)]
+x += [1 - 2j, matrix([[1, 2], [3, 4j]]), matrix([[1e308, 1]]), [[0, 1], [1e-320, 0]], [1, 2], 0, 1, 70, -9223372036854775808, 0x7fffffffffffffff, -1e308, math.nan, "", "{}%s", [], ["a"], ints(0), len, range(-1, -9223372036854775808, -7)]
 def fresh(v): return list(v) if type(v) == "list" else dict(v) if type(v) == "dict" else v
 def call(f, args): f(*[fresh(v) for v in args])
 def method(v, name, args): call(getattr(fresh(v), name), args)
 def index(a, b): a[b]
 def cut(a, b, c): a[b:c], a[b::c], a[:b:c]
 operators = [index, lambda a, b: a + b, lambda a, b: a * b, lambda a, b: a % b, lambda a, b: a // b, lambda a, b: a << b,
-    lambda a, b: a >> b, lambda a, b: a in b, lambda a, b: a < b, lambda a, b: a | b, lambda a, b: (-a, ~b)]`)
+    lambda a, b: a ** b, lambda a, b: a @ b, lambda a, b: a / b, lambda a, b: a >> b, lambda a, b: a in b, lambda a, b: a < b, lambda a, b: a | b, lambda a, b: (-a, ~b)]`)
 	r.m.limit, r.m.threshold = fuzzLimit, fuzzLimit
 	values, _ := r.m.Global("x").AsSlice()
 	random := rand.New(rand.NewPCG(1, 1))

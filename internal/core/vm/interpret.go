@@ -80,6 +80,10 @@ func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 		regs[in.a] = Bool(m.contains(value(in.c), value(in.b)))
 	case opNeg, opPos, opInvert:
 		regs[in.a] = m.unary(op, value(in.b))
+	case opPow:
+		regs[in.a] = m.power(value(in.b), value(in.c))
+	case opMatMul:
+		regs[in.a] = m.matMul(value(in.b), value(in.c))
 	case opNot:
 		regs[in.a] = Bool(!value(in.b).Truth())
 	case opJumpIf, opJumpIfNot:

@@ -79,6 +79,11 @@ func (p *printer) json(v Value, depth int) {
 	case KindBytes:
 		p.m.alloc(3 * int64(v.Len()))
 		p.quote(base64.StdEncoding.EncodeToString([]byte(v.text())), jsonEscape)
+	case KindComplex:
+		re, im := v.parts()
+		p.json(p.m.sequenceOf(KindTuple, re, im), depth)
+	case KindMatrix:
+		p.json(p.m.rowsOf(v.matrix()), depth)
 	case KindDict, KindStruct:
 		p.put("{")
 		for key, value := range v.Items {

@@ -15,8 +15,13 @@ const sameSource = `def same(got, want): return repr(got) == repr(want) and got 
 
 // languagePrograms returns the programs of language.star, padded so that they
 // keep their line numbers.
-func languagePrograms(t testing.TB) (programs []string) {
-	text, err := os.ReadFile("testdata/language.star")
+func languagePrograms(t testing.TB) []string { return programsIn(t, "testdata/language.star") }
+
+// laterPrograms returns those that need semantics 2.
+func laterPrograms(t testing.TB) []string { return programsIn(t, "testdata/semantics2.star") }
+
+func programsIn(t testing.TB, file string) (programs []string) {
+	text, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +36,7 @@ func languagePrograms(t testing.TB) (programs []string) {
 var expectation = regexp.MustCompile(`(?m)^[^#\n]+### (\w+): (.*)`)
 
 func TestLanguage(t *testing.T) {
-	for _, source := range languagePrograms(t) {
+	for _, source := range append(languagePrograms(t), laterPrograms(t)...) {
 		r := runSource(t, source)
 		at := expectation.FindStringSubmatchIndex(source)
 		if at == nil {
@@ -63,6 +68,19 @@ func TestCompileErrors(t *testing.T) {
 		{"x = 0x10000000000000000", "job.star:1:5: the integer does not fit"},
 		{"x = {}\nx.a += 1", "job.star:2:2: cannot assign to .a"},
 		{"x = 1\nθ = 2 \x00\ny = 3", "job.star:2:7: the source has a NUL byte"},
+		{"if 1:\n    x = 1\n\tx = 2", "job.star:3:2: this line's indentation mixes tabs and spaces"},
+		{"if 1:\r\tx = 1\r        x = 2", "job.star:3:9: this line's indentation mixes"},
+		{"if 1:\n\tif 1:\n\t\tpass\n        x = 2", "job.star:4:9: this line's indentation mixes"},
+		{"x = f'é{1}{y}'", "job.star:1:12: undefined: y"},
+		{"x = f'{1, 2}'", "job.star:1:7: a field of an f-string is one expression"},
+		{"x = f'{}'", "one expression"},
+		{"x = f'{len)(1}'", "one expression"},
+		{"x = f'{1:{2}}'", "job.star:1:10: a format cannot hold a field"},
+		{"x = f'}'", "write }}"},
+		{"x = f'a\ny = 1", "job.star:1:5: this f-string is not closed"},
+		{"x = 'a\ny = '''\n\t \n \t'''", "job.star:1:5: unexpected newline in string"},
+		{"x = " + strings.Repeat("f'{", many), "nested more than 20 deep"},
+		{"1" + strings.Repeat("**1", many), "nested more than 500 deep"},
 		{"break", "job.star:1:1: break not in a loop"},
 		{"\xff\xfex\x00", "job.star:1:1: the source is UTF-16"},
 		{strings.Repeat("#", MaxSourceBytes+1), "the limit is 1048576"},
@@ -80,6 +98,32 @@ func TestCompileErrors(t *testing.T) {
 		if problem, ok := errors.AsType[*CompileError](err); !ok || !strings.Contains(problem.Error(), c.want) {
 			t.Errorf("%.40q: got %v, want %s", c.source, err, c.want)
 		}
+	}
+}
+
+func TestTabsThatChangeNoMeaningAreAccepted(t *testing.T) {
+	r := runSource(t, "if 1:\n\tx = [1,\n  2]\n  # note\n \n\ty = '''\n  a''' + \\\n  'b'\n\tif 0:\n\t  note(0)\nif 1:\n  note(y)")
+	if !slices.Equal(r.notes, []string{`"\n  ab"`}) {
+		t.Errorf("got %q", r.notes)
+	}
+}
+
+func TestSemantics1HasNothingLater(t *testing.T) {
+	for source, want := range map[string]string{
+		"x = 2 ** 3":    "job.star:1:7: x ** y needs semantics 2, which this cluster has yet to put in force; until then, write math.pow(x, y)",
+		"x = [1] @ [1]": "needs semantics 2", "x = 1j": "needs semantics 2", "x = linalg.det": "undefined: linalg", "x = pow": "undefined: pow",
+	} {
+		if _, err := Compile(rules.Set{}, "job.star", []byte(source), nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %s", source, err, want)
+		}
+	}
+	old := newRunner(t, mustCompileUnder(t, rules.Set{}, `note(f"{dir(1.0)} {hasattr(1, 'real')} {hasattr(1, 'conjugate')}")`), 0).run(testBudget)
+	if !slices.Equal(old.notes, []string{`"[] False False"`}) {
+		t.Errorf("got %q, %s", old.notes, outcome(old))
+	}
+	later := runSource(t, "x = [1j]")
+	if _, err := old.m.DecodeValue(must(later.m.AppendValue(nil, later.m.Global("x")))); codeOf(err) != CodeValue {
+		t.Errorf("a complex number was decoded: %v", err)
 	}
 }
 

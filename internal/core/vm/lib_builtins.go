@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/internal/core/detmath"
+	"github.com/reprise-grid/reprise/internal/core/linear"
 )
 
 func universalFunctions() []definition {
@@ -24,7 +25,7 @@ func universalFunctions() []definition {
 			m.updateFromCall(v.dict(), c)
 			return v
 		}},
-		{"dir", "x", func(m *Machine, c *Call) Value { return m.stringList(attrNames(c.Arg(0))) }},
+		{"dir", "x", func(m *Machine, c *Call) Value { return m.stringList(m.attrNames(c.Arg(0))) }},
 		{"enumerate", "iterable, start?", builtinEnumerate},
 		{"fail", "*, **", builtinFail},
 		{"float", "x?", builtinFloat},
@@ -104,6 +105,12 @@ func builtinAbs(m *Machine, c *Call) Value {
 	switch x.Kind() {
 	case KindInt:
 		return Int(absInt(x.int()))
+	case KindComplex:
+		m.charge(fuelElementary)
+		return Float(x.scalar().Abs())
+	case KindMatrix:
+		m.chargeEach(len(x.matrix().Data), fuelElementary)
+		return m.mapMatrix(x.matrix(), false, func(z linear.Complex) linear.Complex { return linear.Real(z.Abs()) })
 	case KindInts:
 		return m.mapArray(x, 2, func(bits uint64) uint64 { return uint64(absInt(int64(bits))) })
 	}

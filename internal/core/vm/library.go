@@ -3,6 +3,7 @@ package vm
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/reprise-grid/reprise/internal/core/rules"
 )
@@ -15,10 +16,28 @@ var (
 	// methodTables holds the methods by name, and methodNames by receiver.
 	methodTables = map[string]*methodTable{}
 	methodNames  [kindCount][]string
+	// algebraic holds the functions, modules and methods that came with rules.Set.HasLinearAlgebra.
+	algebraic = map[string]bool{}
 	// prelude is the part of the library that is written in Starlark.
 	prelude          *Program
 	preludeFunctions []*function // by proto number
 )
+
+// libraryValue returns what a name means under some rules, or the absent Value.
+func libraryValue(set rules.Set, name string) Value {
+	if owner, _, _ := strings.Cut(name, "."); algebraic[owner] && !set.HasLinearAlgebra() {
+		return Value{}
+	}
+	return library[name]
+}
+
+// methodsNamed returns the methods of that name under some rules, or nil.
+func methodsNamed(set rules.Set, name string) *methodTable {
+	if !set.HasLinearAlgebra() && algebraic[name] {
+		return nil
+	}
+	return methodTables[name]
+}
 
 type methodTable [kindCount]*builtin
 
@@ -142,8 +161,24 @@ func init() {
 	maths.define("inf", Float(math.Inf(1)))
 	maths.define("nan", Float(math.NaN()))
 	library["_MIX_SLICE"] = Int(mixSlice)
+	defineAlgebra()
 	describeBuiltins()
 	loadPrelude()
+}
+
+func defineAlgebra() {
+	functions := append(complexFunctions(), definition{"matrix", "rows", builtinMatrix})
+	defineFunctions(functions)
+	defineMethods(scalarMethods(), KindInt, KindFloat, KindComplex)
+	defineMethods(matrixMethods(), KindMatrix)
+	for _, d := range slices.Concat(functions, matrixMethods()) {
+		algebraic[d.name] = true
+	}
+	for _, mod := range []*module{
+		defineModule("cmath", cmathFunctions()), defineModule("linalg", linalgFunctions()), defineModule("statistics", statisticsFunctions()),
+	} {
+		algebraic[mod.name] = true
+	}
 }
 
 func loadPrelude() {
@@ -183,9 +218,12 @@ func (m *Machine) attr(v Value, name string) Value {
 		return library[v.module().name+"."+name]
 	}
 	m.charge(fuelObject + int64(len(name))/bytesPerFuel)
-	if b := methodTables[name].of(v); b != nil {
+	if b := methodsNamed(m.rules, name).of(v); b != nil {
 		m.alloc(objectBytes + valueBytes)
 		return sealed(methodValue(b, v))
+	}
+	if m.rules.HasLinearAlgebra() {
+		return m.algebraAttr(v, name)
 	}
 	return Value{}
 }
@@ -193,18 +231,25 @@ func (m *Machine) attr(v Value, name string) Value {
 func (m *Machine) mustAttr(v Value, name string) Value {
 	found := m.attr(v, name)
 	if found.IsAbsent() {
-		names := attrNames(v)
+		names := m.attrNames(v)
 		raise(CodeAttribute, "%s has no .%s field or method; it has %v", v.Kind(), abbreviate(name, MaxNameBytes), names[:min(len(names), 40)])
 	}
 	return found
 }
 
-func attrNames(v Value) []string {
+func (m *Machine) attrNames(v Value) []string {
 	switch v.Kind() {
 	case KindStruct:
 		return v.record().shape.names
 	case KindModule:
 		return v.module().members
+	case KindMatrix:
+		return slices.Sorted(slices.Values(slices.Concat(matrixFields, methodNames[KindMatrix])))
+	case KindInt, KindFloat, KindComplex:
+		if !m.rules.HasLinearAlgebra() {
+			return nil
+		}
+		return slices.Concat(methodNames[v.Kind()], []string{"imag", "real"})
 	}
 	return methodNames[v.Kind()]
 }

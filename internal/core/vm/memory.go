@@ -124,6 +124,10 @@ func ownBytes(v Value) int64 {
 		if _, constant := v.constantIndex(); !constant {
 			return textBytes(int64(v.Len()))
 		}
+	case kind == KindComplex:
+		return complexBytes
+	case kind == KindMatrix:
+		return matrixBytes(v.matrix().Rows, v.matrix().Cols)
 	case v.header() != nil:
 		return objectBytes
 	}

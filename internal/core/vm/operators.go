@@ -7,7 +7,7 @@ import (
 
 var opSymbols = [opCount]string{
 	opAdd: "+", opSub: "-", opMul: "*", opDiv: "/", opFloorDiv: "//", opMod: "%", opAnd: "&", opOr: "|",
-	opXor: "^", opShl: "<<", opShr: ">>", opNeg: "-", opPos: "+", opInvert: "~",
+	opXor: "^", opShl: "<<", opShr: ">>", opNeg: "-", opPos: "+", opInvert: "~", opPow: "**",
 }
 
 func addInts(x, y int64) (int64, bool) {
@@ -119,6 +119,10 @@ func (m *Machine) unary(op opcode, x Value) Value {
 	switch {
 	case op == opPos && (x.isNumber() || x.isArray()):
 		return x
+	case op == opPos && x.isAlgebraic():
+		return x
+	case op == opNeg && x.isAlgebraic():
+		return m.algebraOp(opSub, Int(0), x)
 	case op == opNeg && x.isFloat():
 		return Float(-x.float())
 	case op == opNeg && (x.isInt() || x.isArray()):
@@ -154,6 +158,8 @@ func (m *Machine) binary(op opcode, x, y Value) Value {
 		return Float(m.floatOp(op, a, b))
 	case op == opMod && x.Kind() == KindString:
 		return m.interpolate(x.text(), y)
+	case x.isAlgebraic() || y.isAlgebraic():
+		return m.algebraOp(op, x, y)
 	case x.isArray() || y.isArray():
 		return m.arrayOp(op, x, y)
 	case op == opMul && y.isInt():

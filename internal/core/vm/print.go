@@ -143,6 +143,12 @@ func (p *printer) repr(v Value) {
 		p.container(v, "struct(", ")")
 	case KindSet, KindInts, KindFloats, KindWords:
 		p.container(v, kind.String()+"([", "])")
+	case KindComplex:
+		p.complex(v.scalar(), 0, -1)
+	case KindMatrix:
+		p.put("matrix(")
+		p.repr(p.m.rowsOf(p.visible(v.matrix())))
+		p.put(")")
 	case KindFunction:
 		p.put("<function " + v.FunctionName() + ">")
 	case KindBuiltin:
@@ -154,6 +160,17 @@ func (p *printer) repr(v Value) {
 	default:
 		p.put("<" + kind.String() + ">")
 	}
+}
+
+// visible leaves out the elements that would come after the cut.
+func (p *printer) visible(a *matrix) *matrix {
+	if p.cut == 0 {
+		return a
+	}
+	first := *a
+	first.Cols = min(a.Cols, p.cut)
+	first.Rows = min(a.Rows, 1+p.cut/a.Cols)
+	return &first
 }
 
 func (p *printer) span(s span) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/reprise-grid/reprise/internal/core/linear"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
@@ -50,6 +51,9 @@ func (p *Program) link() error {
 	p.constants = make([]Value, len(p.literals))
 	for i, l := range p.literals {
 		v := &p.constants[i]
+		if l.kind == KindComplex && !p.rules.HasLinearAlgebra() {
+			return errUnknownConstant(i, l)
+		}
 		switch l.kind {
 		case KindAbsent:
 		case KindNone:
@@ -60,10 +64,12 @@ func (p *Program) link() error {
 			*v = Int(int64(l.bits))
 		case KindFloat:
 			*v = Float(math.Float64frombits(l.bits))
+		case KindComplex:
+			*v = complexValue(linear.Complex{Im: math.Float64frombits(l.bits)})
 		case KindString, KindBytes:
 			*v = constantText(l.kind, l.text, i)
 		case KindModule:
-			if *v = library[l.text]; v.IsAbsent() {
+			if *v = libraryValue(p.rules, l.text); v.IsAbsent() {
 				return fmt.Errorf("the library of this release has no %q", l.text)
 			}
 		case KindBuiltin:
@@ -71,11 +77,11 @@ func (p *Program) link() error {
 			p.hostFuncs = append(p.hostFuncs, standIn)
 			*v = static(KindBuiltin, standIn)
 		default:
-			return fmt.Errorf("constant %d has unknown kind %d", i, l.kind)
+			return errUnknownConstant(i, l)
 		}
 	}
 	for _, name := range p.names {
-		p.methods = append(p.methods, methodTables[name])
+		p.methods = append(p.methods, methodsNamed(p.rules, name))
 	}
 	for i := range p.sites {
 		site := &p.sites[i]
@@ -99,6 +105,10 @@ func (p *Program) link() error {
 	}
 	p.checksum = xxhash.Sum64(p.Encode())
 	return nil
+}
+
+func errUnknownConstant(i int, l literal) error {
+	return fmt.Errorf("constant %d has unknown kind %d", i, l.kind)
 }
 
 const programMagic = "RPSB"
@@ -231,7 +241,7 @@ func (p *Program) validate() error {
 }
 
 func (p *Program) validInstruction(f *proto, in instruction, made []bool) bool {
-	if in.op >= opCount {
+	if in.op >= opCount || in.op >= opPow && !p.rules.HasLinearAlgebra() {
 		return false
 	}
 	below := func(n int32, limit int) bool { return n >= 0 && int(n) < limit }

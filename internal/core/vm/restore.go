@@ -168,8 +168,10 @@ func (d *Decoder) emptyObject(kind Kind) Value {
 	switch kind {
 	case KindAbsent:
 		return Value{}
-	case KindNone, KindBool, KindInt, KindFloat, KindRange:
+	case KindNone, KindBool, KindInt, KindFloat, KindRange, KindComplex:
 		return d.scalar(kind)
+	case KindMatrix:
+		return d.matrix(func(int, int) {})
 	case KindString, KindBytes:
 		return textValue(kind, d.String())
 	case KindInts, KindFloats, KindWords:

@@ -156,6 +156,8 @@ func (e *Encoder) head(v Value) {
 			e.words(piece)
 			e.SpillIfFull()
 		}
+	case KindMatrix:
+		e.matrix(v.matrix(), e.SpillIfFull)
 	case KindBuiltin:
 		e.String(v.builtin().name)
 	case KindModule:

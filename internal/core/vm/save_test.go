@@ -37,7 +37,7 @@ func outcome(r *runner) string {
 }
 
 func TestSavingAtEveryInstructionChangesNothing(t *testing.T) {
-	sources := languagePrograms(t)
+	sources := append(languagePrograms(t), laterPrograms(t)...)
 	for seed := range uint64(300) {
 		sources = append(sources, generateProgram(seed))
 	}

@@ -46,6 +46,8 @@ func startCursor(v Value) cursor {
 		return 0
 	case KindString, KindBytes:
 		raise(CodeType, "%s is not iterable; use .elems()", v.Kind())
+	case KindMatrix:
+		raise(CodeType, "matrix is not iterable; use .tolist()")
 	}
 	panic(Errorf(CodeType, "%s is not iterable", v.Kind()))
 }
@@ -176,6 +178,8 @@ func (m *Machine) index(v, key Value) Value {
 		return found
 	case kind.indexable():
 		return m.elementAt(v, checkIndex(v, key))
+	case kind == KindMatrix:
+		return m.matrixIndex(v.matrix(), key)
 	}
 	panic(Errorf(CodeType, "%s cannot be indexed", v.Kind()))
 }
@@ -188,6 +192,8 @@ func (m *Machine) setIndex(v, key, x Value) {
 		mutable(v).seq().elems[checkIndex(v, key)] = x
 	case v.isArray():
 		mutable(v).array()[checkIndex(v, key)] = elementBits(kind, x)
+	case kind == KindMatrix:
+		raise(CodeType, "a matrix cannot be changed; change its .tolist(), and pass that to matrix()")
 	default:
 		raise(CodeType, "%s does not support item assignment", kind)
 	}

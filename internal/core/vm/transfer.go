@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // Message is a value made ready for another thread of the same machine.
@@ -132,7 +134,8 @@ func (m *Machine) shallowCopy(v Value) Value {
 // zigzag varint; a float, 8 bytes, little-endian; a range, its start, step and
 // length as ints; a string, bytes, list, tuple, set or array, a varint length
 // and the elements; a dict, a length and alternating keys and values; a struct,
-// a length, the sorted names and then the values.
+// a length, the sorted names and then the values; a complex number, two floats; a
+// matrix, its rows, its columns, whether it is complex, and its elements as complex numbers.
 func (m *Machine) AppendValue(dst []byte, v Value) (_ []byte, err error) {
 	defer catch(&err)
 	m.enter()
@@ -178,6 +181,12 @@ func (e *valueEncoder) value(v Value, depth int) {
 	case KindNone, KindBool, KindInt, KindFloat, KindRange:
 		e.room(0)
 		e.scalar(v)
+	case KindComplex:
+		e.room(complexBytes)
+		e.scalar(v)
+	case KindMatrix:
+		e.room(complexBytes * len(v.matrix().Data))
+		e.matrix(v.matrix(), func() {})
 	case KindString, KindBytes:
 		e.room(v.Len())
 		e.String(v.text())
@@ -222,6 +231,8 @@ func (w *writer) scalar(v Value) {
 		w.Int(v.int())
 	case KindFloat:
 		w.word(v.n)
+	case KindComplex:
+		w.complex(v.scalar())
 	case KindRange:
 		w.Int(v.span().start)
 		w.Int(v.span().step)
@@ -244,6 +255,8 @@ func (r *reader) scalar(kind Kind) Value {
 		return Int(r.Int())
 	case KindFloat:
 		return element(KindFloats, canonicalBits(r.word()))
+	case KindComplex:
+		return complexValue(r.complex())
 	case KindRange:
 		if s := (span{r.Int(), r.Int(), r.Int()}); s.step != 0 && s.count >= 0 {
 			return rangeValue(s)
@@ -280,10 +293,17 @@ func (m *Machine) DecodeValue(data []byte) (v Value, err error) {
 func (m *Machine) decode(r *reader, depth int) Value {
 	m.charge(fuelVisit)
 	kind := Kind(r.byte())
+	if kind >= KindComplex && !m.rules.HasLinearAlgebra() {
+		kind = KindAbsent
+	}
 	var v Value
 	switch kind {
 	case KindNone, KindBool, KindInt, KindFloat:
 		return r.scalar(kind)
+	case KindComplex:
+		return m.newComplex(r.complex())
+	case KindMatrix:
+		return r.matrix(func(rows, cols int) { m.allocMatrix(rows, cols, 1) })
 	case KindRange:
 		m.alloc(objectBytes)
 		return r.scalar(kind)
@@ -323,5 +343,5 @@ func (m *Machine) decode(r *reader, depth int) Value {
 
 // scratchMachine has no program. It serves work that no job pays for.
 func scratchMachine() *Machine {
-	return &Machine{limit: DefaultMemoryLimit, threshold: DefaultMemoryLimit, nextMark: 1, Scratch: new(Scratch)}
+	return &Machine{rules: rules.Latest(), limit: DefaultMemoryLimit, threshold: DefaultMemoryLimit, nextMark: 1, Scratch: new(Scratch)}
 }

@@ -33,13 +33,15 @@ const (
 	KindMethod
 	KindModule
 	kindCell // a variable shared with a closure
+	KindComplex
+	KindMatrix
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"absent", "NoneType", "bool", "int", "float", "string", "bytes", "range", "list", "tuple",
 	"dict", "set", "struct", "ints", "floats", "words", "function",
-	"builtin_function_or_method", "builtin_function_or_method", "module", "cell",
+	"builtin_function_or_method", "builtin_function_or_method", "module", "cell", "complex", "matrix",
 }
 
 // String returns the name that type() gives.
@@ -50,7 +52,7 @@ func (k Kind) String() string { return kindNames[k] }
 //
 // An int or a float has a marker address in p and its bits in n. Any other
 // value has its kind, flags and length in n, and its data behind p. Only this
-// file and object.go know the layout.
+// file, object.go and the files of complex numbers and matrices know the layout.
 type Value struct {
 	p unsafe.Pointer
 	n uint64
@@ -134,6 +136,8 @@ func (v Value) Truth() bool {
 		return v.n != 0
 	case KindFloat:
 		return v.float() != 0
+	case KindComplex:
+		return v.scalar().Re != 0 || v.scalar().Im != 0
 	}
 	return v.Len() != 0
 }

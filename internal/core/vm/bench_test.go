@@ -126,6 +126,8 @@ func BenchmarkSave(b *testing.B) {
 	}
 }
 
+const someMatrix = "a = matrix([[complex(random.random(), random.random()) for _ in range(60)] for _ in range(60)])"
+
 // fuelCases each repeat one kind of operation, in its worst known form.
 var fuelCases = []struct{ name, setup, body string }{
 	{"int", "x = 0", "x = (x + i * 3) % 1000"},
@@ -173,6 +175,16 @@ var fuelCases = []struct{ name, setup, body string }{
 	{"mix array", "a = words(1000)", "mix(a, 10)"},
 	{"array", "a = floats(range(10000))", "(a * a + 1.0).sum()"},
 	{"word array", "a = mix(word.counter(10000))", "(a * a % 7).sum()"},
+	{"complex", "z = 0.6 + 0.8j", "z = z * z / z"},
+	{"complex power", "z = 0.6 + 0.8j", "z ** z; cmath.exp(z); abs(z)"},
+	{"matrix product", someMatrix, "a @ a"},
+	{"matrix sum", someMatrix, "(a + a / 3j).H"},
+	{"matrix inverse", someMatrix, "linalg.inv(a)"},
+	{"matrix fit", someMatrix, "linalg.lstsq(a, a)"},
+	{"matrix eigenvalues", someMatrix, "linalg.eig(a)"},
+	{"matrix exponential", someMatrix, "linalg.expm(a); linalg.norm(a)"},
+	{"matrix of two rows", "a = matrix([[1, 2j], [3, 4]])", "linalg.eig(a); linalg.kron(a, a); linalg.expm(a)"},
+	{"statistics", "x = [random.random() for _ in range(10000)]", "statistics.median(x); statistics.correlation(x, x)"},
 	{"census", "x = [[j] for j in range(1000000)]; random.shuffle(x)", "words(100000)"},
 }
 

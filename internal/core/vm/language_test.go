@@ -36,8 +36,13 @@ func programsIn(t testing.TB, file string) (programs []string) {
 var expectation = regexp.MustCompile(`(?m)^[^#\n]+### (\w+): (.*)`)
 
 func TestLanguage(t *testing.T) {
-	for _, source := range append(languagePrograms(t), laterPrograms(t)...) {
-		r := runSource(t, source)
+	checkPrograms(t, rules.Set{}, languagePrograms(t))
+	checkPrograms(t, rules.Latest(), append(languagePrograms(t), laterPrograms(t)...))
+}
+
+func checkPrograms(t *testing.T, set rules.Set, sources []string) {
+	for _, source := range sources {
+		r := newRunner(t, mustCompileUnder(t, set, source), 0).run(testBudget)
 		at := expectation.FindStringSubmatchIndex(source)
 		if at == nil {
 			if r.err != nil {

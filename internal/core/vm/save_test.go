@@ -142,7 +142,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		}
 		fmt.Fprintf(digest, "%v %v %v", r.notes, r.thread.Status(), r.save())
 	}
-	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "f1133e0789676b0def72388a94c22f378503b38dedb0655b8c201a8091af4b19" {
+	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "6156c6e699eb283a6760bf65c811c075c810acf696e5ca068809a4ca51649cc5" {
 		t.Errorf("digest %s", got)
 	}
 }

@@ -82,7 +82,6 @@ same(json.encode({"b": (1, 2.0), 3: None, "s": struct(x = b"hi", a = ints(1)), "
 same(json.decode(' {"z": [1, 1.0, -1e2, 9223372036854775808.0, true], "a": "\\u00e9\\"", "": {}} '), {"z": [1, 1.0, -100.0, 9.223372036854776e18, True], "a": 'é"', "": {}})
 same(json.decode("{", default = 7), 7)
 ---
-json.decode("[9223372036854775808]") ### value: does not fit an int
 json.decode("[1,]") ### value: at byte 4
 ---
 json.encode(math.inf) ### value: JSON has no way

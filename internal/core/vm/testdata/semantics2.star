@@ -98,3 +98,5 @@ statistics.correlation([1, 1], [1, 2]) ### value: does not vary
 ---
 # Mends.
 same((math.isnan(float("-nan")), math.isnan(float("+NaN")), len(set(["ab".upper]))), (True, True, 1))
+---
+json.decode("[9223372036854775808]") ### value: does not fit an int

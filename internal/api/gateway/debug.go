@@ -14,6 +14,7 @@ import (
 func (g *Gateway) debugger() *debugger.Session {
 	return debugger.NewSession(g.history, g.records.logs, func(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 		job, err := g.job(ctx, id)
+		job, err = g.withArgs(ctx, job, err)
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			return nil, nil
 		}
@@ -38,7 +39,7 @@ func (g *Gateway) Inspect(ctx context.Context, r *connect.Request[reprisev1.Insp
 // Why follows a record back to its cause, through the jobs that the caller may see.
 func (g *Gateway) Why(ctx context.Context, r *connect.Request[reprisev1.WhyRequest], stream *connect.ServerStream[reprisev1.WhyResponse]) error {
 	job, err := g.job(ctx, r.Msg.Job)
-	if err != nil {
+	if job, err = g.withArgs(ctx, job, err); err != nil {
 		return err
 	}
 	session := g.debugger()

@@ -68,6 +68,7 @@ type door struct {
 	// held has only the callers with something open.
 	held       map[access.Caller]*[loads]int
 	allowances *uplink.Recent[string, *allowance]
+	order      *streamOrder
 }
 
 // allowance is what one researcher may still spend, and how soon it may enter the lanes.
@@ -78,7 +79,7 @@ type allowance struct {
 }
 
 func newDoor() *door {
-	return &door{held: map[access.Caller]*[loads]int{}, allowances: uplink.NewRecent[string, *allowance](1 << 14)}
+	return &door{held: map[access.Caller]*[loads]int{}, allowances: uplink.NewRecent[string, *allowance](1 << 14), order: newStreamOrder()}
 }
 
 // allowanceOf needs the lock.

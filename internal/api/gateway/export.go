@@ -24,7 +24,7 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	}
 	defer g.door.release(caller, openReplays, 1)
 	job, err := g.job(ctx, r.Msg.Job)
-	switch {
+	switch job, err = g.withArgs(ctx, job, err); {
 	case err != nil:
 		return err
 	case job.State == reprisev1.JobState_JOB_STATE_REFUSED:

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -67,27 +65,8 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 			err = ctx.Err()
 		}
 	}
+	job, err = g.withArgs(ctx, job, err)
 	return respond(&reprisev1.GetJobResponse{Job: job}, err)
-}
-
-// ListJobs returns a page of the caller's jobs, newest first.
-func (g *Gateway) ListJobs(ctx context.Context, r *connect.Request[reprisev1.ListJobsRequest]) (*connect.Response[reprisev1.ListJobsResponse], error) {
-	r.Msg.Limit = page(r.Msg.Limit)
-	query := &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: r.Msg}}
-	present, err := g.query(ctx, query)
-	var past *journalpb.Answer
-	if err == nil && !r.Msg.LiveOnly {
-		past, err = g.catalog(ctx, query, present)
-	}
-	return respond(&reprisev1.ListJobsResponse{Jobs: newest(present.GetJobs(), past.GetJobs(), r.Msg.Limit)}, err)
-}
-
-// newest merges the grid's page with the history's, and prefers the grid's, which says what a job waits for.
-func newest(present, past []*reprisev1.Job, limit uint32) []*reprisev1.Job {
-	all := slices.Concat(present, past)
-	slices.SortStableFunc(all, func(a, b *reprisev1.Job) int { return cmp.Compare(b.Id, a.Id) })
-	all = slices.CompactFunc(all, func(a, b *reprisev1.Job) bool { return a.Id == b.Id })
-	return all[:min(len(all), int(limit))]
 }
 
 // change applies a control input to a job that the caller may use, and returns the job afterwards.
@@ -146,20 +125,4 @@ func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareR
 		}
 	}
 	return respond(&reprisev1.ShareResponse{Job: job}, err)
-}
-
-// ListFaults returns a page of faults, newest first. A researcher sees only their own part of each.
-func (g *Gateway) ListFaults(ctx context.Context, r *connect.Request[reprisev1.ListFaultsRequest]) (*connect.Response[reprisev1.ListFaultsResponse], error) {
-	r.Msg.Limit = page(r.Msg.Limit)
-	if r.Msg.Job != 0 {
-		if _, err := g.outline(ctx, r.Msg.Job); err != nil {
-			return nil, err
-		}
-	}
-	// Only the history still knows whose every job in a scope was. The grid says how current it must be.
-	answer, err := g.query(ctx, &journalpb.Query{})
-	if err == nil {
-		answer, err = g.catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Faults{Faults: r.Msg}}, answer)
-	}
-	return respond(&reprisev1.ListFaultsResponse{Faults: answer.GetFaults()}, err)
 }

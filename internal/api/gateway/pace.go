@@ -25,6 +25,7 @@ func newPace() *rate.Limiter { return rate.NewLimiter(paceWeight, 2*pieceWeight)
 // piece holds consecutive messages of one request, packed for their lanes.
 type piece struct {
 	inputs map[model.LaneID][]byte
+	spans  spans
 	weight int
 }
 
@@ -36,6 +37,7 @@ func (p *pieces) add(in *model.Input) {
 	}
 	last, lane := &(*p)[len(*p)-1], in.Cell.Lane()
 	last.inputs[lane] = in.Append(last.inputs[lane])
+	last.spans.add(in)
 	last.weight += 1 + len(in.Body)/bytesPerWeight
 }
 
@@ -45,7 +47,10 @@ func (g *Gateway) save(ctx context.Context, all pieces) (latest model.Epoch, err
 		if err := g.door.awaitTurn(ctx, access.CallerOf(ctx), p.weight); err != nil {
 			return 0, err
 		}
-		epoch, err := g.uplink.Save(ctx, p.inputs)
+		g.door.order.await(ctx, p.spans)
+		saving := g.uplink.Offer(p.inputs)
+		g.door.order.note(p.spans)
+		epoch, err := saving.Wait(ctx)
 		if err != nil {
 			return 0, err
 		}

@@ -67,7 +67,7 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 	if job == nil && err == nil {
 		job, err = g.admitOnce(ctx, submit, p)
 	}
-	if err == nil {
+	if job, err = g.withArgs(ctx, job, err); err == nil {
 		sameProgram := bytes.Equal(job.ProgramHash, p.hash) || g.programs.hasHash(ctx, req.Filename, req.Source, job.ProgramHash)
 		err = sameSubmission(submit, job, sameProgram)
 	}

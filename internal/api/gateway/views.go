@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -18,10 +19,10 @@ import (
 )
 
 const (
-	// A search looks at searchedJobs, in steps that are short enough not to hold up the grid.
+	// A search looks at searchedJobs, in steps.
 	searchedJobs, searchStep = 20_000, 1000
 	calendarDevices          = 100
-	providerWindows          = 100_000
+	devicesAtOnce            = 16
 )
 
 // views implements reprisev1connect.ViewServiceHandler, through the gateway's own access checks.
@@ -61,7 +62,7 @@ func (v views) SearchJobs(ctx context.Context, r *connect.Request[reprisev1.Sear
 			}
 			response.Next = job.Id
 		}
-		if len(listed.Msg.Jobs) < int(step) {
+		if listed.Msg.NextBefore == 0 {
 			response.Next = 0
 			break
 		}
@@ -86,33 +87,28 @@ func (v views) GetCalendar(ctx context.Context, r *connect.Request[reprisev1.Get
 	}
 	now, text := v.g.uplink.Jobs.Now(), strings.ToLower(strings.TrimSpace(r.Msg.Text))
 	response := &reprisev1.GetCalendarResponse{Now: timestamppb.New(now)}
-	var providers []string
 	for _, device := range listed.Msg.Devices {
 		if !containsFold(device.Name, text) {
 			continue
 		}
 		if response.Total++; response.Total > r.Msg.Offset && len(response.Devices) < calendarDevices {
 			response.Devices = append(response.Devices, &reprisev1.DeviceCalendar{Device: device})
-			providers = append(providers, device.Provider)
 		}
 	}
-	// The grid answers between epochs, so it is asked about one provider at a time.
-	windows := map[string][]*reprisev1.Reservation{}
-	for _, provider := range slices.Compact(providers) {
-		request := &reprisev1.ListReservationsRequest{Device: provider, Limit: providerWindows}
-		answer, err := v.g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Reservations{Reservations: request}})
-		if err != nil {
-			return nil, err
-		}
-		response.Cut = response.Cut || len(answer.Reservations) == providerWindows
-		for _, window := range answer.Reservations {
-			windows[window.Device] = append(windows[window.Device], window)
-		}
-	}
+	// The grid answers between epochs, so it is asked about one device at a time.
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(devicesAtOnce)
 	for _, calendar := range response.Devices {
-		fillCalendar(calendar, windows[calendar.Device.Name], now)
+		asking.Go(func() error {
+			request := &reprisev1.ListReservationsRequest{Device: calendar.Device.Name, Limit: maxPage}
+			answer, err := v.g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Reservations{Reservations: request}})
+			fillCalendar(calendar, answer.GetReservations(), now)
+			return err
+		})
 	}
-	return respond(response, nil)
+	err = asking.Wait()
+	response.Cut = slices.ContainsFunc(response.Devices, func(c *reprisev1.DeviceCalendar) bool { return len(c.Starts) == maxPage })
+	return respond(response, err)
 }
 
 func fillCalendar(calendar *reprisev1.DeviceCalendar, windows []*reprisev1.Reservation, now time.Time) {

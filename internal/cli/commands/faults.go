@@ -54,11 +54,15 @@ func newFaultsCommand() *cobra.Command {
 
 // faults lists faults. If the request names one, exactly that one is returned.
 func (r remote) faults(ctx context.Context, request *reprisev1.ListFaultsRequest) ([]*reprisev1.Fault, error) {
-	response, err := client.Call(ctx, r.api, client.API.ListFaults, request)
-	if err == nil && request.Fault != 0 && len(response.Faults) == 0 {
+	faults, _, err := gather(request.Before, request.Limit, func(before uint64, limit uint32) ([]*reprisev1.Fault, uint64, error) {
+		page := &reprisev1.ListFaultsRequest{Fault: request.Fault, Job: request.Job, Before: before, Limit: limit}
+		response, err := client.Call(ctx, r.api, client.API.ListFaults, page)
+		return response.GetFaults(), response.GetNextBefore(), err
+	})
+	if err == nil && request.Fault != 0 && len(faults) == 0 {
 		err = fmt.Errorf("there is no fault %d that you may see; `reprise faults` lists them", request.Fault)
 	}
-	return response.GetFaults(), err
+	return faults, err
 }
 
 func listFaults(faults []*reprisev1.Fault) string {

@@ -40,6 +40,16 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
+// gather reads pages until it has that many items, and returns where the next would begin.
+func gather[T any](before uint64, limit uint32, read func(before uint64, limit uint32) ([]T, uint64, error)) (all []T, next uint64, _ error) {
+	for {
+		page, next, err := read(before, limit-uint32(len(all)))
+		if all, before = append(all, page...), next; err != nil || next == 0 || len(all) >= int(limit) {
+			return all, next, err
+		}
+	}
+}
+
 func newJobsCommand() *cobra.Command {
 	var request reprisev1.ListJobsRequest
 	command := connected(&cobra.Command{
@@ -48,18 +58,22 @@ func newJobsCommand() *cobra.Command {
 		Example: "  reprise jobs --live\n  reprise jobs --owner ada --before 1200",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, r remote, _ []string) error {
-		response, err := client.Call(ctx, r.api, client.API.ListJobs, &request)
+		jobs, next, err := gather(request.Before, request.Limit, func(before uint64, limit uint32) ([]*reprisev1.Job, uint64, error) {
+			page := &reprisev1.ListJobsRequest{Owner: request.Owner, LiveOnly: request.LiveOnly, Before: before, Limit: limit}
+			response, err := client.Call(ctx, r.api, client.API.ListJobs, page)
+			return response.GetJobs(), response.GetNextBefore(), err
+		})
 		if err != nil {
 			return err
 		}
 		rows := newTable("JOB", "NAME", "OWNER", "STATE", "SUBMITTED", "TOOK", "NOTE")
-		for _, job := range response.Jobs {
+		for _, job := range jobs {
 			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.Name(job.State), job.SubmittedAt, took(job), cmp.Or(format.Name(job.Reason), job.WaitingFor))
 		}
-		if n := len(response.Jobs); n > 0 && n == int(request.Limit) {
-			defer r.note("For older jobs, add --before %d", response.Jobs[n-1].Id)
+		if next != 0 {
+			defer r.note("For older jobs, add --before %d", next)
 		}
-		return r.result(object("jobs", format.List(response.Jobs)), rows.String())
+		return r.result(object("jobs", format.List(jobs)), rows.String())
 	})
 	flags := command.Flags()
 	flags.StringVar(&request.Owner, "owner", "", "only this researcher's jobs")

@@ -134,13 +134,30 @@ func TestLoadNamesANewerFormat(t *testing.T) {
 	}
 }
 
+var notInEveryOutcome = []string{"waiting_for", "args_omitted", "result_omitted", "behind"}
+
+func TestLargeArgumentsAreReportedOnceAndNotKept(t *testing.T) {
+	d, args := newDriver(), strings.Repeat("x", 100_000)
+	d.apply(submit("ada", "r", program, &reprisev1.JobSpec{ArgsJson: args}))
+	first := d.seal(ms)
+	d.reload(t)
+	d.apply(control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: 1}}))
+	later := d.seal(ms).Jobs[0]
+	if first.Jobs[0].Spec.ArgsJson != args || first.Jobs[0].ArgsOmitted || decisionsOf(t, first.Decisions[0])[0].GetStart().Spec.ArgsJson != args {
+		t.Error("the catalog or the cell is not given the arguments")
+	}
+	if size := len(d.Save()); size > 1000 || !later.ArgsOmitted {
+		t.Errorf("the grid keeps %d bytes, and then reports %v", size, later.ArgsOmitted)
+	}
+}
+
 func TestOutcomeDescribesAllOfAJob(t *testing.T) {
 	d, agent, cell := newDriver(), agentSource(1, 0), model.CellOf(1, 0, lanes)
 	d.apply(agentStart(agent, "p", 1), submit("ada", "r", program, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT}),
 		requests(cell, book(1, "p/0", ms)), devicesDown(agent, "p/0"), requests(cell, ended(reprisev1.JobState_JOB_STATE_TERMINATED, nil)))
 	job := d.seal(ms).Jobs[0].ProtoReflect()
 	for i := range job.Descriptor().Fields().Len() {
-		if field := job.Descriptor().Fields().Get(i); !job.Has(field) && field.Name() != "waiting_for" {
+		if field := job.Descriptor().Fields().Get(i); !job.Has(field) && !slices.Contains(notInEveryOutcome, string(field.Name())) {
 			t.Errorf("it lacks %s", field.Name())
 		}
 	}

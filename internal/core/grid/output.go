@@ -185,6 +185,7 @@ func (g *Grid) Report() *Outcome {
 	for _, j := range out.jobs {
 		j.changed, j.encodedInfo = false, nil
 		outcome.Jobs = append(outcome.Jobs, j.snapshot())
+		g.dropArgs(j)
 	}
 	for _, f := range out.faults {
 		f.changed = false

@@ -42,6 +42,14 @@ func Abridge(job *reprisev1.Job) *reprisev1.Job {
 	return job
 }
 
+// dropArgs follows the report of a job, which takes them to the catalog. Its cells have their own copies.
+func (g *Grid) dropArgs(j *job) {
+	if j.live() && len(j.info.Spec.ArgsJson) > keptArgs && g.Rules().DropsLargeArguments() {
+		j.info.Spec = proto.CloneOf(j.info.Spec)
+		j.info.Spec.ArgsJson, j.info.ArgsOmitted = "", true
+	}
+}
+
 // Bulk returns the size of a job's arguments and result.
 func Bulk(job *reprisev1.Job) int { return len(job.Spec.GetArgsJson()) + resultBytes(job) }
 

@@ -51,6 +51,14 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		}
 	case *journalpb.Query_Usage:
 		answer.Usage = g.listUsage(viewer)
+	case *journalpb.Query_WaitingAmong:
+		for _, id := range kind.WaitingAmong.GetJobs() {
+			if j := g.job(model.JobID(id)); j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING && Visible(j.info, viewer) {
+				if text := g.waitingFor(j); text != "" {
+					answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: id, WaitingFor: text})
+				}
+			}
+		}
 	case *journalpb.Query_EndedAmong:
 		answer.Ended = &journalpb.JobList{Jobs: slices.DeleteFunc(slices.Clone(kind.EndedAmong.GetJobs()), func(id uint64) bool {
 			j := g.job(model.JobID(id))
@@ -72,14 +80,14 @@ func (g *Grid) findRequest(owner, requestID string) []*reprisev1.Job {
 	return []*reprisev1.Job{{Id: uint64(id), Owner: owner, RequestId: requestID}}
 }
 
-func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) (jobs []*reprisev1.Job) {
+// listJobs serves watchers who have missed changes, and replay. The API's lists come from the catalog.
+func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) []*reprisev1.Job {
+	var page Page[*reprisev1.Job]
 	g.jobs.Descend(model.JobID(newestBefore(q.GetBefore())), func(_ model.JobID, j *job) bool {
-		if Visible(j.info, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.live() || !q.GetLiveOnly()) {
-			jobs = append(jobs, g.describe(j))
-		}
-		return len(jobs) < ListLimit(q.GetLimit())
+		wanted := Visible(j.info, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.live() || !q.GetLiveOnly())
+		return !wanted || page.Add(g.describe(j), q.GetLimit())
 	})
-	return jobs
+	return page.Items
 }
 
 func (g *Grid) describe(j *job) *reprisev1.Job {

@@ -40,9 +40,7 @@ type Query struct {
 	//	*Query_Usage
 	//	*Query_EndedAmong
 	//	*Query_WaitingAmong
-	Kind isQuery_Kind `protobuf_oneof:"kind"`
-	// For reservations: go on from where an earlier answer stopped.
-	From          *CalendarPlace `protobuf:"bytes,13,opt,name=from,proto3" json:"from,omitempty"`
+	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,13 +188,6 @@ func (x *Query) GetWaitingAmong() *JobList {
 	return nil
 }
 
-func (x *Query) GetFrom() *CalendarPlace {
-	if x != nil {
-		return x.From
-	}
-	return nil
-}
-
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -272,58 +263,6 @@ func (*Query_EndedAmong) isQuery_Kind() {}
 
 func (*Query_WaitingAmong) isQuery_Kind() {}
 
-type CalendarPlace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
-	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CalendarPlace) Reset() {
-	*x = CalendarPlace{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CalendarPlace) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CalendarPlace) ProtoMessage() {}
-
-func (x *CalendarPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CalendarPlace.ProtoReflect.Descriptor instead.
-func (*CalendarPlace) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *CalendarPlace) GetDevice() string {
-	if x != nil {
-		return x.Device
-	}
-	return ""
-}
-
-func (x *CalendarPlace) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
 type JobList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order.
@@ -334,7 +273,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +285,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +298,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *JobList) GetJobs() []uint64 {
@@ -383,16 +322,14 @@ type Answer struct {
 	Usage        []*Usage                 `protobuf:"bytes,9,rep,name=usage,proto3" json:"usage,omitempty"`
 	Ended        *JobList                 `protobuf:"bytes,10,opt,name=ended,proto3" json:"ended,omitempty"`
 	// From the catalog: the time of the epoch's seal.
-	Time int64 `protobuf:"varint,11,opt,name=time,proto3" json:"time,omitempty"`
-	// Set if a list of reservations stops early, so as not to hold up the grid.
-	Next          *CalendarPlace `protobuf:"bytes,12,opt,name=next,proto3" json:"next,omitempty"`
+	Time          int64 `protobuf:"varint,11,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +341,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +354,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Answer) GetEpoch() uint64 {
@@ -497,13 +434,6 @@ func (x *Answer) GetTime() int64 {
 	return 0
 }
 
-func (x *Answer) GetNext() *CalendarPlace {
-	if x != nil {
-		return x.Next
-	}
-	return nil
-}
-
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -515,7 +445,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +457,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +470,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -568,7 +498,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xd9\x04\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xa2\x04\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -584,14 +514,10 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	" \x01(\bH\x00R\x05usage\x12>\n" +
 	"\vended_among\x18\v \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\n" +
 	"endedAmong\x12B\n" +
-	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmong\x125\n" +
-	"\x04from\x18\r \x01(\v2!.reprise.journal.v1.CalendarPlaceR\x04fromB\x06\n" +
-	"\x04kind\"=\n" +
-	"\rCalendarPlace\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\tR\x06device\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\x1d\n" +
+	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmongB\x06\n" +
+	"\x04kind\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xec\x03\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xb5\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -604,8 +530,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x05usage\x18\t \x03(\v2\x19.reprise.journal.v1.UsageR\x05usage\x121\n" +
 	"\x05ended\x18\n" +
 	" \x01(\v2\x1b.reprise.journal.v1.JobListR\x05ended\x12\x12\n" +
-	"\x04time\x18\v \x01(\x03R\x04time\x125\n" +
-	"\x04next\x18\f \x01(\v2!.reprise.journal.v1.CalendarPlaceR\x04next\"k\n" +
+	"\x04time\x18\v \x01(\x03R\x04time\"k\n" +
 	"\x05Usage\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x1d\n" +
@@ -624,46 +549,43 @@ func file_reprise_journal_v1_query_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_query_proto_rawDescData
 }
 
-var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*Query)(nil),                             // 0: reprise.journal.v1.Query
-	(*CalendarPlace)(nil),                     // 1: reprise.journal.v1.CalendarPlace
-	(*JobList)(nil),                           // 2: reprise.journal.v1.JobList
-	(*Answer)(nil),                            // 3: reprise.journal.v1.Answer
-	(*Usage)(nil),                             // 4: reprise.journal.v1.Usage
-	(*reprisev1.ListJobsRequest)(nil),         // 5: reprise.v1.ListJobsRequest
-	(*reprisev1.ListDevicesRequest)(nil),      // 6: reprise.v1.ListDevicesRequest
-	(*reprisev1.ListReservationsRequest)(nil), // 7: reprise.v1.ListReservationsRequest
-	(*reprisev1.ListFaultsRequest)(nil),       // 8: reprise.v1.ListFaultsRequest
-	(*reprisev1.Job)(nil),                     // 9: reprise.v1.Job
-	(*reprisev1.Device)(nil),                  // 10: reprise.v1.Device
-	(*reprisev1.Reservation)(nil),             // 11: reprise.v1.Reservation
-	(*reprisev1.Fault)(nil),                   // 12: reprise.v1.Fault
-	(*Token)(nil),                             // 13: reprise.journal.v1.Token
-	(*Quota)(nil),                             // 14: reprise.journal.v1.Quota
+	(*JobList)(nil),                           // 1: reprise.journal.v1.JobList
+	(*Answer)(nil),                            // 2: reprise.journal.v1.Answer
+	(*Usage)(nil),                             // 3: reprise.journal.v1.Usage
+	(*reprisev1.ListJobsRequest)(nil),         // 4: reprise.v1.ListJobsRequest
+	(*reprisev1.ListDevicesRequest)(nil),      // 5: reprise.v1.ListDevicesRequest
+	(*reprisev1.ListReservationsRequest)(nil), // 6: reprise.v1.ListReservationsRequest
+	(*reprisev1.ListFaultsRequest)(nil),       // 7: reprise.v1.ListFaultsRequest
+	(*reprisev1.Job)(nil),                     // 8: reprise.v1.Job
+	(*reprisev1.Device)(nil),                  // 9: reprise.v1.Device
+	(*reprisev1.Reservation)(nil),             // 10: reprise.v1.Reservation
+	(*reprisev1.Fault)(nil),                   // 11: reprise.v1.Fault
+	(*Token)(nil),                             // 12: reprise.journal.v1.Token
+	(*Quota)(nil),                             // 13: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
-	5,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
-	6,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
-	7,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
-	8,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
-	2,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
-	2,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
-	1,  // 6: reprise.journal.v1.Query.from:type_name -> reprise.journal.v1.CalendarPlace
-	9,  // 7: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	10, // 8: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	11, // 9: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	12, // 10: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	13, // 11: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
-	4,  // 12: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
-	2,  // 13: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
-	1,  // 14: reprise.journal.v1.Answer.next:type_name -> reprise.journal.v1.CalendarPlace
-	14, // 15: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
+	5,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
+	6,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
+	7,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
+	1,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
+	1,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
+	8,  // 6: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	9,  // 7: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	10, // 8: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	11, // 9: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	12, // 10: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	3,  // 11: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
+	1,  // 12: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
+	13, // 13: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -691,7 +613,7 @@ func file_reprise_journal_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_query_proto_rawDesc), len(file_reprise_journal_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,7 +112,9 @@ class Client:
 
     def jobs(self, *, owner: str = "", live_only: bool = False) -> Iterator[Status]:
         """Yields the jobs that the caller may see, newest first."""
-        return map(Status._parse, self._pages("ListJobs", "jobs", {"owner": owner, "liveOnly": live_only}))
+        for job in self._pages("ListJobs", "jobs", {"owner": owner, "liveOnly": live_only}):
+            whole = self._transport.call("GetJob", {"job": job["id"]})["job"] if job.get("resultOmitted") else job
+            yield Status._parse(whole)
 
     def session(
         self,

@@ -7,6 +7,7 @@
 //
 // Any journal node serves the API, and every request may be repeated. So a call
 // that is slow to answer is also sent to the next node, a call that fails is
-// retried for a bounded time, and a stream resumes where it broke off.
+// retried for a bounded time, and a stream resumes where it broke off. A busy
+// client leaves a node that is steadily a few milliseconds slower than another.
 // Errors from the cluster wrap a *connect.Error.
 package client

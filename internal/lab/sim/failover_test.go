@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// untilFirstOffer cuts a data lane's leader off, and returns how long its successor waits to be offered what was held up.
+func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
+	const lane, cutAt = 1, 1500 * time.Millisecond
+	w := newWorld(seed, nil)
+	w.calm = true
+	var old, next model.NodeID
+	var elected, offered time.Duration
+	w.net.After(cutAt, func() {
+		old = model.NodeID(w.topology.Lanes[lane].Replicas[0])
+		w.net.Isolate(old)
+		w.net.After(time.Second, w.net.Heal)
+	})
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		switch m := msg.(type) {
+		case *meshpb.ReplicaMessage:
+			if next == 0 && old != 0 && from.Node != old && from.Port == actor.LanePort(lane) && m.GetRaft().GetType() == int32(raftpb.MsgApp) {
+				next, elected = from.Node, w.net.Now()
+			}
+		case *meshpb.Offer:
+			if offered == 0 && to == (actor.Addr{Node: next, Port: actor.LanePort(lane)}) {
+				offered = w.net.Now()
+			}
+		case *meshpb.Leader:
+			return announce || model.NodeID(m.Node) != from.Node
+		}
+		return true
+	})
+	if violations := w.run().Violations; len(violations) > 0 || offered == 0 {
+		t.Fatalf("offered at %v; violations: %v", offered, violations)
+	}
+	return offered - elected
+}
+
+// The planted bug is a leader that never names itself, so that producers find it only by asking again.
+func TestProducersReachANewLeaderWithoutAskingAgain(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		if told, polled := untilFirstOffer(t, seed, true), untilFirstOffer(t, seed, false); told > 4*time.Millisecond || polled <= 4*time.Millisecond {
+			t.Errorf("seed %d: %v, and %v with the planted bug", seed, told, polled)
+		}
+	}
+}

@@ -47,12 +47,14 @@ func onLoopback(cluster *config.Cluster) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// busyCores returns how many of the machine's cores a worker's busy jobs may take. The rest keep routes quick.
-func busyCores(cluster *config.Cluster, cores int) int {
+// busyCores returns how many cores a worker's busy jobs may take, of the machine's and of those that
+// its process may use at once. The rest keep routes quick.
+func busyCores(cluster *config.Cluster, machine, process int) int {
+	cores := process - 1
 	if onLoopback(cluster) {
-		return max(1, cores*3/4/max(1, cluster.Workers))
+		cores = min(cores, machine*3/4/max(1, cluster.Workers))
 	}
-	return max(1, cores-1)
+	return max(1, cores)
 }
 
 // LimitMemory has the collector keep this process within its budget, unless GOMEMLIMIT is set.

@@ -28,3 +28,15 @@ func TestReplaysGetHalfOfTheBudget(t *testing.T) {
 		t.Errorf("a quarter: %v; a half: %v", room(1<<38), room(1<<39))
 	}
 }
+
+func TestBusyJobsLeaveSomeCoresForRoutes(t *testing.T) {
+	for _, c := range []struct {
+		host                   string
+		machine, process, want int
+	}{{"127.0.0.1", 32, 12, 8}, {"127.0.0.1", 64, 3, 2}, {"127.0.0.1", 2, 3, 1}, {"a.example", 8, 8, 7}, {"a.example", 1, 1, 1}} {
+		cluster := &config.Cluster{Journals: []config.Journal{{Mesh: c.host + ":1"}}, Workers: 3}
+		if got := busyCores(cluster, c.machine, c.process); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}

@@ -67,8 +67,6 @@ type Cell struct {
 
 	input model.Input // its Body is the part not yet taken
 
-	stopsAtMix, atMix bool
-
 	observation
 	job
 }
@@ -165,7 +163,7 @@ func (c *Cell) Apply(in *model.Input) {
 // it has taken all of its input, and no process can run before a later marker.
 func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 	c.growRecords()
-	for c.atMix = false; used < fuel && !c.atMix; {
+	for used < fuel {
 		before := c.spent()
 		switch {
 		case c.ending != nil:

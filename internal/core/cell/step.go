@@ -37,12 +37,7 @@ func (c *Cell) advance(slice int64) {
 		}
 	}
 	c.cause, c.m.Postmortem = c.step.cause, c.env.Observer != nil
-	var result vm.Result
-	if fuel := min(slice, c.fuelLimit()-c.spent(), MaxStepFuel-c.step.fuel); c.stopsAtMix {
-		result, c.atMix = c.m.RunToMix(p.thread, fuel)
-	} else {
-		result = c.m.Run(p.thread, fuel)
-	}
+	result := c.m.Run(p.thread, min(slice, c.fuelLimit()-c.spent(), MaxStepFuel-c.step.fuel))
 	c.step.fuel += result.Fuel
 	switch {
 	case result.Status == vm.Failed:

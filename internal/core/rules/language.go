@@ -10,3 +10,6 @@ func (s Set) HashesMethods() bool { return s.Version() >= 2 }
 
 // HasLinearAlgebra reports whether programs have complex numbers, matrices, statistics, ** and @.
 func (s Set) HasLinearAlgebra() bool { return s.Version() >= 2 }
+
+// DiscountsMix reports whether a call of mix on an int costs only its rounds, and not a call's usual price.
+func (s Set) DiscountsMix() bool { return s.Version() < 2 }

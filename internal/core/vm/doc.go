@@ -45,8 +45,7 @@
 // # Speed
 //
 // The inner loop runs a second form of the bytecode (see quicken.go), which is
-// never saved. RunToMix, Overlap and Warm let a host use the processor better,
-// and change no result.
+// never saved. Warm lets a host use the processor better, and changes no result.
 //
 // # Errors
 //

@@ -29,9 +29,13 @@ func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instru
 		if last, f.pc, m.fuel = fetched, fetched.next, end-left; !stopped {
 			break
 		}
+		in := &p.code[f.pc-1]
+		if in.op == opCallConst && m.rules.DiscountsMix() && m.discountedMix(in, p, regs) {
+			continue
+		}
 		m.opStart = m.fuel
 		m.fuel += fuelSlowPath
-		switch in := &p.code[f.pc-1]; in.op {
+		switch in.op {
 		case opCall, opReturn:
 			return in
 		case opCallConst, opCallMethod:

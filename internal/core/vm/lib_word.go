@@ -22,6 +22,34 @@ func isLongMix(c *Call) bool {
 	return c.Arg(1).isInt() && c.Arg(1).int() > mixSlice && c.Arg(0).isInt()
 }
 
+// discountedMix makes a plain call of mix on an int, and charges no more than its rounds. Semantics 1 had
+// instructions for that. If no rounds are given, it charges for one even when it leaves the call to the general path.
+func (m *Machine) discountedMix(in *instruction, p *proto, regs []Value) (called bool) {
+	site := &p.program.sites[in.c]
+	if site.builtin == nil || site.builtin.name != "mix" || site.positional < 1 || site.positional > 2 {
+		return false
+	}
+	x, rounds := read(regs, p.constants, site.operands[1]), Int(1)
+	if site.positional == 2 {
+		rounds = read(regs, p.constants, site.operands[2])
+	}
+	called = x.isInt() && rounds.isInt() && rounds.n <= mixSlice
+	if called || site.positional == 1 {
+		m.fuel += rounds.int() * fuelMix
+	}
+	if called {
+		regs[in.a] = Int(int64(mixRounds(x.n, int(rounds.n))))
+	}
+	return called
+}
+
+func mixRounds(w uint64, rounds int) uint64 {
+	for range rounds {
+		w = mix(w)
+	}
+	return w
+}
+
 // wordOps are the functions of the word module that apply an operator.
 var wordOps = []struct {
 	name, params string
@@ -43,9 +71,7 @@ func builtinMix(m *Machine, c *Call) Value {
 		m.chargeEach(rounds, fuelMix)
 		w := x.n
 		for ; rounds > 0; rounds -= pacedRounds {
-			for range min(rounds, pacedRounds) {
-				w = mix(w)
-			}
+			w = mixRounds(w, min(rounds, pacedRounds))
 			m.Pace(int64(min(rounds, pacedRounds)) * fuelMix)
 		}
 		return Int(int64(w))

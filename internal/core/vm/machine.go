@@ -61,10 +61,7 @@ type Machine struct {
 	paced    int64  // see Pace
 	garbage  int64  // the part of used that Weigh found dead
 	nextMark header // above every mark in every object
-	// See overlap.go. The inner loop clears stopsAtMix when it does so.
-	ahead      chain
-	stopsAtMix bool
-	warmed     uint64 // keeps the compiler from dropping the reads of Warm
+	warmed   uint64 // keeps the compiler from dropping the reads of Warm
 	*Scratch
 }
 

@@ -266,28 +266,6 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 				w.register(in.a).set(Int(int64(x.arrayLen())))
 				continue
 			}
-		case quickMixOnce:
-			if x := w.value(in.b); x.isInt() {
-				w.register(in.a).set(Int(int64(mix(x.n))))
-				continue
-			}
-		case quickMix:
-			if x, rounds := w.value(in.b), w.value(in.c); x.isInt() && rounds.isInt() && rounds.n <= mixSlice {
-				value, todo := x.n, rounds.n
-				if m.ahead.start == value && m.ahead.rounds == todo {
-					value, todo = m.ahead.value, m.ahead.left
-					m.ahead = chain{}
-				} else if m.stopsAtMix && todo >= overlapRounds {
-					m.ahead, m.stopsAtMix = chain{value, todo, value, todo}, false
-					return in.plus(-quickSize), left + int64(in.fuel), false
-				}
-				for range todo {
-					value = mix(value)
-				}
-				left -= rounds.int() * fuelMix
-				w.register(in.a).set(Int(int64(value)))
-				continue
-			}
 		case quickWordAdd:
 			if x, y := w.value(in.b), w.value(in.c); x.isInt() && y.isInt() {
 				w.register(in.a).set(Int(x.int() + y.int()))

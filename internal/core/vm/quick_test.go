@@ -1,9 +1,7 @@
 package vm
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -89,49 +87,4 @@ func outcomes(t *testing.T, p *Program) (all []string) {
 		}
 	}
 	return all
-}
-
-func TestOverlappingMixesChangesNothing(t *testing.T) {
-	const source = `
-def main():
-  x = %d
-  for rounds in [0, 63, 64, 64, 100 + 37 * x, 1000, 40000, 70]:
-    note(mix(7, rounds))
-    note(mix(7, rounds))
-    x = mix(x, rounds)
-  note(x)
-`
-	for width := 1; width <= OverlapWidth; width++ {
-		var runners []*runner
-		for i := range width {
-			runners = append(runners, newRunner(t, mustCompile(t, fmt.Sprintf(source, i)), 0))
-			runners[i].step(testBudget)
-		}
-		pauses := 0
-		resume := func(r *runner) (ended bool) {
-			_, atMix := r.m.RunToMix(r.thread, testBudget)
-			pauses += count(atMix)
-			return !atMix
-		}
-		for paused := slices.DeleteFunc(slices.Clone(runners), resume); len(paused) > 0; {
-			var machines []*Machine
-			for _, r := range paused {
-				machines = append(machines, r.m)
-			}
-			// Now and then a machine goes on with its mix half done, or after a restore.
-			i := (Overlap(machines) + count(pauses%3 == 0)) % len(paused)
-			if pauses%5 == 0 {
-				paused[i].reload()
-			}
-			if resume(paused[i]) {
-				paused = slices.Delete(paused, i, i+1)
-			}
-		}
-		for i, r := range runners {
-			alone := runSource(t, fmt.Sprintf(source, i))
-			if !slices.Equal(r.notes, alone.notes) || !bytes.Equal(r.save(), alone.save()) || pauses < 10*width {
-				t.Errorf("machine %d of %d, after %d pauses: got %v, want %v", i, width, pauses, r.notes, alone.notes)
-			}
-		}
-	}
 }

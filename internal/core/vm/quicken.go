@@ -61,8 +61,6 @@ const (
 	quickPeek
 	// The rest are calls of builtins.
 	quickLen
-	quickMixOnce
-	quickMix
 	quickWordAdd
 	quickWordMod
 	quickWordOp // k is the operator
@@ -126,7 +124,7 @@ func quicken(p *proto) []quick {
 
 // extraFuel is the price of an instruction beyond fuelInstruction.
 var extraFuel = [quickCount]uint8{
-	quickDiv: fuelDivide, quickFloorDiv: fuelDivide, quickMod: fuelDivide, quickWordMod: fuelDivide, quickMixOnce: fuelMix,
+	quickDiv: fuelDivide, quickFloorDiv: fuelDivide, quickMod: fuelDivide, quickWordMod: fuelDivide,
 	quickCompare: 1, quickJumpCompare: 1, quickNext: 1, quickIndex: 1, quickSetIndex: 1, quickAttr: 3, quickPeek: 3, quickSum: 2, quickAddAt: fuelProbe,
 }
 
@@ -226,10 +224,6 @@ func (f quickener) call(in instruction) quick {
 	case b == nil || b.fn == nil: // not of the library
 	case site.positional == 1 && b.name == "len" && !made(1) && !peeked(1):
 		q.op, q.b = quickLen, operand(1)
-	case site.positional == 1 && b.name == "mix":
-		q.op, q.b = quickMixOnce, operand(1)
-	case site.positional == 2 && b.name == "mix":
-		q.op, q.b, q.c = quickMix, operand(1), operand(2)
 	case site.positional == 2 && b.wordOp != 0:
 		q.op, q.b, q.c, q.k = quickWordOp, operand(1), operand(2), uint64(b.wordOp)
 		switch b.wordOp {

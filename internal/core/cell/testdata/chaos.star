@@ -67,7 +67,7 @@ def relay():
             return
         if m.kind == "message" and m.tag == 1:
             total = word.add(total, m.value.sum())
-        total = mix(total, 40 * roll(8))  # long enough to overlap with those of other cells
+        total = mix(total, 40 * roll(8))
         emit_each("relayed", word.stream(roll(4), total))
         send(me() if roll(2) else someone(), word.stream(roll(4), total), 1)
 

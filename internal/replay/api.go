@@ -21,8 +21,11 @@ type Options struct {
 	// Otherwise workers are goroutines.
 	Command []string
 	// Machines, if set, share the cells in place of those workers, each on all its cores.
-	// This process then only reads the history, runs the grid and passes on crossings.
+	// This process then reads the history, runs the grid and passes on crossings.
 	Machines []Machine
+	// Origin, if set, tells the Opener of each machine where the history is. Machines then read their own
+	// lanes and run stretches side by side, and this process reads only the control lane. Carried must not be set.
+	Origin []byte
 	// Progress, if set, is called as epochs are verified, one call at a time.
 	Progress func(verified, total uint64)
 	// WithoutCarried reads no carried bytes even as predictions, as if the history had dropped them all.

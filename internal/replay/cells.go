@@ -38,17 +38,6 @@ func loadSet(state []byte, programs *cell.Programs, out sink) (*shard.Set, error
 	return set, nil
 }
 
-// filterState returns a shard's checkpoint with only some of its cells.
-func filterState(state []byte, keep func(model.CellID) bool) ([]byte, error) {
-	kept, err := splitState(state, 1, func(id model.CellID) int {
-		if keep(id) {
-			return 0
-		}
-		return -1
-	})
-	return kept[0], err
-}
-
 // runDry runs cells until none can go on.
 func runDry(ctx context.Context, set *shard.Set) error { return set.RunAll(checkFor(ctx)) }
 

@@ -40,7 +40,16 @@ type laneInputs struct {
 	bins [][]byte
 }
 
-// reader reads all lanes of a span of the history, a chunk of epochs at a time.
+func (e *epochInputs) size() (size int) {
+	for _, lane := range e.lanes {
+		for _, bin := range lane.bins {
+			size += len(bin)
+		}
+	}
+	return size
+}
+
+// reader reads the lanes of a span of the history, a chunk of epochs at a time.
 // It leaves out decisions, which the grid derives.
 type reader struct {
 	src  history.Source
@@ -53,8 +62,9 @@ type reader struct {
 	bare bool
 	// serial starts no goroutines.
 	serial bool
-	bins   int
-	binOf  func(model.CellID) int
+	// deal sorts the inputs of the data lanes into bins. Those with none of its shards are not read, nor without control, the control lane.
+	deal    deal
+	control bool
 
 	next        model.Epoch
 	chunkEpochs model.Epoch
@@ -90,6 +100,17 @@ func newReader(ctx context.Context, src history.Source, from, through model.Epoc
 // span returns a reader of some of the epochs, which sees the same head.
 func (r *reader) span(from, through model.Epoch) *reader {
 	return &reader{src: r.src, head: r.head, bare: r.bare, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs}
+}
+
+// only says what to read.
+func (r *reader) only(d deal, control bool) { r.deal, r.control = d, control }
+
+// lanesRead returns the first data lane that is read, and the one after the last.
+func (r *reader) lanesRead() (first, end model.LaneID) {
+	if r.deal.first == r.deal.end {
+		return 1, 1
+	}
+	return laneOfShard(r.deal.first), laneOfShard(r.deal.end-1) + 1
 }
 
 func (r *reader) dataLanes() int { return max(len(r.head.Topology.GetLanes())-1, 0) }
@@ -162,8 +183,8 @@ func (r *reader) read(ctx context.Context) ([]epochInputs, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range epochs {
-		if err := epochs[i].check(); err != nil {
+	for i := 0; i < len(epochs) && r.control; i++ {
+		if err := r.check(&epochs[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -173,7 +194,7 @@ func (r *reader) read(ctx context.Context) ([]epochInputs, error) {
 	}
 	r.chunkBytes = size
 	r.next += model.Epoch(len(epochs))
-	r.chunkEpochs = model.Epoch(max(min(len(epochs)*min(streamBytes*max(r.dataLanes(), minStreams), maxChunkBytes)/size, 2*len(epochs), maxChunkEpochs), 1))
+	r.chunkEpochs = model.Epoch(max(min(len(epochs)*min(streamBytes*max(len(streams)-1, minStreams), maxChunkBytes)/size, 2*len(epochs), maxChunkEpochs), 1))
 	return epochs, nil
 }
 
@@ -184,17 +205,24 @@ type stream struct {
 }
 
 func (r *reader) streamsOf(epochs int) []stream {
-	streams := []stream{{model.ControlLane, 0, epochs}}
-	for lane := range r.dataLanes() {
-		pieces := min((minStreams+r.dataLanes()-1)/r.dataLanes(), epochs)
+	var streams []stream
+	if r.control {
+		streams = append(streams, stream{model.ControlLane, 0, epochs})
+	}
+	first, end := r.lanesRead()
+	for lane, lanes := first, int(end-first); lane < end; lane++ {
+		pieces := min((minStreams+lanes-1)/lanes, epochs)
 		for i := range pieces {
-			streams = append(streams, stream{model.LaneID(lane + 1), i * epochs / pieces, (i + 1) * epochs / pieces})
+			streams = append(streams, stream{lane, i * epochs / pieces, (i + 1) * epochs / pieces})
 		}
 	}
 	return streams
 }
 
 func (r *reader) readHashes(ctx context.Context, first model.Epoch, epochs []epochInputs) error {
+	if !r.control {
+		return nil
+	}
 	hashes, err := savedHashes(ctx, r.src, first, len(epochs))
 	for i := range hashes {
 		epochs[i].hash = hashes[i]
@@ -213,16 +241,16 @@ func savedHashes(ctx context.Context, src history.Source, first model.Epoch, cou
 	return hashes, nil
 }
 
-// check makes sure that every lane of the epoch repeats its seal.
-func (e *epochInputs) check() error {
+// check makes sure that every lane that was read repeats the epoch's seal.
+func (r *reader) check(e *epochInputs) error {
 	if e.seal.Lanes > len(e.lanes) {
 		return fmt.Errorf("epoch %d has %d data lanes, but the history has %d", e.seal.Epoch, e.seal.Lanes, len(e.lanes))
 	}
 	e.lanes = e.lanes[:e.seal.Lanes]
 	seal := e.seal.Input(model.KindMarker)
-	for i, lane := range e.lanes {
-		if !bytes.Equal(lane.marker, seal.Body) {
-			return fmt.Errorf("the history is damaged: marker %d of lane %d does not repeat its seal", e.seal.Epoch, i+1)
+	for lane, end := r.lanesRead(); lane < end && int(lane) <= len(e.lanes); lane++ {
+		if !bytes.Equal(e.lanes[lane-1].marker, seal.Body) {
+			return fmt.Errorf("the history is damaged: marker %d of lane %d does not repeat its seal", e.seal.Epoch, lane)
 		}
 	}
 	return nil
@@ -265,10 +293,11 @@ func (r *reader) readLane(ctx context.Context, lane model.LaneID, first model.Ep
 		default:
 			inputs := &epochs[due-1-first].lanes[lane-1]
 			if inputs.bins == nil {
-				inputs.bins = make([][]byte, r.bins)
+				inputs.bins = make([][]byte, r.deal.workers)
 			}
-			bin := r.binOf(in.Cell)
-			inputs.bins[bin] = append(inputs.bins[bin], packed...)
+			if bin := r.deal.workerOf(in.Cell); bin != nobody {
+				inputs.bins[bin] = append(inputs.bins[bin], packed...)
+			}
 		}
 		return nil
 	}))

@@ -78,7 +78,8 @@ func (c *controller) step() (more bool) {
 		c.queue, c.next = c.queue[1:], nil
 	}
 	if len(batch) > 0 || c.verified >= c.told+epochsPerOrder {
-		c.order(batch)
+		c.told = c.verified
+		order(c.run.workers, batch, c.told)
 	}
 	var confirmed model.Epoch
 	for len(c.unconfirmed) > 0 && c.unconfirmed[0] != c.next && c.unconfirmed[0].underived == 0 {
@@ -149,18 +150,16 @@ func (c *controller) decide(e *epochInputs) dispatch {
 	d := dispatch{marker: marker.Append(nil), decisions: make([][]byte, len(run.workers)), lanes: e.lanes}
 	for i := range outcome.Decisions {
 		in := &outcome.Decisions[i]
-		for _, w := range run.workersFor(in) {
-			d.decisions[w] = in.Append(d.decisions[w])
-		}
+		run.deal.addDecision(d.decisions, in)
 		run.carry(in)
 	}
 	return d
 }
 
-func (c *controller) order(batch []dispatch) {
-	c.told = c.verified
-	for w, send := range c.run.workers {
-		order, epochs := &journalpb.ReplayOrder{Verified: uint64(c.told)}, make([]journalpb.ReplayEpoch, len(batch))
+// order sends each worker its part of some epochs, and tells it how far they are verified.
+func order(workers []func(*journalpb.ReplayOrder), batch []dispatch, verified model.Epoch) {
+	for w, send := range workers {
+		order, epochs := &journalpb.ReplayOrder{Verified: uint64(verified)}, make([]journalpb.ReplayEpoch, len(batch))
 		for i, d := range batch {
 			inputs := append(make([][]byte, 0, 2+len(d.lanes)), d.marker, d.decisions[w])
 			for _, lane := range d.lanes {

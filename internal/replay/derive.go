@@ -9,7 +9,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
-	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 )
 
@@ -24,10 +25,6 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 	if from > through {
 		return nil
 	}
-	start, checkpoint, err := src.Checkpoint(ctx, lane, shardNumber, from-1)
-	if err != nil {
-		return fmt.Errorf("read the checkpoint of lane %d shard %d before epoch %d: %w", lane, shardNumber, from, err)
-	}
 	emit := func(b block) error {
 		if b.digest.Epoch < from {
 			return nil
@@ -38,6 +35,10 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 		return yield(b.digest, b.records)
 	}
 	if lane == model.ControlLane {
+		start, checkpoint, err := src.Checkpoint(ctx, lane, shardNumber, from-1)
+		if err != nil {
+			return fmt.Errorf("read the checkpoint of the grid before epoch %d: %w", from, err)
+		}
 		return deriveGrid(ctx, src, checkpoint.GetState(), start+1, through, emit)
 	}
 
@@ -46,7 +47,7 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 		_, listed := slices.BinarySearch(cells, id)
 		return listed || len(cells) == 0 && id.Shard() == shardNumber
 	}
-	state, err := filterState(checkpoint.GetState(), wanted)
+	start, state, err := stateBefore(ctx, src, lane, shardNumber, cells, wanted, from)
 	if err != nil {
 		return err
 	}
@@ -55,14 +56,30 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 		return err
 	}
 	if len(cells) == 1 {
-		err = history.OwnTape(ctx, src, cells[0], start+1, through, p.feed(ctx))
-	} else {
-		err = src.Lane(ctx, lane, start+1, through, true, p.feed(ctx))
+		return p.play(ctx, src, cells[0], start+1, through)
 	}
-	if err != nil {
+	if err := src.Lane(ctx, lane, start+1, through, true, p.feed(ctx, nil)); err != nil {
 		return err
 	}
 	return p.endEpoch(ctx)
+}
+
+// stateBefore returns the wanted cells of a shard's latest checkpoint before an epoch. If they are few, cells lists them.
+func stateBefore(ctx context.Context, src history.Source, lane model.LaneID, shardNumber int, cells []model.CellID,
+	wanted func(model.CellID) bool, epoch model.Epoch,
+) (at model.Epoch, state []byte, err error) {
+	if seeker, seeks := src.(history.Seeker); seeks && len(cells) > 0 {
+		at, state, err = seeker.CellStates(ctx, cells, epoch-1)
+	} else {
+		var checkpoint *journalpb.ShardCheckpoint
+		at, checkpoint, err = src.Checkpoint(ctx, lane, shardNumber, epoch-1)
+		state = checkpoint.GetState()
+	}
+	if err != nil {
+		return 0, nil, fmt.Errorf("read the checkpoint of lane %d shard %d before epoch %d: %w", lane, shardNumber, epoch, err)
+	}
+	state, err = history.KeepCells(stored.Memory(state), wanted)
+	return at, state, err
 }
 
 func deriveGrid(ctx context.Context, src history.Source, state []byte, from, through model.Epoch, emit func(block) error) error {
@@ -96,64 +113,5 @@ func checkCarried(in *model.Input) error {
 		return fmt.Errorf("the carried bytes of crossing %d from %v to %v are missing or damaged; a replay of the whole grid derives them",
 			in.Seq, model.CellID(in.Source), in.Cell)
 	}
-	return nil
-}
-
-// player runs cells of one lane on inputs with carried bytes, so it needs no other lane.
-type player struct {
-	set    *shard.Set
-	wanted func(model.CellID) bool
-	// emit takes the blocks of each epoch in order. They are valid as a shard.Sink's are.
-	emit func(block) error
-	// epoch is that of the latest marker.
-	epoch  model.Epoch
-	blocks []block
-	bytes  []byte
-}
-
-func newPlayer(state []byte, programs *cell.Programs, wanted func(model.CellID) bool, emit func(block) error) (p *player, err error) {
-	p = &player{wanted: wanted, emit: emit}
-	p.set, err = loadSet(state, programs, sink{block: func(digest model.CellDigest, records []byte) {
-		if len(records) <= cell.ReusedBlockBytes {
-			p.bytes = append(p.bytes, records...)
-			records = p.bytes[len(p.bytes)-len(records):]
-		}
-		p.blocks = append(p.blocks, block{digest, records})
-	}})
-	return p, err
-}
-
-func (p *player) feed(ctx context.Context) func([]byte) error {
-	return eachInput(func(in *model.Input, _ []byte) (err error) {
-		switch {
-		case in.Kind == model.KindMarker:
-			err = p.endEpoch(ctx)
-			p.epoch = in.Epoch
-		case p.wanted(in.Cell):
-			err = checkCarried(in)
-		default:
-			p.set.Overhear(in)
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		return p.set.Push(in)
-	})
-}
-
-func (p *player) endEpoch(ctx context.Context) error {
-	p.set.End()
-	if err := runDry(ctx, p.set); err != nil {
-		return err
-	}
-	slices.SortFunc(p.blocks, func(a, b block) int { return model.CompareDigests(a.digest, b.digest) })
-	for i, b := range p.blocks {
-		p.blocks[i] = block{} // emit may wait for long
-		if err := p.emit(b); err != nil {
-			return err
-		}
-	}
-	p.blocks, p.bytes = p.blocks[:0], p.bytes[:0]
 	return nil
 }

@@ -56,6 +56,11 @@ func divergenceAt(epoch model.Epoch, id model.CellID) *reprisev1.Divergence {
 // recorded block, only its digest can be named.
 func (m *mismatch) explain(ctx context.Context, src JobSource) *reprisev1.Divergence {
 	d := divergenceAt(m.at().Epoch, m.at().Cell)
+	if m.saved != nil && m.derived != nil && m.saved.Digest == m.derived.digest.Digest {
+		const text = "the same records, with their contents listed as %#x"
+		d.Recorded, d.Replayed = fmt.Sprintf(text, m.saved.Contents), fmt.Sprintf(text, m.derived.digest.Contents)
+		return d
+	}
 	var recorded, replayed []record.Packed
 	if m.derived != nil {
 		replayed = slices.Collect(record.All(m.derived.records))

@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 )
@@ -36,13 +35,14 @@ type gridRun struct {
 	stretch    *stretch
 	reader     *reader
 	scheduler  *scheduler
-	slicing    slicing
+	deal       deal
 	controller *controller
 	verifier   *verifier
 	workers    []func(*journalpb.ReplayOrder)
 	// locals are the workers, unless they are processes.
-	locals   []*worker
-	carrying sync.Mutex
+	locals    []*worker
+	carrying  sync.Mutex
+	assigning sync.RWMutex
 }
 
 // Grid replays every cell and the grid from a checkpoint, trusting no carried bytes:
@@ -56,6 +56,9 @@ func Grid(ctx context.Context, src history.Source, options Options) (*Report, er
 		return nil, fmt.Errorf("a replay can use up to %d machines, not %d", MaxMachines, len(options.Machines))
 	} else if len(options.Machines) > 0 {
 		options.Workers = max(runtime.GOMAXPROCS(0), maxAheadBytes/aheadBytesPerWorker)
+	}
+	if options.Origin != nil && (len(options.Machines) == 0 || options.Carried != nil) {
+		return nil, errors.New("an origin is for machines, and they keep their crossings to themselves")
 	}
 	whole, err := newReader(ctx, src, options.From, options.Through)
 	if err != nil {
@@ -94,43 +97,37 @@ func replayStretch(ctx context.Context, reader *reader, options Options, threads
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	if s.opening != nil || s.closing != nil {
-		run.noteSeams()
+		return run.noteSeams()
 	}
 	return nil
 }
 
-func (r *gridRun) workerOf(id model.CellID) int { return r.slicing.sliceOf(id) % len(r.workers) }
-
-// workersFor returns who is to get a decision. A program that a shard keeps goes to all who run a slice of it.
-func (r *gridRun) workersFor(decision *model.Input) []int {
-	if r.slicing == 1 || !starts.Of(decision).GetKeepProgram() {
-		return []int{r.workerOf(decision.Cell)}
-	}
-	var workers []int
-	for i := range min(int(r.slicing), len(r.workers)) {
-		workers = append(workers, (r.slicing.firstOfShard(decision.Cell)+i)%len(r.workers))
-	}
-	return workers
-}
-
 // start loads the checkpoint into a controller and the workers.
 func (r *gridRun) start(ctx context.Context) error {
-	workers, shards := sharesFor(r.options), max(r.reader.dataLanes(), 1)*model.ShardsPerLane
-	r.slicing = slicesFor(shards, workers)
-	r.workers = make([]func(*journalpb.ReplayOrder), workers)
-	r.reader.serial, r.reader.bins, r.reader.binOf = r.scheduler.serial(), workers, r.workerOf
+	workers, shards := sharesFor(r.options), r.reader.dataLanes()*model.ShardsPerLane
+	own := dealRound(0, shards, workers)
+	if r.deal = own; r.options.Origin != nil {
+		workers = max(min(workers, shards), 1)
+		r.options.Machines = r.options.Machines[:workers]
+		r.deal, own = deal{slicing: 1, end: shards, workers: workers, inRuns: true}, deal{slicing: 1}
+	}
+	r.workers, r.reader.serial = make([]func(*journalpb.ReplayOrder), workers), r.scheduler.serial()
+	r.reader.only(own, true)
+	setup := &journalpb.ReplaySetup{From: uint64(r.reader.from), KeptBytes: uint64(r.stretch.aheadBytes)}
+	if r.stretch.closing != nil {
+		setup.SaveAt = uint64(r.stretch.through) // to prove the next stretch's checkpoint
+	}
 
-	var gridState []byte
-	var g *grid.Grid
-	states, outboxes := make([][]byte, r.reader.dataLanes()*r.slicing.perLane()), make([][]byte, r.reader.dataLanes()*model.ShardsPerLane)
-	err := r.reader.each(ctx, 1+len(outboxes), func(ctx context.Context, i int) (err error) {
-		if i > 0 {
-			outboxes[i-1], err = r.readShard(ctx, i-1, states)
-			return err
-		}
-		checkpoint, err := r.reader.checkpoint(ctx, model.ControlLane, 0)
-		if gridState = checkpoint.GetState(); err == nil {
-			g, err = grid.Load(gridState)
+	var (
+		g        *grid.Grid
+		setups   []*journalpb.ReplaySetup
+		outboxes [][]byte
+	)
+	err := r.reader.each(ctx, 2, func(ctx context.Context, i int) (err error) {
+		if i == 0 {
+			g, err = r.loadGrid(ctx)
+		} else {
+			setups, outboxes, err = own.load(ctx, r.reader, setup)
 		}
 		return err
 	})
@@ -138,31 +135,50 @@ func (r *gridRun) start(ctx context.Context) error {
 		return err
 	}
 	r.controller, r.verifier = newController(r, g), newVerifier(r, r.stretch.hash, workers)
-	if seam := r.stretch.opening; seam != nil {
-		seam.grid = sha256.Sum256(gridState)
-		for _, outbox := range outboxes {
-			for in := range model.Inputs(outbox) {
-				seam.addInFlight(in)
-			}
-		}
-	}
 	if err := r.startWorkers(); err != nil {
 		return err
 	}
-	for w := range r.workers {
-		setup := &journalpb.ReplaySetup{From: uint64(r.reader.from), Split: uint32(r.slicing), KeptBytes: uint64(r.stretch.aheadBytes / workers)}
-		if r.stretch.closing != nil {
-			setup.SaveAt = uint64(r.stretch.through) // to prove the next stretch's checkpoint
-		}
-		for slice := w; slice < len(states); slice += workers {
-			setup.Slices = append(setup.Slices, &journalpb.ReplaySlice{Index: uint32(slice), State: states[slice]})
-		}
+	if r.options.Origin != nil {
+		r.assign(setup)
+	}
+	for w, setup := range setups {
 		r.workers[w](&journalpb.ReplayOrder{Setup: setup})
 	}
 	for _, outbox := range outboxes {
-		r.route(outbox)
+		if r.route(outbox); r.stretch.opening != nil {
+			r.stretch.opening.addOutbox(outbox)
+		}
 	}
 	return nil
+}
+
+func (r *gridRun) loadGrid(ctx context.Context) (*grid.Grid, error) {
+	checkpoint, err := r.reader.checkpoint(ctx, model.ControlLane, 0)
+	if err != nil {
+		return nil, err
+	}
+	if seam := r.stretch.opening; seam != nil {
+		seam.grid = sha256.Sum256(checkpoint.GetState())
+	}
+	return grid.Load(checkpoint.GetState())
+}
+
+// assign gives each machine its shards.
+func (r *gridRun) assign(setup *journalpb.ReplaySetup) {
+	// A machine that has its assignment may send crossings at once, which must not overtake another's.
+	r.assigning.Lock()
+	defer r.assigning.Unlock()
+	setup.KeptBytes = maxAheadBytes
+	for w, end := 0, 0; w < len(r.workers); w++ {
+		first := end
+		for r.deal.workerOfSlice(end) == w {
+			end++
+		}
+		r.workers[w](&journalpb.ReplayOrder{Assignment: &journalpb.ReplayAssignment{
+			Origin: r.options.Origin, Setup: setup, Through: uint64(r.reader.through), FirstShard: uint32(first), EndShard: uint32(end),
+			Seamed: r.stretch.opening != nil, Topology: r.reader.head.Topology, Divergences: r.reader.head.Divergences,
+		}})
+	}
 }
 
 // startWorkers fills in r.workers. Where they are elsewhere, worker w is at the end of link w modulo their number.
@@ -191,19 +207,6 @@ func (r *gridRun) startWorkers() error {
 		r.locals, r.workers[w] = append(r.locals, local), startLocal(r.scheduler, local)
 	}
 	return nil
-}
-
-// readShard fills in the checkpoint's state for each slice of a shard, and returns its outbox.
-func (r *gridRun) readShard(ctx context.Context, shard int, states [][]byte) ([]byte, error) {
-	checkpoint, err := r.reader.checkpoint(ctx, model.LaneID(1+shard/model.ShardsPerLane), shard%model.ShardsPerLane)
-	if err != nil {
-		return nil, err
-	}
-	split := int(r.slicing)
-	first := shard * split
-	parts, err := splitState(checkpoint.GetState(), split, func(id model.CellID) int { return r.slicing.sliceOf(id) - first })
-	copy(states[first:], parts)
-	return checkpoint.GetOutbox(), err
 }
 
 // lead is the chunks that have been read and may not be verified yet.
@@ -269,36 +272,29 @@ func (r *gridRun) receive(worker int, result *journalpb.ReplayResult) {
 	if result.Error != "" {
 		r.scheduler.fail(errors.New(result.Error))
 	}
+	if r.options.Origin != nil {
+		r.assigning.RLock()
+		defer r.assigning.RUnlock()
+	}
 	r.route(result.Crossings)
-	if result.Complete != 0 || len(result.Blocks) > 0 || len(result.Stalls) > 0 {
+	if result.Closing != nil {
+		r.verifier.station.post(func() { r.addSeams(result) })
+	}
+	if result.Complete != 0 || len(result.Digests) > 0 || len(result.Blocks) > 0 || len(result.Stalls) > 0 {
 		r.verifier.station.post(func() { r.verifier.take(worker, result) })
 	}
 }
 
 // route sends packed crossings to whoever runs their destinations, all for one in one order.
 func (r *gridRun) route(crossings []byte) {
-	const controller = -1
-	type parcel struct {
-		to     int
-		packed []byte
-	}
-	var parcels []parcel
-	for in, packed := range model.Inputs(crossings) {
-		r.carry(in)
-		to := controller
-		if lane := int(in.Cell.Lane()); lane >= 1 && lane <= r.reader.dataLanes() {
-			to = r.workerOf(in.Cell)
-		} else if in.Cell != model.Grid {
-			continue
-		}
-		if at := slices.IndexFunc(parcels, func(p parcel) bool { return p.to == to }); at >= 0 {
-			parcels[at].packed = append(parcels[at].packed, packed...)
-		} else {
-			parcels = append(parcels, parcel{to, packed})
+	if r.options.Carried != nil {
+		for in := range model.Inputs(crossings) {
+			r.carry(in)
 		}
 	}
-	for _, p := range parcels {
-		if p.to == controller {
+	for _, p := range r.deal.sort(crossings) {
+		if p.to == nobody {
+			// No stamp in the control lane names any that is not for the grid.
 			r.controller.station.post(func() { r.controller.matcher.addDerived(p.packed) })
 		} else {
 			r.workers[p.to](&journalpb.ReplayOrder{Crossings: p.packed})

@@ -67,11 +67,11 @@ func TestWorkerProcesses(t *testing.T) {
 }
 
 // machines returns that many, each at the end of a connection of its own.
-func machines(t *testing.T, count int) []replay.Machine {
+func machines(t *testing.T, count int, open replay.Opener) []replay.Machine {
 	return slices.Repeat([]replay.Machine{func(context.Context) (io.ReadWriteCloser, error) {
 		near, far := net.Pipe()
 		served := make(chan error)
-		go func() { served <- replay.ServeWorker(far, far) }()
+		go func() { served <- replay.ServeWorker(far, far, open) }()
 		t.Cleanup(func() { must(t, <-served) })
 		return near, nil
 	}}, count)
@@ -80,10 +80,10 @@ func machines(t *testing.T, count int) []replay.Machine {
 func TestMachines(t *testing.T) {
 	j := eventful(t, 2)
 	for _, count := range []int{1, 7} {
-		verify(t, j, replay.Options{From: 40, Machines: machines(t, count)})
+		verify(t, j, replay.Options{From: 40, Machines: machines(t, count, nil)})
 	}
 	epoch, cell := alterMessage(t, j)
-	report, err := replay.Grid(t.Context(), j, replay.Options{Machines: machines(t, 3)})
+	report, err := replay.Grid(t.Context(), j, replay.Options{Machines: machines(t, 3, nil)})
 	must(t, err)
 	if d := report.Divergence; d.GetEpoch() != uint64(epoch) || d.GetJob() != uint64(cell.Job()) {
 		t.Errorf("got %v, want %v in epoch %d", d, cell, epoch)
@@ -141,7 +141,7 @@ func TestDeadWorkerIsAnError(t *testing.T) {
 
 func TestWorkerRefusesOtherInput(t *testing.T) {
 	for _, input := range []string{"\x00", "\x05hello"} {
-		if err := replay.ServeWorker(strings.NewReader(input), new(bytes.Buffer)); err == nil {
+		if err := replay.ServeWorker(strings.NewReader(input), new(bytes.Buffer), nil); err == nil {
 			t.Errorf("%q was accepted", input)
 		}
 	}

@@ -17,11 +17,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 )
 
-// jobChunkEpochs is how many epochs of a job's saved digests are in memory at a time.
-const jobChunkEpochs = 2048
+// chunkDigests is about how many of a cell's saved digests are in memory at a time.
+const chunkDigests = 2048
 
 // JobSource is the part of a history.Source that Job reads. It asks for each
-// cell's epochs in rising order, and for different cells at once.
+// cell's epochs in rising order, and for different cells at once. If it is
+// a history.Seeker too, Job may ask for the same digests again.
 type JobSource interface {
 	Head(ctx context.Context) (history.Head, error)
 	Tape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func(inputs []byte) error) error
@@ -55,31 +56,57 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 		}
 		parts[i].onMatch = options.Block
 	}
-	for from := report.From + 1; from <= report.Through && report.Divergence == nil; from += jobChunkEpochs {
-		if err := replayParts(ctx, src, parts, from, min(from+jobChunkEpochs-1, report.Through), report); err != nil {
+	var times span
+	parts[0].player.listener = times.note
+	for from := report.From + 1; from <= report.Through && report.Divergence == nil; from = report.From + model.Epoch(report.EpochsVerified) + 1 {
+		if err := replayParts(ctx, src, parts, from, report); err != nil {
 			return nil, err
 		}
 		if options.Progress != nil {
 			options.Progress(report.EpochsVerified, uint64(report.Through-report.From))
 		}
 	}
-	report.LogicalTime = time.Duration(parts[0].lastTime - parts[0].firstTime)
+	report.LogicalTime = time.Duration(times.last - times.first)
 	return report, nil
 }
 
-// replayParts takes every part through some epochs, and adds them to the report.
-func replayParts(ctx context.Context, src JobSource, parts []*partReplay, from, through model.Epoch, report *Report) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range parts {
-		group.Go(func() error {
-			if err := p.replay(groupCtx, src, from, through); err != nil {
-				return fmt.Errorf("replay %v from epoch %d: %w", p.cell, from, err)
-			}
-			return nil
-		})
+// span is the times of the first and the last marker.
+type span struct{ first, last model.Time }
+
+func (s *span) note(in *model.Input) {
+	if in.Kind != model.KindMarker {
+		return
 	}
-	if err := group.Wait(); err != nil {
+	if seal, err := in.Seal(); err == nil {
+		s.first, s.last = cmp.Or(s.first, seal.Time), seal.Time
+	}
+}
+
+// replayParts takes every part through the next epochs, and adds them to the report.
+func replayParts(ctx context.Context, src JobSource, parts []*partReplay, from model.Epoch, report *Report) error {
+	each := func(do func(ctx context.Context, i int, p *partReplay) error) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(runtime.GOMAXPROCS(0))
+		for i, p := range parts {
+			group.Go(func() error {
+				if err := do(ctx, i, p); err != nil {
+					return fmt.Errorf("replay %v from epoch %d: %w", p.cell, from, err)
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	}
+	ends := make([]model.Epoch, len(parts))
+	err := each(func(ctx context.Context, i int, p *partReplay) (err error) {
+		ends[i], err = p.readDigests(ctx, src, from, report.Through)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	through := slices.Min(ends)
+	if err := each(func(ctx context.Context, _ int, p *partReplay) error { return p.replay(ctx, src, from, through) }); err != nil {
 		return err
 	}
 
@@ -115,8 +142,6 @@ type partReplay struct {
 	saved    []model.CellDigest
 	matched  int
 	mismatch *mismatch
-
-	firstTime, lastTime model.Time
 }
 
 // errMismatch stops a tape at the first difference.
@@ -128,23 +153,31 @@ func newPartReplay(id model.CellID, programs *cell.Programs) (p *partReplay, err
 	return p, err
 }
 
-func (p *partReplay) replay(ctx context.Context, src JobSource, from, through model.Epoch) error {
+// errEnough stops the reading of digests.
+var errEnough = errors.New("enough digests have been read")
+
+// readDigests reads those of the next epochs, up to last, and returns the epoch through which it has all.
+func (p *partReplay) readDigests(ctx context.Context, src JobSource, from, last model.Epoch) (model.Epoch, error) {
+	if _, seeks := src.(history.Seeker); !seeks {
+		last = min(last, from+chunkDigests-1)
+	}
 	p.saved, p.matched = p.saved[:0], 0
-	err := src.CellDigests(ctx, p.cell, from, through, func(digests []model.CellDigest) error {
-		p.saved = append(p.saved, digests...)
+	err := src.CellDigests(ctx, p.cell, from, last, func(digests []model.CellDigest) error {
+		if p.saved = append(p.saved, digests...); len(p.saved) > chunkDigests {
+			return errEnough
+		}
 		return nil
 	})
-	if err != nil {
-		return err
+	if errors.Is(err, errEnough) {
+		return p.saved[len(p.saved)-1].Epoch, nil
 	}
-	feed := p.player.feed(ctx)
-	err = history.OwnTape(ctx, src, p.cell, from, through, func(inputs []byte) error {
-		p.noteTimes(inputs)
-		return feed(inputs)
-	})
-	if err == nil {
-		err = p.player.endEpoch(ctx)
-	}
+	return last, err
+}
+
+// replay runs some epochs whose digests have been read.
+func (p *partReplay) replay(ctx context.Context, src JobSource, from, through model.Epoch) error {
+	p.saved = p.saved[:model.DigestsThrough(p.saved, through)]
+	err := p.player.play(ctx, src, p.cell, from, through)
 	switch {
 	case p.mismatch != nil:
 		return nil
@@ -156,17 +189,6 @@ func (p *partReplay) replay(ctx context.Context, src JobSource, from, through mo
 		p.mismatch = &mismatch{saved: &p.saved[p.matched]}
 	}
 	return nil
-}
-
-func (p *partReplay) noteTimes(inputs []byte) {
-	for in := range model.Inputs(inputs) {
-		if in.Kind != model.KindMarker {
-			continue
-		}
-		if seal, err := in.Seal(); err == nil {
-			p.firstTime, p.lastTime = cmp.Or(p.firstTime, seal.Time), seal.Time
-		}
-	}
 }
 
 func (p *partReplay) compare(b block) error {

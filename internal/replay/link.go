@@ -72,13 +72,13 @@ func (o *outbox) drain(ctx context.Context, out io.Writer) error {
 }
 
 // ServeWorker runs cells for the replay at the other end, on all cores, and returns when that closes the input.
-func ServeWorker(in io.Reader, out io.Writer) error {
+// It calls open if that replay has it read its own lanes.
+func ServeWorker(in io.Reader, out io.Writer, open Opener) error {
 	threads := newPool(threadsFor(MaxWorkers))
 	defer threads.close()
 	s := newScheduler(context.Background(), threads)
 	defer s.stop()
 	results, programs := newOutbox(), new(cell.Programs)
-	s.running.Go(func() { s.fail(fmt.Errorf("answer the replay: %w", results.drain(s.ctx, out))) })
 	workers := map[uint32]func(*journalpb.ReplayOrder){}
 	for reader := bufio.NewReaderSize(in, pipeBuffer); s.ctx.Err() == nil; {
 		order := new(journalpb.ReplayOrder)
@@ -87,6 +87,15 @@ func ServeWorker(in io.Reader, out io.Writer) error {
 			return nil //nolint:nilerr // See above.
 		} else if err != nil {
 			return fmt.Errorf("this command is only for a replay to start, and its input is no order: %w", err)
+		}
+		if len(workers) == 0 && order.Assignment != nil {
+			serveOutpost(s, order, open, func() (*journalpb.ReplayOrder, error) {
+				order := new(journalpb.ReplayOrder)
+				return order, readMessage(reader, order)
+			}, out)
+			return nil
+		} else if len(workers) == 0 {
+			s.running.Go(func() { s.fail(fmt.Errorf("answer the replay: %w", results.drain(s.ctx, out))) })
 		}
 		if number := order.Worker; workers[number] == nil {
 			if order.GetSetup().GetSplit() == 0 {
@@ -142,6 +151,6 @@ func (l *link) to(worker int) func(*journalpb.ReplayOrder) {
 	return func(order *journalpb.ReplayOrder) {
 		l.scheduler.begin(1)
 		order.Worker = uint32(worker)
-		l.orders.put(order, len(order.Crossings) > 0 || order.Setup != nil)
+		l.orders.put(order, len(order.Crossings) > 0 || order.Setup != nil || order.Assignment != nil)
 	}
 }

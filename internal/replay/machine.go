@@ -6,7 +6,11 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"time"
 )
+
+// endsWithin is how long a process gets to end by itself.
+const endsWithin = time.Second
 
 // Machine connects to a process that calls ServeWorker. The replay closes the connection
 // when it is over, which must end any read or write.
@@ -15,8 +19,8 @@ type Machine func(ctx context.Context) (io.ReadWriteCloser, error)
 // Process is a Machine that is reached through a command's standard input and output. The
 // command may well be ssh. env is added to its environment.
 func Process(command []string, env ...string) Machine {
-	return func(ctx context.Context) (io.ReadWriteCloser, error) {
-		cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	return func(context.Context) (io.ReadWriteCloser, error) {
+		cmd := exec.Command(command[0], command[1:]...)
 		cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), env...)
 		stdin, inErr := cmd.StdinPipe()
 		stdout, outErr := cmd.StdoutPipe()
@@ -29,12 +33,13 @@ func Process(command []string, env ...string) Machine {
 
 type process struct {
 	io.Reader
-	io.Writer
+	io.WriteCloser
 	cmd *exec.Cmd
 }
 
-// Close ends the process, and returns how it ended.
+// Close ends the process, and returns how it ended. Closing its input first lets it remove its files.
 func (p process) Close() error {
-	_ = p.cmd.Process.Kill() // it may have ended already
+	_ = p.WriteCloser.Close() // it may have ended already
+	defer time.AfterFunc(endsWithin, func() { _ = p.cmd.Process.Kill() }).Stop()
 	return p.cmd.Wait()
 }

@@ -18,7 +18,7 @@ var workerCommand = []string{os.Args[0], "replay-worker"}
 func TestMain(m *testing.M) {
 	switch {
 	case slices.Contains(os.Args, "replay-worker"):
-		if err := replay.ServeWorker(os.Stdin, os.Stdout); err != nil {
+		if err := replay.ServeWorker(os.Stdin, os.Stdout, nil); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}

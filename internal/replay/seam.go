@@ -18,19 +18,77 @@ type seam struct {
 	// inFlight are the crossings that wait for their stamps.
 	inFlight map[crossingKey]model.Hash
 	// awaited are the stamps that wait for their crossings, where a replay has diverged.
-	awaited map[crossingKey]waitingStamp
+	awaited map[crossingKey]bool
 	// irregular marks a state that no checkpoint can stand for.
 	irregular bool
 }
 
 func newSeam() *seam {
-	return &seam{cells: cellPrints{}, inFlight: map[crossingKey]model.Hash{}, awaited: map[crossingKey]waitingStamp{}}
+	return &seam{cells: cellPrints{}, inFlight: map[crossingKey]model.Hash{}, awaited: map[crossingKey]bool{}}
 }
 
-func (s *seam) addInFlight(in *model.Input) {
-	_, twice := s.inFlight[keyOf(in)]
-	s.irregular = s.irregular || twice
-	s.inFlight[keyOf(in)] = sha256.Sum256(in.Append(nil))
+func (s *seam) addInFlight(key crossingKey, print model.Hash) {
+	_, twice := s.inFlight[key]
+	s.irregular, s.inFlight[key] = s.irregular || twice, print
+}
+
+func (s *seam) addOutbox(crossings []byte) {
+	for in := range model.Inputs(crossings) {
+		s.addInFlight(keyOf(in), sha256.Sum256(in.Append(nil)))
+	}
+}
+
+func (s *seam) addMatcher(m *matcher) {
+	s.irregular = s.irregular || len(m.superseded) > 0
+	for _, stamp := range m.waiting() {
+		s.awaited[keyOf(&stamp.Input)] = true
+	}
+	for _, in := range m.derived {
+		s.addOutbox(in.Append(nil))
+	}
+}
+
+// addWorkers adds what some workers ended with, and unless opening is nil, adds to that what they loaded.
+func (s *seam) addWorkers(workers []*worker, opening *seam) {
+	for _, w := range workers {
+		s.addMatcher(w.matcher)
+		if maps.Copy(s.cells, w.closing); opening != nil {
+			maps.Copy(opening.cells, w.opening)
+		}
+	}
+}
+
+func (s *seam) encode() *journalpb.ReplaySeam {
+	encoded := &journalpb.ReplaySeam{Irregular: s.irregular}
+	print := func(key crossingKey, hashes ...model.Hash) *journalpb.ReplayPrint {
+		return &journalpb.ReplayPrint{Cell: uint64(key.cell), Source: key.source, Seq: key.seq, Hashes: model.JoinHashes(hashes)}
+	}
+	for id, c := range s.cells {
+		encoded.Cells = append(encoded.Cells, print(crossingKey{cell: id}, c.program, c.state))
+	}
+	for key, hash := range s.inFlight {
+		encoded.InFlight = append(encoded.InFlight, print(key, hash))
+	}
+	for key := range s.awaited {
+		encoded.Awaited = append(encoded.Awaited, print(key))
+	}
+	return encoded
+}
+
+// add takes another machine's part of the seam.
+func (s *seam) add(encoded *journalpb.ReplaySeam) {
+	key := func(p *journalpb.ReplayPrint) crossingKey { return crossingKey{p.Source, p.Seq, model.CellID(p.Cell)} }
+	s.irregular = s.irregular || encoded.GetIrregular()
+	for _, p := range encoded.GetCells() {
+		hashes := model.SplitHashes(p.Hashes)
+		s.cells[model.CellID(p.Cell)] = cellPrint{hashes[0], hashes[1]}
+	}
+	for _, p := range encoded.GetInFlight() {
+		s.addInFlight(key(p), model.Hash(p.Hashes))
+	}
+	for _, p := range encoded.GetAwaited() {
+		s.awaited[key(p)] = true
+	}
 }
 
 type cellPrint struct{ program, state model.Hash }
@@ -54,29 +112,26 @@ func (p cellPrints) add(state []byte) error {
 }
 
 // noteSeams completes the stretch's seams, once the run has come to rest.
-func (r *gridRun) noteSeams() {
+func (r *gridRun) noteSeams() error {
 	s := r.stretch
 	if s.closing == nil {
 		s.closing = newSeam() // for its crossings alone
 	} else if s.divergence == nil {
 		s.closing.grid = sha256.Sum256(r.controller.grid.Save())
 	}
-	matchers := []*matcher{r.controller.matcher}
-	for _, w := range r.locals {
-		matchers = append(matchers, w.matcher)
-		maps.Copy(s.closing.cells, w.closing)
-		if s.opening != nil {
-			maps.Copy(s.opening.cells, w.opening)
+	s.closing.addMatcher(r.controller.matcher)
+	if s.closing.addWorkers(r.locals, s.opening); r.options.Origin != nil {
+		for _, order := range r.workers {
+			order(&journalpb.ReplayOrder{Seams: true})
 		}
 	}
-	for _, m := range matchers {
-		s.closing.irregular = s.closing.irregular || len(m.superseded) > 0
-		for _, stamp := range m.waiting() {
-			s.closing.awaited[keyOf(&stamp.Input)] = stamp
-		}
-		for _, in := range m.derived {
-			s.closing.addInFlight(&in)
-		}
+	return r.scheduler.rest()
+}
+
+// addSeams takes a machine's answer.
+func (r *gridRun) addSeams(result *journalpb.ReplayResult) {
+	if r.stretch.closing.add(result.Closing); r.stretch.opening != nil {
+		r.stretch.opening.add(result.Opening)
 	}
 }
 
@@ -93,8 +148,7 @@ func join(before, after *stretch) bool {
 	}
 	for key, crossing := range derived.inFlight {
 		other, held := loaded.inFlight[key]
-		_, awaited := after.closing.awaited[key]
-		if held && other != crossing || !held && awaited {
+		if held && other != crossing || !held && after.closing.awaited[key] {
 			return false
 		}
 		if _, sentAgain := after.closing.inFlight[key]; !held && !sentAgain {

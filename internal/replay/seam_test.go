@@ -8,7 +8,7 @@ import (
 
 // Some differences in a checkpoint would change no record for a long time, or ever.
 func TestJoinNoticesEveryDifference(t *testing.T) {
-	due, spare := &model.Input{Source: 5, Seq: 2, Body: []byte("due")}, &model.Input{Source: 5, Seq: 1, Body: []byte("spare")}
+	due, spare := &model.Input{Kind: model.KindCrossing, Source: 5, Seq: 2, Body: []byte("due")}, &model.Input{Kind: model.KindCrossing, Source: 5, Seq: 1, Body: []byte("spare")}
 	for name, spoil := range map[string]func(before, after *stretch){
 		"":           func(_, _ *stretch) {},
 		"grid":       func(_, after *stretch) { after.opening.grid[0]++ },
@@ -17,20 +17,20 @@ func TestJoinNoticesEveryDifference(t *testing.T) {
 		"extra cell": func(_, after *stretch) { after.opening.cells[8] = cellPrint{} },
 		"lost crossing": func(_, after *stretch) {
 			delete(after.opening.inFlight, keyOf(due))
-			after.closing.awaited[keyOf(due)] = waitingStamp{}
+			after.closing.awaited[keyOf(due)] = true
 		},
 		"other crossing":   func(_, after *stretch) { after.opening.inFlight[keyOf(due)] = model.Hash{1} },
-		"doubled crossing": func(_, after *stretch) { after.opening.addInFlight(due) },
+		"doubled crossing": func(_, after *stretch) { after.opening.addOutbox(due.Append(nil)) },
 		"spare used":       func(_, after *stretch) { clear(after.closing.inFlight) },
 		"irregular":        func(before, _ *stretch) { before.closing.irregular = true },
 	} {
 		before, after := &stretch{closing: newSeam()}, &stretch{opening: newSeam(), closing: newSeam()}
 		for _, s := range []*seam{before.closing, after.opening} {
 			s.cells[7] = cellPrint{}
-			s.addInFlight(due)
+			s.addOutbox(due.Append(nil))
 		}
-		after.opening.addInFlight(spare)
-		after.closing.addInFlight(spare)
+		after.opening.addOutbox(spare.Append(nil))
+		after.closing.addOutbox(spare.Append(nil))
 		spoil(before, after)
 		if joined := join(before, after); joined != (name == "") || joined && len(after.closing.inFlight) > 0 {
 			t.Errorf("%q: joined is %t, and %d crossings are left", name, joined, len(after.closing.inFlight))

@@ -1,17 +1,18 @@
 package replay
 
 import (
-	"bytes"
-	"fmt"
-
-	"google.golang.org/protobuf/encoding/protowire"
+	"context"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/starts"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 // slicing cuts each shard into that many slices, so that a replay can use more
-// workers than there are shards. Slices are numbered lane by lane.
+// workers than there are shards. Shards and slices are numbered lane by lane.
 type slicing int
 
 func (s slicing) perLane() int { return int(s) * model.ShardsPerLane }
@@ -22,17 +23,21 @@ func (s slicing) sliceOf(id model.CellID) int {
 }
 
 // firstOfShard returns the first slice of a cell's shard.
-func (s slicing) firstOfShard(id model.CellID) int {
-	return (int(id.Lane())-1)*s.perLane() + id.Shard()*int(s)
-}
+func (s slicing) firstOfShard(id model.CellID) int { return shardOf(id) * int(s) }
 
 func (s slicing) laneOf(slice int) int { return 1 + slice/s.perLane() }
+
+func shardOf(id model.CellID) int { return (int(id.Lane())-1)*model.ShardsPerLane + id.Shard() }
+
+func laneOfShard(shard int) model.LaneID { return model.LaneID(1 + shard/model.ShardsPerLane) }
 
 // sharesFor returns how many workers the cells are dealt to. Only a few cells are
 // busy in any one epoch, so threads need several shares each to even out the load.
 func sharesFor(options Options) int {
 	const sharesPerThread, enoughShares, sharesPerMachine = 4, 256, 32
 	switch {
+	case options.Origin != nil:
+		return len(options.Machines)
 	case len(options.Machines) > 0:
 		return sharesPerMachine * len(options.Machines)
 	case options.Workers <= 1 || len(options.Command) > 0:
@@ -41,47 +46,95 @@ func sharesFor(options Options) int {
 	return max(options.Workers, min(options.Workers*sharesPerThread, enoughShares))
 }
 
-// slicesFor cuts shards finely enough for workers to get about equal shares.
-func slicesFor(shards, workers int) slicing {
+// nobody stands for the worker of a cell that is not dealt.
+const nobody = -1
+
+// deal says which worker runs each cell of the shards from first up to end.
+type deal struct {
+	slicing
+	first, end, workers int
+	// inRuns gives each worker neighbouring slices, and so few lanes. Otherwise they go round.
+	inRuns bool
+}
+
+// dealRound cuts shards finely enough for workers to get about equal shares.
+func dealRound(first, end, workers int) deal {
 	const enoughPerWorker = 8
-	split := 1
+	shards, split := max(end-first, 1), 1
 	for shards*split%workers != 0 && shards*split < enoughPerWorker*workers {
 		split++
 	}
-	return slicing(split)
+	return deal{slicing: slicing(split), first: first, end: end, workers: workers}
 }
 
-// The fields that splitState does not decode, since that would copy every cell's state.
-const (
-	cellsField protowire.Number = 4 // of ShardState
-	stateField protowire.Number = 3 // of CellState
-)
+func (d deal) workerOfSlice(slice int) int {
+	place, count := slice-d.first*int(d.slicing), (d.end-d.first)*int(d.slicing)
+	switch {
+	case place < 0 || place >= count:
+		return nobody
+	case d.inRuns:
+		return place * d.workers / count
+	}
+	return place % d.workers
+}
 
-// splitState deals the cells of a shard's checkpoint into n smaller ones. It drops those whose place is out of range.
-func splitState(state []byte, n int, placeOf func(model.CellID) int) ([][]byte, error) {
-	var head journalpb.ShardState
-	states, placed := make([][]byte, n), make([][][]byte, n)
-	cells, err := model.UnmarshalAround(state, cellsField, &head)
-	for i := 0; err == nil && i < len(cells); i++ {
-		var saved journalpb.CellState
-		_, err = model.UnmarshalAround(cells[i], stateField, &saved)
-		if place := placeOf(model.CellID(saved.Id)); place >= 0 && place < n {
-			placed[place] = append(placed[place], cells[i])
+func (d deal) workerOf(id model.CellID) int { return d.workerOfSlice(d.sliceOf(id)) }
+
+// addDecision packs a decision for each worker who is to get it. A program that a shard keeps goes to all who run a slice of it.
+func (d deal) addDecision(byWorker [][]byte, decision *model.Input) {
+	first, count := d.sliceOf(decision.Cell), 1
+	if d.slicing > 1 && starts.Of(decision).GetKeepProgram() {
+		first, count = d.firstOfShard(decision.Cell), min(int(d.slicing), d.workers)
+	}
+	for slice := first; slice < first+count; slice++ {
+		if w := d.workerOfSlice(slice); w != nobody {
+			byWorker[w] = decision.Append(byWorker[w])
 		}
 	}
-	if err != nil {
-		return states, fmt.Errorf("a shard's checkpoint is damaged; start at an earlier one: %w", err)
-	}
-	for i, own := range placed {
-		if len(own) == len(cells) {
-			states[i] = state
-			continue
+}
+
+// parcel is packed crossings for one worker, or for nobody.
+type parcel struct {
+	to     int
+	packed []byte
+}
+
+// sort divides packed crossings by who runs their destinations, keeping their order.
+func (d deal) sort(crossings []byte) (parcels []parcel) {
+	for in, packed := range model.Inputs(crossings) {
+		to := d.workerOf(in.Cell)
+		if at := slices.IndexFunc(parcels, func(p parcel) bool { return p.to == to }); at >= 0 {
+			parcels[at].packed = append(parcels[at].packed, packed...)
+		} else {
+			parcels = append(parcels, parcel{to, packed})
 		}
-		pieces := [][]byte{model.Marshal(&head)}
-		for _, encoded := range own {
-			pieces = append(pieces, protowire.AppendVarint(protowire.AppendTag(nil, cellsField, protowire.BytesType), uint64(len(encoded))), encoded)
-		}
-		states[i] = bytes.Join(pieces, nil)
 	}
-	return states, nil
+	return parcels
+}
+
+// load reads the checkpoints of the dealt shards. It returns each worker's setup, like
+// the given one but for its slices, and the crossings that were in flight from each shard.
+func (d deal) load(ctx context.Context, r *reader, like *journalpb.ReplaySetup) (setups []*journalpb.ReplaySetup, outboxes [][]byte, _ error) {
+	split := int(d.slicing)
+	states, outboxes := make([][]byte, (d.end-d.first)*split), make([][]byte, d.end-d.first)
+	err := r.each(ctx, len(outboxes), func(ctx context.Context, i int) error {
+		shard := d.first + i
+		checkpoint, err := r.checkpoint(ctx, laneOfShard(shard), shard%model.ShardsPerLane)
+		if err != nil {
+			return err
+		}
+		parts, err := history.SplitState(stored.Memory(checkpoint.GetState()), split, func(id model.CellID) int { return d.sliceOf(id) - shard*split })
+		copy(states[i*split:], parts)
+		outboxes[i] = checkpoint.GetOutbox()
+		return err
+	})
+	for range d.workers {
+		setups = append(setups, &journalpb.ReplaySetup{From: like.From, SaveAt: like.SaveAt, Split: uint32(split), KeptBytes: like.KeptBytes / uint64(d.workers)})
+	}
+	for i, state := range states {
+		slice := d.first*split + i
+		setup := setups[d.workerOfSlice(slice)]
+		setup.Slices = append(setup.Slices, &journalpb.ReplaySlice{Index: uint32(slice), State: state})
+	}
+	return setups, outboxes, err
 }

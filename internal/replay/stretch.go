@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -40,8 +41,12 @@ type stretch struct {
 // chooseCuts returns the checkpoints that cut a replay into the most even stretches.
 func chooseCuts(ctx context.Context, whole *reader, options Options) ([]model.Epoch, error) {
 	wanted := min((options.Workers+workersPerStretch-1)/workersPerStretch, maxStretches)
+	elsewhere := len(options.Command) > 0 || len(options.Machines) > 0
+	if options.Origin != nil {
+		wanted, elsewhere = min(len(options.Machines), maxStretches), false
+	}
 	// What a stretch derives is not known to be right until it is joined, so Carried must not see it.
-	if wanted < 2 || len(options.Command) > 0 || len(options.Machines) > 0 || options.Carried != nil {
+	if wanted < 2 || elsewhere || options.Carried != nil {
 		return nil, nil
 	}
 	checkpoints, err := whole.src.Checkpoints(ctx)
@@ -116,9 +121,11 @@ func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []
 		s.aheadBytes = min(r.options.Workers*aheadBytesPerWorker, maxAheadBytes) / len(stretches)
 		s.progress = func(verified model.Epoch) { r.tell(s.from, verified) }
 		stretches[i] = s
+		options := r.options
+		options.Machines = machinesFor(options.Machines, bounds, i)
 		replay := func() {
 			defer close(s.done)
-			s.err = replayStretch(ctx, r.whole.span(s.from, s.through), r.options, r.threads, s)
+			s.err = replayStretch(ctx, r.whole.span(s.from, s.through), options, r.threads, s)
 		}
 		if i < len(stretches)-1 {
 			s.closing = newSeam()
@@ -142,6 +149,19 @@ func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []
 		}
 	}
 	return stretches, false
+}
+
+// machinesFor deals machines to the stretches between some epochs by their lengths, at least one to each.
+func machinesFor(machines []Machine, bounds []model.Epoch, stretch int) []Machine {
+	last := len(bounds) - 1
+	if len(machines) == 0 || last == 1 {
+		return machines
+	}
+	before := func(i int) int {
+		share := float64(bounds[i]-bounds[0]) / float64(bounds[last]-bounds[0])
+		return i + int(math.Round(share*float64(len(machines)-last)))
+	}
+	return machines[before(stretch):before(stretch+1)]
 }
 
 func (r *relay) tell(from, verified model.Epoch) {

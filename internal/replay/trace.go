@@ -15,17 +15,21 @@ type TraceOptions struct {
 	// The replay starts at the latest checkpoint before From, but not before
 	// Start, the epoch in which the cell's job began.
 	Start, From, Through model.Epoch
-	// Input gets each input before the cell does, markers too. It may keep the body.
+	// Watched is the first epoch that the functions are told of. Those before it run several times as fast.
+	Watched model.Epoch
+	// Input gets each input before the cell does, and the marker of each epoch that is not skipped. It may keep the body.
 	Input func(*model.Input)
 	// Record is told of each record as it is written. inspect describes the cell at that moment.
 	Record func(at cell.Place, cause cell.Cause, detail cell.Detail, inspect func() *cell.View)
+	// Progress is told how many more epochs have been run, watched or not.
+	Progress func(epochs uint64)
 	// Block gets each block once it has matched its saved digest. The records are valid during the call.
 	Block func(digest model.CellDigest, records []byte)
 }
 
 // Traced is the outcome of Trace.
 type Traced struct {
-	// First is the first epoch that was run.
+	// First is the first epoch that was run and watched.
 	First model.Epoch
 	// View is the cell after the last epoch, or nil if it is not live.
 	View func() *cell.View
@@ -41,56 +45,46 @@ func (e DivergedError) Error() string {
 
 // Trace runs one cell under observation, and checks each block against its saved digest.
 func Trace(ctx context.Context, src history.Source, id model.CellID, options TraceOptions) (Traced, error) {
-	after, checkpoint, err := src.Checkpoint(ctx, id.Lane(), id.Shard(), options.From-1)
-	if err != nil {
-		return Traced{}, fmt.Errorf("read the checkpoint of %v before epoch %d: %w", id, options.From, err)
-	}
 	wanted := func(other model.CellID) bool { return other == id }
-	var state []byte
-	if after >= options.Start {
-		if state, err = filterState(checkpoint.GetState(), wanted); err != nil {
-			return Traced{}, err
-		}
+	after, state, err := stateBefore(ctx, src, id.Lane(), id.Shard(), []model.CellID{id}, wanted, options.From)
+	if err != nil {
+		return Traced{}, err
 	}
-	p := &partReplay{cell: id, onMatch: options.Block}
+	p := &partReplay{cell: id}
 	if p.player, err = newPlayer(state, new(cell.Programs), wanted, p.compare); err != nil {
 		return Traced{}, err
 	}
-	traced := Traced{First: max(after+1, options.Start), View: func() *cell.View { return p.player.set.Inspect(id) }}
-	if options.Record != nil {
-		p.player.set.Observe(func(_ model.CellID, at cell.Place, cause cell.Cause, detail cell.Detail) {
-			options.Record(at, cause, detail, traced.View)
-		})
-	}
-	if options.Input != nil {
-		src = tapped{src, id, options.Input}
-	}
-	for from := traced.First; from <= options.Through; from += jobChunkEpochs {
-		if err := p.replay(ctx, src, from, min(from+jobChunkEpochs-1, options.Through)); err != nil {
+	from := max(after+1, options.Start)
+	traced := Traced{First: max(from, options.Watched), View: func() *cell.View { return p.player.set.Inspect(id) }}
+	for from <= options.Through {
+		last := options.Through
+		if from < traced.First {
+			last = min(last, traced.First-1)
+		} else if from == traced.First {
+			p.watch(options, traced.View)
+		}
+		through, err := p.readDigests(ctx, src, from, last)
+		if err == nil {
+			err = p.replay(ctx, src, from, through)
+		}
+		if err != nil {
 			return Traced{}, fmt.Errorf("replay %v from epoch %d: %w", id, from, err)
 		}
 		if p.mismatch != nil {
 			return Traced{}, DivergedError{p.mismatch.explain(ctx, src)}
 		}
+		if options.Progress != nil {
+			options.Progress(uint64(through + 1 - from))
+		}
+		from = through + 1
 	}
 	return traced, nil
 }
 
-// tapped shows each input of one cell's tape to a listener.
-type tapped struct {
-	history.Source
-	cell     model.CellID
-	listener func(*model.Input)
-}
-
-func (t tapped) Tape(ctx context.Context, id model.CellID, from, through model.Epoch, yield func([]byte) error) error {
-	if id != t.cell {
-		return t.Source.Tape(ctx, id, from, through, yield)
+func (p *partReplay) watch(options TraceOptions, view func() *cell.View) {
+	if p.onMatch, p.player.listener = options.Block, options.Input; options.Record != nil {
+		p.player.set.Observe(func(_ model.CellID, at cell.Place, cause cell.Cause, detail cell.Detail) {
+			options.Record(at, cause, detail, view)
+		})
 	}
-	return t.Source.Tape(ctx, id, from, through, func(inputs []byte) error {
-		for in := range model.Inputs(inputs) {
-			t.listener(in)
-		}
-		return yield(inputs)
-	})
 }

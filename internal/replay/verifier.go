@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -37,6 +38,7 @@ type verifier struct {
 
 type openEpoch struct {
 	saved       model.Hash
+	rules       rules.Set
 	gridRecords []byte
 	// lanes holds the digests of each lane, from the control lane.
 	lanes [][]model.CellDigest
@@ -54,7 +56,7 @@ func (v *verifier) next() model.Epoch { return model.Epoch(v.verified.Load()) + 
 // expect opens an epoch. It must be called before any worker hears of that epoch.
 func (v *verifier) expect(seal model.Seal, saved model.Hash, gridRecords []byte) {
 	v.station.post(func() {
-		e := openEpoch{saved: saved, gridRecords: gridRecords, lanes: make([][]model.CellDigest, 1+seal.Lanes)}
+		e := openEpoch{saved: saved, rules: rules.Of(seal), gridRecords: gridRecords, lanes: make([][]model.CellDigest, 1+seal.Lanes)}
 		if len(gridRecords) > 0 {
 			e.lanes[model.ControlLane] = []model.CellDigest{gridBlock(seal.Epoch, gridRecords).digest}
 		}
@@ -74,7 +76,8 @@ func (v *verifier) take(worker int, result *journalpb.ReplayResult) {
 	}
 	v.complete[worker] = max(v.complete[worker], model.Epoch(result.Complete))
 	for _, b := range result.Blocks {
-		v.blocks = append(v.blocks, block{model.CellDigest{Epoch: first, Cell: model.CellID(b.Cell), Digest: record.Digest(b.Records)}, b.Records})
+		digest := record.Describe(first, model.CellID(b.Cell), b.Records, v.open[0].rules)
+		v.blocks = append(v.blocks, block{digest, b.Records})
 	}
 	v.stalls = append(v.stalls, result.Stalls...)
 }

@@ -27,7 +27,8 @@ func WhatIf(ctx context.Context, src history.Source, fault uint64, options WhatI
 	if err != nil {
 		return nil, err
 	}
-	reader.carried, reader.bins, reader.binOf = true, model.ShardsPerLane, model.CellID.Shard
+	reader.carried = true
+	reader.only(dealRound(0, reader.dataLanes()*model.ShardsPerLane, model.ShardsPerLane), true)
 	w := &whatIf{reader: reader, parallel: cmp.Or(options.Parallel, -1), courier: newCourier(reader, options.Test == DeriveCrossings)}
 	if err := w.load(ctx); err != nil {
 		return nil, err

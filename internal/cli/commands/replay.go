@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -20,18 +21,17 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 type replayOptions struct {
-	withoutCarried bool
-	from           string
-	through        uint64
-	workers        int
-	archive        string
-	on             []string
+	withoutCarried, relay bool
+	from                  string
+	through               uint64
+	workers               int
+	archive               string
+	on                    []string
 }
 
 func newReplayCommand() *cobra.Command {
@@ -50,9 +50,9 @@ func newReplayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if job == 0 {
-			return o.replayGrid(ctx, r.printer, operator.History(r.api))
+			return o.replayGrid(ctx, r.printer, operator.History(r.api), origin{Cluster: r.api.Config()})
 		}
-		for _, name := range []string{"from", "through", "workers", "on", "without-carried"} {
+		for _, name := range []string{"from", "through", "workers", "on", "relay", "without-carried"} {
 			if r.command.Flags().Changed(name) {
 				return fmt.Errorf("--%s is for a replay of the whole grid; leave out either it or the job", name)
 			}
@@ -75,6 +75,7 @@ func newReplayCommand() *cobra.Command {
 	flags.IntVar(&o.workers, "workers", 0, "share the cells among `N` processes (default: among threads, one for each core)")
 	flags.BoolVar(&o.withoutCarried, "without-carried", false, "read no carried bytes, not even to run ahead")
 	flags.StringArrayVar(&o.on, "on", nil, "share the cells among machines, each named by the `command` that runs reprise there; repeat it for each")
+	flags.BoolVar(&o.relay, "relay", false, "with --on, read the history here and pass it on, for machines that cannot reach it or must not get your token")
 	command.MarkFlagsMutuallyExclusive("on", "workers")
 	return command
 }
@@ -94,30 +95,29 @@ func replayJob(ctx context.Context, r remote, job uint64) error {
 }
 
 func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
-	indexes, err := os.MkdirTemp("", "reprise-replay-")
+	archived, release, err := openArchive(ctx, o.archive, nil)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(indexes)
-	archived, err := keeper.OpenArchive(ctx, o.archive, indexes)
-	if err != nil {
-		return err
-	}
-	defer archived.Close()
+	defer release() //nolint:errcheck // The verdict stands.
 	if o.through == 0 {
 		o.through = uint64(archived.End)
 	}
-	return o.replayGrid(ctx, out, archived.Source())
+	return o.replayGrid(ctx, out, archived.Source(), origin{Archive: archived.Archive().Location(), Extent: archived.Extent, Forks: archived.Forks})
 }
 
-func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source) error {
+func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source, where origin) error {
 	go node.PaceCollector(ctx)
 	began := time.Now()
 	options, err := o.placement(out.command.Flags().Changed("workers"))
 	if err != nil {
 		return err
 	}
-	options.WithoutCarried = o.withoutCarried
+	if options.WithoutCarried = o.withoutCarried; len(o.on) > 0 && !o.relay {
+		if options.Origin, err = json.Marshal(where); err != nil {
+			return err
+		}
+	}
 	from, err := o.checkpoint(ctx, src)
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ func TestADivergenceFailsAndNamesItsEpoch(t *testing.T) {
 	if err := command.Flags().Set("json", "true"); err != nil {
 		t.Fatal(err)
 	}
-	err := (&replayOptions{from: "0"}).replayGrid(t.Context(), out, journal)
+	err := (&replayOptions{from: "0"}).replayGrid(t.Context(), out, journal, origin{})
 	var report struct {
 		Divergences     int
 		FirstDivergence struct{ Epoch, Job uint64 } `json:"first_divergence"`

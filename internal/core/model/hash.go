@@ -16,6 +16,8 @@ type CellDigest struct {
 	Epoch  Epoch
 	Cell   CellID
 	Digest Hash
+	// Contents is record.Contents of the block, or 0 if the rules do not list them.
+	Contents uint64
 }
 
 // CompareDigests orders digests by epoch and then by cell, as hashes take them.
@@ -27,6 +29,10 @@ func CompareDigests(a, b CellDigest) int {
 func AppendDigests(buf []byte, digests ...CellDigest) []byte {
 	for i := range digests {
 		d := &digests[i]
+		// No block has epoch 0, which leaves that byte to announce contents.
+		if d.Contents != 0 || d.Epoch == 0 {
+			buf = binary.LittleEndian.AppendUint64(append(buf, 0), d.Contents)
+		}
 		buf = binary.AppendUvarint(buf, uint64(d.Epoch))
 		buf = binary.AppendUvarint(buf, uint64(d.Cell))
 		buf = append(buf, d.Digest[:]...)
@@ -38,7 +44,12 @@ func AppendDigests(buf []byte, digests ...CellDigest) []byte {
 func ReadDigests(buf []byte) ([]CellDigest, error) {
 	digests := make([]CellDigest, 0, len(buf)/(sha256.Size+2))
 	for r := (reader{buf: buf}); r.at < len(buf); {
-		d := CellDigest{Epoch: Epoch(r.uvarint()), Cell: CellID(r.uvarint())}
+		var d CellDigest
+		if buf[r.at] == 0 {
+			r.byte()
+			d.Contents = r.fixed64()
+		}
+		d.Epoch, d.Cell = Epoch(r.uvarint()), CellID(r.uvarint())
 		copy(d.Digest[:], r.take(sha256.Size))
 		if r.failed {
 			return nil, ErrMalformed

@@ -195,7 +195,7 @@ func (s *Set) apply(sl *slot) {
 // an input or a timer, if there is one yet.
 func (s *Set) leave(sl *slot) {
 	if block := sl.cell.Records(); len(block) > 0 {
-		s.sink.Block(model.CellDigest{Epoch: sl.at.epoch, Cell: sl.cell.ID(), Digest: s.digest(sl, block)}, block)
+		s.sink.Block(s.digest(sl, block), block)
 		s.fuel += int64(len(block))
 	}
 	sl.noteStrain()
@@ -226,15 +226,14 @@ func (s *Set) moveOn(sl *slot, after model.Epoch) {
 	}
 }
 
-func (s *Set) digest(sl *slot, block []byte) model.Hash {
-	if s.governor == nil || len(block) < vm.LongFuel {
-		return record.Digest(block)
+func (s *Set) digest(sl *slot, block []byte) model.CellDigest {
+	at := sl.at
+	if s.governor != nil && len(block) >= vm.LongFuel {
+		s.running = sl
+		s.long(int64(len(block)))
+		defer s.endRunning(sl)
 	}
-	s.running = sl
-	s.long(int64(len(block)))
-	digest := record.Digest(block)
-	s.endRunning(sl)
-	return digest
+	return record.Describe(at.epoch, sl.cell.ID(), block, at.rules)
 }
 
 // rouse gives a slot a turn, and brings a parked one into the open epoch.

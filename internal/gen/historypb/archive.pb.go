@@ -32,7 +32,9 @@ type Receipt struct {
 	Sha256 []byte   `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Frames []*Frame `protobuf:"bytes,4,rep,name=frames,proto3" json:"frames,omitempty"`
 	// The LaneState after the segment's last entry.
-	State         *Section `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	State *Section `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// In place of frames, for a data lane under semantics 2.
+	Stripes       []*Frame `protobuf:"bytes,6,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,11 +104,27 @@ func (x *Receipt) GetState() *Section {
 	return nil
 }
 
+func (x *Receipt) GetStripes() []*Frame {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
 // A run of entries, each preceded by its length as a varint, compressed as one Zstandard frame.
+//
+// A stripe has their inputs sorted into streams by a key, which is a chunk's source or any other input's cell. A stream is its key, its
+// length and its inputs. Each of those has the steps from the one before to its place among the stripe's inputs and to its entry's among
+// the entries, and its length. All these numbers are varints. The streams are in order of key, in blocks of one Zstandard frame each.
 type Frame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	Section       *Section               `protobuf:"bytes,2,opt,name=section,proto3" json:"section,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Section    *Section               `protobuf:"bytes,2,opt,name=section,proto3" json:"section,omitempty"`
+	// The rest is for a stripe.
+	Entries uint64 `protobuf:"varint,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	Inputs  uint64 `protobuf:"varint,4,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	// For each block, its first key, its size and its checksum: 8, 4 and 4 bytes, little-endian.
+	Blocks        []byte `protobuf:"bytes,5,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +169,27 @@ func (x *Frame) GetFirstIndex() uint64 {
 func (x *Frame) GetSection() *Section {
 	if x != nil {
 		return x.Section
+	}
+	return nil
+}
+
+func (x *Frame) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *Frame) GetInputs() uint64 {
+	if x != nil {
+		return x.Inputs
+	}
+	return 0
+}
+
+func (x *Frame) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
 	}
 	return nil
 }
@@ -306,17 +345,21 @@ var File_reprise_history_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/archive.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xb1\x01\n" +
+	" reprise/history/v1/archive.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xe6\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x121\n" +
 	"\x06frames\x18\x04 \x03(\v2\x19.reprise.history.v1.FrameR\x06frames\x121\n" +
-	"\x05state\x18\x05 \x01(\v2\x1b.reprise.history.v1.SectionR\x05state\"_\n" +
+	"\x05state\x18\x05 \x01(\v2\x1b.reprise.history.v1.SectionR\x05state\x123\n" +
+	"\astripes\x18\x06 \x03(\v2\x19.reprise.history.v1.FrameR\astripes\"\xa9\x01\n" +
 	"\x05Frame\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x125\n" +
-	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\"4\n" +
+	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\x12\x18\n" +
+	"\aentries\x18\x03 \x01(\x04R\aentries\x12\x16\n" +
+	"\x06inputs\x18\x04 \x01(\x04R\x06inputs\x12\x16\n" +
+	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"4\n" +
 	"\x04Fork\x12\x1a\n" +
 	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\"\xbc\x01\n" +
@@ -352,13 +395,14 @@ var file_reprise_history_v1_archive_proto_goTypes = []any{
 var file_reprise_history_v1_archive_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
 	4, // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
-	4, // 2: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
-	5, // 3: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 2: reprise.history.v1.Receipt.stripes:type_name -> reprise.history.v1.Frame
+	4, // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
+	5, // 4: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_archive_proto_init() }

@@ -49,6 +49,8 @@ const (
 	Topic_TOPIC_BLOCKS Topic = 10
 	// A reprise.journal.v1.Answer from the catalog, as of through_epoch or later.
 	Topic_TOPIC_CATALOG Topic = 11
+	// A ReadResponse with some packed markers of the epochs, from the first that is at time or later.
+	Topic_TOPIC_MARKERS Topic = 12
 )
 
 // Enum value maps for Topic.
@@ -66,6 +68,7 @@ var (
 		9:  "TOPIC_CHECKPOINTS",
 		10: "TOPIC_BLOCKS",
 		11: "TOPIC_CATALOG",
+		12: "TOPIC_MARKERS",
 	}
 	Topic_value = map[string]int32{
 		"TOPIC_UNSPECIFIED":  0,
@@ -80,6 +83,7 @@ var (
 		"TOPIC_CHECKPOINTS":  9,
 		"TOPIC_BLOCKS":       10,
 		"TOPIC_CATALOG":      11,
+		"TOPIC_MARKERS":      12,
 	}
 )
 
@@ -129,7 +133,13 @@ type ReadRequest struct {
 	// For TOPIC_CATALOG.
 	Query *journalpb.Query `protobuf:"bytes,12,opt,name=query,proto3" json:"query,omitempty"`
 	// For TOPIC_CHECKPOINT: an entry that the replica must have reached.
-	MinIndex      uint64 `protobuf:"varint,13,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MinIndex uint64 `protobuf:"varint,13,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// For TOPIC_CHECKPOINT: if any are given, other cells and the outbox may be left out.
+	Cells []uint64 `protobuf:"varint,14,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// For TOPIC_TAPE: leave out the markers of epochs without inputs for the cell, except for the last.
+	Sparse bool `protobuf:"varint,15,opt,name=sparse,proto3" json:"sparse,omitempty"`
+	// For TOPIC_MARKERS.
+	Time          int64 `protobuf:"varint,16,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +261,27 @@ func (x *ReadRequest) GetQuery() *journalpb.Query {
 func (x *ReadRequest) GetMinIndex() uint64 {
 	if x != nil {
 		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetSparse() bool {
+	if x != nil {
+		return x.Sparse
+	}
+	return false
+}
+
+func (x *ReadRequest) GetTime() int64 {
+	if x != nil {
+		return x.Time
 	}
 	return 0
 }
@@ -392,7 +423,7 @@ var File_reprise_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\xb5\x03\n" +
+	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\xf7\x03\n" +
 	"\vReadRequest\x12/\n" +
 	"\x05topic\x18\x01 \x01(\x0e2\x19.reprise.history.v1.TopicR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x1d\n" +
@@ -408,7 +439,10 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	" \x01(\fR\adigests\x12\x1b\n" +
 	"\tmax_bytes\x18\v \x01(\rR\bmaxBytes\x12/\n" +
 	"\x05query\x18\f \x01(\v2\x19.reprise.journal.v1.QueryR\x05query\x12\x1b\n" +
-	"\tmin_index\x18\r \x01(\x04R\bminIndex\"8\n" +
+	"\tmin_index\x18\r \x01(\x04R\bminIndex\x12\x14\n" +
+	"\x05cells\x18\x0e \x03(\x04R\x05cells\x12\x16\n" +
+	"\x06sparse\x18\x0f \x01(\bR\x06sparse\x12\x12\n" +
+	"\x04time\x18\x10 \x01(\x03R\x04time\"8\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfe\x01\n" +
@@ -417,7 +451,7 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\vdivergences\x18\x02 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x128\n" +
 	"\btopology\x18\x03 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12 \n" +
 	"\vcheckpoints\x18\x04 \x03(\x04R\vcheckpoints\x12\x1c\n" +
-	"\tcommitted\x18\x05 \x01(\x04R\tcommitted*\xf5\x01\n" +
+	"\tcommitted\x18\x05 \x01(\x04R\tcommitted*\x88\x02\n" +
 	"\x05Topic\x12\x15\n" +
 	"\x11TOPIC_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -433,7 +467,8 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\x11TOPIC_CHECKPOINTS\x10\t\x12\x10\n" +
 	"\fTOPIC_BLOCKS\x10\n" +
 	"\x12\x11\n" +
-	"\rTOPIC_CATALOG\x10\v2]\n" +
+	"\rTOPIC_CATALOG\x10\v\x12\x11\n" +
+	"\rTOPIC_MARKERS\x10\f2]\n" +
 	"\x0eHistoryService\x12K\n" +
 	"\x04Read\x12\x1f.reprise.history.v1.ReadRequest\x1a .reprise.history.v1.ReadResponse0\x01B8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 

@@ -35,7 +35,12 @@ type ReplayOrder struct {
 	// Asks for the blocks of this epoch, and the stamps that still wait in it.
 	Explain uint64 `protobuf:"varint,5,opt,name=explain,proto3" json:"explain,omitempty"`
 	// Which worker it is for, where several share a connection.
-	Worker        uint32 `protobuf:"varint,6,opt,name=worker,proto3" json:"worker,omitempty"`
+	Worker uint32 `protobuf:"varint,6,opt,name=worker,proto3" json:"worker,omitempty"`
+	// In the first order, in place of a setup, for a machine that reads its own lanes. Its epochs
+	// then hold only the marker and the decisions.
+	Assignment *ReplayAssignment `protobuf:"bytes,7,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	// Asks such a machine for its part of the stretch's seams.
+	Seams         bool `protobuf:"varint,8,opt,name=seams,proto3" json:"seams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +117,262 @@ func (x *ReplayOrder) GetWorker() uint32 {
 	return 0
 }
 
+func (x *ReplayOrder) GetAssignment() *ReplayAssignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+func (x *ReplayOrder) GetSeams() bool {
+	if x != nil {
+		return x.Seams
+	}
+	return false
+}
+
+type ReplayAssignment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the history is, and what it takes to read it.
+	Origin []byte `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// It has no slices, and its kept_bytes are for the whole machine.
+	Setup   *ReplaySetup `protobuf:"bytes,2,opt,name=setup,proto3" json:"setup,omitempty"`
+	Through uint64       `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// The shards from the first up to the end, numbered lane by lane.
+	FirstShard uint32 `protobuf:"varint,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	EndShard   uint32 `protobuf:"varint,5,opt,name=end_shard,json=endShard,proto3" json:"end_shard,omitempty"`
+	// The stretch begins at a cut.
+	Seamed        bool          `protobuf:"varint,6,opt,name=seamed,proto3" json:"seamed,omitempty"`
+	Topology      *Topology     `protobuf:"bytes,7,opt,name=topology,proto3" json:"topology,omitempty"`
+	Divergences   []*Divergence `protobuf:"bytes,8,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayAssignment) Reset() {
+	*x = ReplayAssignment{}
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayAssignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayAssignment) ProtoMessage() {}
+
+func (x *ReplayAssignment) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayAssignment.ProtoReflect.Descriptor instead.
+func (*ReplayAssignment) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplayAssignment) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *ReplayAssignment) GetSetup() *ReplaySetup {
+	if x != nil {
+		return x.Setup
+	}
+	return nil
+}
+
+func (x *ReplayAssignment) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *ReplayAssignment) GetFirstShard() uint32 {
+	if x != nil {
+		return x.FirstShard
+	}
+	return 0
+}
+
+func (x *ReplayAssignment) GetEndShard() uint32 {
+	if x != nil {
+		return x.EndShard
+	}
+	return 0
+}
+
+func (x *ReplayAssignment) GetSeamed() bool {
+	if x != nil {
+		return x.Seamed
+	}
+	return false
+}
+
+func (x *ReplayAssignment) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *ReplayAssignment) GetDivergences() []*Divergence {
+	if x != nil {
+		return x.Divergences
+	}
+	return nil
+}
+
+// All that some workers hold between two epochs.
+type ReplaySeam struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []*ReplayPrint         `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	InFlight      []*ReplayPrint         `protobuf:"bytes,2,rep,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	Awaited       []*ReplayPrint         `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Irregular     bool                   `protobuf:"varint,4,opt,name=irregular,proto3" json:"irregular,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaySeam) Reset() {
+	*x = ReplaySeam{}
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaySeam) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaySeam) ProtoMessage() {}
+
+func (x *ReplaySeam) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaySeam.ProtoReflect.Descriptor instead.
+func (*ReplaySeam) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplaySeam) GetCells() []*ReplayPrint {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *ReplaySeam) GetInFlight() []*ReplayPrint {
+	if x != nil {
+		return x.InFlight
+	}
+	return nil
+}
+
+func (x *ReplaySeam) GetAwaited() []*ReplayPrint {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *ReplaySeam) GetIrregular() bool {
+	if x != nil {
+		return x.Irregular
+	}
+	return false
+}
+
+// A cell with the SHA-256 of its program and its state, a crossing with its own, or a stamp.
+type ReplayPrint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Source        uint64                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	Hashes        []byte                 `protobuf:"bytes,4,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayPrint) Reset() {
+	*x = ReplayPrint{}
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayPrint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayPrint) ProtoMessage() {}
+
+func (x *ReplayPrint) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayPrint.ProtoReflect.Descriptor instead.
+func (*ReplayPrint) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplayPrint) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *ReplayPrint) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *ReplayPrint) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *ReplayPrint) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type ReplayEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Runs of packed inputs: the marker, the decisions, and then each lane's inputs.
@@ -122,7 +383,7 @@ type ReplayEpoch struct {
 
 func (x *ReplayEpoch) Reset() {
 	*x = ReplayEpoch{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +395,7 @@ func (x *ReplayEpoch) String() string {
 func (*ReplayEpoch) ProtoMessage() {}
 
 func (x *ReplayEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +408,7 @@ func (x *ReplayEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayEpoch.ProtoReflect.Descriptor instead.
 func (*ReplayEpoch) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplayEpoch) GetInputs() [][]byte {
@@ -174,7 +435,7 @@ type ReplaySetup struct {
 
 func (x *ReplaySetup) Reset() {
 	*x = ReplaySetup{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +447,7 @@ func (x *ReplaySetup) String() string {
 func (*ReplaySetup) ProtoMessage() {}
 
 func (x *ReplaySetup) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +460,7 @@ func (x *ReplaySetup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaySetup.ProtoReflect.Descriptor instead.
 func (*ReplaySetup) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplaySetup) GetFrom() uint64 {
@@ -249,7 +510,7 @@ type ReplaySlice struct {
 
 func (x *ReplaySlice) Reset() {
 	*x = ReplaySlice{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +522,7 @@ func (x *ReplaySlice) String() string {
 func (*ReplaySlice) ProtoMessage() {}
 
 func (x *ReplaySlice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +535,7 @@ func (x *ReplaySlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaySlice.ProtoReflect.Descriptor instead.
 func (*ReplaySlice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplaySlice) GetIndex() uint32 {
@@ -306,15 +567,18 @@ type ReplayResult struct {
 	Blocks []*ReplayBlock `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	Stalls []*ReplayStall `protobuf:"bytes,6,rep,name=stalls,proto3" json:"stalls,omitempty"`
 	// Why the worker cannot go on.
-	Error         string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
-	Worker        uint32 `protobuf:"varint,8,opt,name=worker,proto3" json:"worker,omitempty"`
+	Error  string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	Worker uint32 `protobuf:"varint,8,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The answer to seams.
+	Opening       *ReplaySeam `protobuf:"bytes,9,opt,name=opening,proto3" json:"opening,omitempty"`
+	Closing       *ReplaySeam `protobuf:"bytes,10,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplayResult) Reset() {
 	*x = ReplayResult{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +590,7 @@ func (x *ReplayResult) String() string {
 func (*ReplayResult) ProtoMessage() {}
 
 func (x *ReplayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +603,7 @@ func (x *ReplayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayResult.ProtoReflect.Descriptor instead.
 func (*ReplayResult) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplayResult) GetCrossings() []byte {
@@ -398,6 +662,20 @@ func (x *ReplayResult) GetWorker() uint32 {
 	return 0
 }
 
+func (x *ReplayResult) GetOpening() *ReplaySeam {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+func (x *ReplayResult) GetClosing() *ReplaySeam {
+	if x != nil {
+		return x.Closing
+	}
+	return nil
+}
+
 type ReplayBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -408,7 +686,7 @@ type ReplayBlock struct {
 
 func (x *ReplayBlock) Reset() {
 	*x = ReplayBlock{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +698,7 @@ func (x *ReplayBlock) String() string {
 func (*ReplayBlock) ProtoMessage() {}
 
 func (x *ReplayBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +711,7 @@ func (x *ReplayBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBlock.ProtoReflect.Descriptor instead.
 func (*ReplayBlock) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplayBlock) GetCell() uint64 {
@@ -468,7 +746,7 @@ type ReplayStall struct {
 
 func (x *ReplayStall) Reset() {
 	*x = ReplayStall{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +758,7 @@ func (x *ReplayStall) String() string {
 func (*ReplayStall) ProtoMessage() {}
 
 func (x *ReplayStall) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +771,7 @@ func (x *ReplayStall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayStall.ProtoReflect.Descriptor instead.
 func (*ReplayStall) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplayStall) GetSource() uint64 {
@@ -556,14 +834,39 @@ var File_reprise_journal_v1_replay_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/journal/v1/replay.proto\x12\x12reprise.journal.v1\"\xe9\x01\n" +
+	"\x1freprise/journal/v1/replay.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xc5\x02\n" +
 	"\vReplayOrder\x125\n" +
 	"\x05setup\x18\x01 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x127\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x1f.reprise.journal.v1.ReplayEpochR\x06epochs\x12\x1c\n" +
 	"\tcrossings\x18\x03 \x01(\fR\tcrossings\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\x04R\bverified\x12\x18\n" +
 	"\aexplain\x18\x05 \x01(\x04R\aexplain\x12\x16\n" +
-	"\x06worker\x18\x06 \x01(\rR\x06worker\"%\n" +
+	"\x06worker\x18\x06 \x01(\rR\x06worker\x12D\n" +
+	"\n" +
+	"assignment\x18\a \x01(\v2$.reprise.journal.v1.ReplayAssignmentR\n" +
+	"assignment\x12\x14\n" +
+	"\x05seams\x18\b \x01(\bR\x05seams\"\xcd\x02\n" +
+	"\x10ReplayAssignment\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\fR\x06origin\x125\n" +
+	"\x05setup\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
+	"\vfirst_shard\x18\x04 \x01(\rR\n" +
+	"firstShard\x12\x1b\n" +
+	"\tend_shard\x18\x05 \x01(\rR\bendShard\x12\x16\n" +
+	"\x06seamed\x18\x06 \x01(\bR\x06seamed\x128\n" +
+	"\btopology\x18\a \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12@\n" +
+	"\vdivergences\x18\b \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\"\xda\x01\n" +
+	"\n" +
+	"ReplaySeam\x125\n" +
+	"\x05cells\x18\x01 \x03(\v2\x1f.reprise.journal.v1.ReplayPrintR\x05cells\x12<\n" +
+	"\tin_flight\x18\x02 \x03(\v2\x1f.reprise.journal.v1.ReplayPrintR\binFlight\x129\n" +
+	"\aawaited\x18\x03 \x03(\v2\x1f.reprise.journal.v1.ReplayPrintR\aawaited\x12\x1c\n" +
+	"\tirregular\x18\x04 \x01(\bR\tirregular\"c\n" +
+	"\vReplayPrint\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06hashes\x18\x04 \x01(\fR\x06hashes\"%\n" +
 	"\vReplayEpoch\x12\x16\n" +
 	"\x06inputs\x18\x01 \x03(\fR\x06inputs\"\xa8\x01\n" +
 	"\vReplaySetup\x12\x12\n" +
@@ -575,7 +878,7 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\"9\n" +
 	"\vReplaySlice\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x9c\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x90\x03\n" +
 	"\fReplayResult\x12\x1c\n" +
 	"\tcrossings\x18\x01 \x01(\fR\tcrossings\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12\x1a\n" +
@@ -584,7 +887,10 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\x06blocks\x18\x05 \x03(\v2\x1f.reprise.journal.v1.ReplayBlockR\x06blocks\x127\n" +
 	"\x06stalls\x18\x06 \x03(\v2\x1f.reprise.journal.v1.ReplayStallR\x06stalls\x12\x14\n" +
 	"\x05error\x18\a \x01(\tR\x05error\x12\x16\n" +
-	"\x06worker\x18\b \x01(\rR\x06worker\";\n" +
+	"\x06worker\x18\b \x01(\rR\x06worker\x128\n" +
+	"\aopening\x18\t \x01(\v2\x1e.reprise.journal.v1.ReplaySeamR\aopening\x128\n" +
+	"\aclosing\x18\n" +
+	" \x01(\v2\x1e.reprise.journal.v1.ReplaySeamR\aclosing\";\n" +
 	"\vReplayBlock\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\"\xde\x01\n" +
@@ -611,27 +917,41 @@ func file_reprise_journal_v1_replay_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_replay_proto_rawDescData
 }
 
-var file_reprise_journal_v1_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_journal_v1_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_reprise_journal_v1_replay_proto_goTypes = []any{
-	(*ReplayOrder)(nil),  // 0: reprise.journal.v1.ReplayOrder
-	(*ReplayEpoch)(nil),  // 1: reprise.journal.v1.ReplayEpoch
-	(*ReplaySetup)(nil),  // 2: reprise.journal.v1.ReplaySetup
-	(*ReplaySlice)(nil),  // 3: reprise.journal.v1.ReplaySlice
-	(*ReplayResult)(nil), // 4: reprise.journal.v1.ReplayResult
-	(*ReplayBlock)(nil),  // 5: reprise.journal.v1.ReplayBlock
-	(*ReplayStall)(nil),  // 6: reprise.journal.v1.ReplayStall
+	(*ReplayOrder)(nil),      // 0: reprise.journal.v1.ReplayOrder
+	(*ReplayAssignment)(nil), // 1: reprise.journal.v1.ReplayAssignment
+	(*ReplaySeam)(nil),       // 2: reprise.journal.v1.ReplaySeam
+	(*ReplayPrint)(nil),      // 3: reprise.journal.v1.ReplayPrint
+	(*ReplayEpoch)(nil),      // 4: reprise.journal.v1.ReplayEpoch
+	(*ReplaySetup)(nil),      // 5: reprise.journal.v1.ReplaySetup
+	(*ReplaySlice)(nil),      // 6: reprise.journal.v1.ReplaySlice
+	(*ReplayResult)(nil),     // 7: reprise.journal.v1.ReplayResult
+	(*ReplayBlock)(nil),      // 8: reprise.journal.v1.ReplayBlock
+	(*ReplayStall)(nil),      // 9: reprise.journal.v1.ReplayStall
+	(*Topology)(nil),         // 10: reprise.journal.v1.Topology
+	(*Divergence)(nil),       // 11: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_replay_proto_depIdxs = []int32{
-	2, // 0: reprise.journal.v1.ReplayOrder.setup:type_name -> reprise.journal.v1.ReplaySetup
-	1, // 1: reprise.journal.v1.ReplayOrder.epochs:type_name -> reprise.journal.v1.ReplayEpoch
-	3, // 2: reprise.journal.v1.ReplaySetup.slices:type_name -> reprise.journal.v1.ReplaySlice
-	5, // 3: reprise.journal.v1.ReplayResult.blocks:type_name -> reprise.journal.v1.ReplayBlock
-	6, // 4: reprise.journal.v1.ReplayResult.stalls:type_name -> reprise.journal.v1.ReplayStall
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5,  // 0: reprise.journal.v1.ReplayOrder.setup:type_name -> reprise.journal.v1.ReplaySetup
+	4,  // 1: reprise.journal.v1.ReplayOrder.epochs:type_name -> reprise.journal.v1.ReplayEpoch
+	1,  // 2: reprise.journal.v1.ReplayOrder.assignment:type_name -> reprise.journal.v1.ReplayAssignment
+	5,  // 3: reprise.journal.v1.ReplayAssignment.setup:type_name -> reprise.journal.v1.ReplaySetup
+	10, // 4: reprise.journal.v1.ReplayAssignment.topology:type_name -> reprise.journal.v1.Topology
+	11, // 5: reprise.journal.v1.ReplayAssignment.divergences:type_name -> reprise.journal.v1.Divergence
+	3,  // 6: reprise.journal.v1.ReplaySeam.cells:type_name -> reprise.journal.v1.ReplayPrint
+	3,  // 7: reprise.journal.v1.ReplaySeam.in_flight:type_name -> reprise.journal.v1.ReplayPrint
+	3,  // 8: reprise.journal.v1.ReplaySeam.awaited:type_name -> reprise.journal.v1.ReplayPrint
+	6,  // 9: reprise.journal.v1.ReplaySetup.slices:type_name -> reprise.journal.v1.ReplaySlice
+	8,  // 10: reprise.journal.v1.ReplayResult.blocks:type_name -> reprise.journal.v1.ReplayBlock
+	9,  // 11: reprise.journal.v1.ReplayResult.stalls:type_name -> reprise.journal.v1.ReplayStall
+	2,  // 12: reprise.journal.v1.ReplayResult.opening:type_name -> reprise.journal.v1.ReplaySeam
+	2,  // 13: reprise.journal.v1.ReplayResult.closing:type_name -> reprise.journal.v1.ReplaySeam
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_replay_proto_init() }
@@ -639,13 +959,15 @@ func file_reprise_journal_v1_replay_proto_init() {
 	if File_reprise_journal_v1_replay_proto != nil {
 		return
 	}
+	file_reprise_journal_v1_control_proto_init()
+	file_reprise_journal_v1_lane_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_replay_proto_rawDesc), len(file_reprise_journal_v1_replay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ type replicaOptions struct {
 	compacted uint64
 	// era is that of every entry.
 	era uint64
+	// Under semantics 2 the replica derives no bodies.
+	semantics uint32
 }
 
 func startReplica(t *testing.T, location string, script *historytest.Script, o replicaOptions) *replica {
@@ -52,13 +54,16 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &replica{journal: historytest.NewJournal(&journalpb.Topology{}), script: script, disk: disk.NewMem(1)}
+	r := &replica{journal: historytest.NewJournal(&journalpb.Topology{Semantics: o.semantics}), script: script, disk: disk.NewMem(1)}
 	r.disk.SetCapacity(1 << 40)
 	r.journal.Append(script.Lane, script.Entries...)
 	r.journal.Compact(script.Lane, o.compacted)
 	lane := index.New(index.Config{
 		Lane: script.Lane, Journal: r.journal, FS: r.disk, Log: slog.New(slog.DiscardHandler), Archive: kept,
 		NewCarrier: func(model.LaneID, model.CellID) index.Carrier {
+			if o.semantics == 2 {
+				return nil
+			}
 			return func(_ context.Context, in *model.Input) ([]byte, error) { return script.Carry(in), nil }
 		},
 	})

@@ -122,11 +122,12 @@ func (a *Archive) ReadEntries(ctx context.Context, lane model.LaneID, segment, l
 	if err != nil {
 		return nil, err
 	}
-	if at := sort.Search(len(receipt.Frames), func(i int) bool { return receipt.Frames[i].FirstIndex > lo }); at > 0 {
-		frame := receipt.Frames[at-1]
+	frames := framesOf(receipt)
+	if at := sort.Search(len(frames), func(i int) bool { return frames[i].FirstIndex > lo }); at > 0 {
+		frame := frames[at-1]
 		entries, cached := a.frames.Get(frameID{holder, receipt.Object, frame.FirstIndex})
 		if !cached {
-			if entries, err = holder.readFrame(ctx, receipt.Object, frame.Section); err != nil {
+			if entries, err = holder.readFrame(ctx, receipt.Object, frame); err != nil {
 				return nil, err
 			}
 			a.frames.Add(frameID{holder, receipt.Object, frame.FirstIndex}, entries)
@@ -138,7 +139,7 @@ func (a *Archive) ReadEntries(ctx context.Context, lane model.LaneID, segment, l
 	return nil, fmt.Errorf("entry %d of lane %d is %w", lo, lane, ErrMissing)
 }
 
-func (a *Archive) readFrame(ctx context.Context, key string, section *historypb.Section) ([][]byte, error) {
+func (a *Archive) readCompressed(ctx context.Context, key string, section *historypb.Section) ([]byte, error) {
 	compressed, err := a.readSection(ctx, key, section)
 	if err != nil {
 		return nil, err
@@ -147,7 +148,20 @@ func (a *Archive) readFrame(ctx context.Context, key string, section *historypb.
 	if err != nil {
 		return nil, damaged(key)
 	}
-	var entries [][]byte
+	return data, nil
+}
+
+func (a *Archive) readFrame(ctx context.Context, key string, frame *historypb.Frame) (entries [][]byte, _ error) {
+	data, err := a.readCompressed(ctx, key, frame.Section)
+	if err != nil {
+		return nil, err
+	}
+	if frame.Entries > 0 {
+		if entries = joinStripe(data, frame); entries == nil {
+			return nil, damaged(key)
+		}
+		return entries, nil
+	}
 	for len(data) > 0 {
 		entry, size := protowire.ConsumeBytes(data)
 		if size < 0 {

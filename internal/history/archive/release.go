@@ -101,8 +101,8 @@ func (a *Archive) compare(ctx context.Context, lane *index.Lane, segment *histor
 	}
 	next := segment.Start.Index + 1
 	var stripped []byte
-	for _, frame := range receipt.Frames {
-		entries, err := holder.readFrame(ctx, receipt.Object, frame.Section)
+	for _, frame := range framesOf(receipt) {
+		entries, err := holder.readFrame(ctx, receipt.Object, frame)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -97,20 +99,28 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	sum := sha256.New()
 	w := &objectWriter{out: io.MultiWriter(object, sum), receipt: receipt, encoder: encoder}
 	w.section(indexFile)
+	if id.lane != model.ControlLane && byCell(lane, books) {
+		w.stripe = &stripe{streams: map[uint64]*stream{}}
+	}
 	var stripped []byte
 	err = lane.EachEntry(ctx, segment.Start.Index+1, segment.End.Index+1, func(index uint64, entry []byte) error {
 		if err := books.Apply(index, entry); err != nil {
 			return err
 		}
-		// The control lane stays whole: it is small, and the grid can then run without any cell.
-		if id.lane != model.ControlLane {
+		switch {
+		case w.stripe != nil:
+			w.addToStripe(index, entry)
+		case id.lane == model.ControlLane:
+			// It stays whole: it is small, and the grid can then run without any cell.
+			w.entry(index, entry)
+		default:
 			stripped = strip(stripped[:0], entry, divergences)
-			entry = stripped
+			w.entry(index, stripped)
 		}
-		w.entry(index, entry)
 		return w.err
 	})
 	w.endFrame()
+	w.endStripe()
 	receipt.State, receipt.Sha256 = w.section(books.Save()), sum.Sum(nil)
 	if err = errors.Join(err, w.err); err != nil {
 		// Closing after a cancellation discards the object.
@@ -125,6 +135,12 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 		return err
 	}
 	return a.putMessage(ctx, stem+receiptSuffix, receipt, new(historypb.Receipt), mending)
+}
+
+// byCell reports whether every node can read stripes, by the rules before the segment or, for a lane's first, the present ones.
+func byCell(lane *index.Lane, before *ledger.Ledger) bool {
+	inForce, err := rules.For(cmp.Or(before.Seal.Semantics, lane.Journal.Topology().GetSemantics()))
+	return err == nil && inForce.ArchivesByCell()
 }
 
 func (a *Archive) ledgerBefore(ctx context.Context, id segmentID) (*ledger.Ledger, error) {
@@ -176,6 +192,8 @@ type objectWriter struct {
 	encoder           *zstd.Encoder
 	frame, compressed []byte
 	firstIndex        uint64
+	// stripe is set if the entries go into stripes, and not into frames.
+	stripe *stripe
 }
 
 func (w *objectWriter) section(data []byte) *historypb.Section {
@@ -200,5 +218,23 @@ func (w *objectWriter) endFrame() {
 	if len(w.frame) > 0 {
 		w.compressed, w.frame = w.encoder.EncodeAll(w.frame, w.compressed[:0]), w.frame[:0]
 		w.receipt.Frames = append(w.receipt.Frames, &historypb.Frame{FirstIndex: w.firstIndex, Section: w.section(w.compressed)})
+	}
+}
+
+func (w *objectWriter) addToStripe(index uint64, entry []byte) {
+	if w.stripe.entries == 0 {
+		w.firstIndex = index
+	}
+	if w.stripe.add(entry); w.stripe.bytes >= frameBytes {
+		w.endStripe()
+	}
+}
+
+func (w *objectWriter) endStripe() {
+	if s := w.stripe; s != nil && s.entries > 0 {
+		frame := &historypb.Frame{FirstIndex: w.firstIndex, Entries: s.entries, Inputs: s.inputs}
+		w.compressed, frame.Blocks = s.encode(w.compressed[:0], w.encoder)
+		frame.Section, w.receipt.Stripes = w.section(w.compressed), append(w.receipt.Stripes, frame)
+		w.stripe = &stripe{streams: make(map[uint64]*stream, len(s.streams))}
 	}
 }

@@ -111,6 +111,10 @@ func (s *Source) Checkpoints(ctx context.Context) ([]model.Epoch, error) {
 // Checkpoint implements history.Source. It asks a replica that has reached the
 // head, and that has every checkpoint which Checkpoints has listed.
 func (s *Source) Checkpoint(ctx context.Context, lane model.LaneID, shard int, at model.Epoch) (model.Epoch, *journalpb.ShardCheckpoint, error) {
+	return s.checkpoint(ctx, lane, shard, nil, at)
+}
+
+func (s *Source) checkpoint(ctx context.Context, lane model.LaneID, shard int, cells []uint64, at model.Epoch) (model.Epoch, *journalpb.ShardCheckpoint, error) {
 	head, err := s.Head(ctx)
 	if err != nil {
 		return 0, nil, err
@@ -121,7 +125,7 @@ func (s *Source) Checkpoint(ctx context.Context, lane model.LaneID, shard int, a
 	checkpoint := new(journalpb.ShardCheckpoint)
 	epoch, err := s.ask(ctx, &historypb.ReadRequest{
 		Topic: historypb.Topic_TOPIC_CHECKPOINT, Lane: uint32(lane), Shard: uint32(shard),
-		FromEpoch: uint64(head.Chained), ThroughEpoch: uint64(at), MinIndex: reached,
+		FromEpoch: uint64(head.Chained), ThroughEpoch: uint64(at), MinIndex: reached, Cells: cells,
 	}, checkpoint)
 	return epoch, checkpoint, err
 }

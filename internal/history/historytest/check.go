@@ -71,11 +71,23 @@ func (s *Script) Check(t testing.TB, index Streamer, from, through model.Epoch, 
 	check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Cell: uint64(cell)}, s.Packed(from, through, func(in *model.Input) bool {
 		return in.Cell == cell || in.Kind == model.KindMarker
 	}))
+	if s.Lane != model.ControlLane {
+		check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Cell: uint64(cell), Sparse: true}, s.sparse(from, through, cell))
+	}
 	check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE_DIGESTS}, digests(func(model.CellID) bool { return true }))
 	check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_CELL_DIGESTS, Cell: uint64(cell)}, digests(func(c model.CellID) bool { return c == cell }))
 	if s.Lane == model.ControlLane {
 		check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_HASHES}, model.JoinHashes(s.Hashes[from-1:through]))
 	}
+}
+
+func (s *Script) sparse(from, through model.Epoch, cell model.CellID) (packed []byte) {
+	for epoch := from; epoch <= through; epoch++ {
+		if epoch == through || slices.ContainsFunc(s.Inputs[epoch], func(in model.Input) bool { return in.Cell == cell }) {
+			packed = append(packed, s.Packed(epoch, epoch, func(in *model.Input) bool { return in.Cell == cell || in.Kind == model.KindMarker })...)
+		}
+	}
+	return packed
 }
 
 // Divergences covers the crossings for which Diverged is true.

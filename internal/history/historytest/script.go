@@ -29,6 +29,7 @@ type Script struct {
 
 	random    *rand.Rand
 	bodyBytes int
+	semantics uint32
 	entry     []byte
 	verified  model.Epoch
 	resume    uint64
@@ -42,18 +43,23 @@ func TimeOf(epoch model.Epoch) model.Time { return model.Time(time.Hour) + model
 // NewScript writes the epochs from after+1 through last, and verifies them all.
 // Inputs have bodies of up to bodyBytes.
 func NewScript(seed uint64, lane model.LaneID, after, last model.Epoch, bodyBytes int) *Script {
-	return newScript(seed, lane, after, 0, last, bodyBytes)
+	return newScript(1, seed, lane, after, 0, last, bodyBytes)
+}
+
+// NewScriptUnder is NewScript for a lane from epoch 1, under a semantics version other than 1.
+func NewScriptUnder(semantics uint32, seed uint64, lane model.LaneID, last model.Epoch, bodyBytes int) *Script {
+	return newScript(semantics, seed, lane, 0, 0, last, bodyBytes)
 }
 
 // NewForkedScript is the same as NewScript through the epoch shared, and then has other inputs, as after an accepted loss.
 func NewForkedScript(seed uint64, lane model.LaneID, shared, last model.Epoch, bodyBytes int) *Script {
-	return newScript(seed, lane, 0, shared+1, last, bodyBytes)
+	return newScript(1, seed, lane, 0, shared+1, last, bodyBytes)
 }
 
-func newScript(seed uint64, lane model.LaneID, after, forkAt, last model.Epoch, bodyBytes int) *Script {
+func newScript(semantics uint32, seed uint64, lane model.LaneID, after, forkAt, last model.Epoch, bodyBytes int) *Script {
 	s := &Script{
 		Lane: lane, Inputs: map[model.Epoch][]model.Input{}, verified: after,
-		random: rand.New(rand.NewPCG(seed, uint64(lane))), bodyBytes: bodyBytes,
+		random: rand.New(rand.NewPCG(seed, uint64(lane))), bodyBytes: bodyBytes, semantics: semantics,
 	}
 	for range lane.Shards() {
 		s.Checkpoints = append(s.Checkpoints, map[model.Epoch][]byte{})
@@ -104,7 +110,7 @@ func (s *Script) liveJob(epoch model.Epoch) model.JobID {
 }
 
 func (s *Script) writeEpoch(epoch model.Epoch) {
-	seal := model.Seal{Epoch: epoch, Time: TimeOf(epoch), Lanes: 1, Semantics: 1, Checkpoint: epoch%CheckpointEvery == 0}
+	seal := model.Seal{Epoch: epoch, Time: TimeOf(epoch), Lanes: 1, Semantics: s.semantics, Checkpoint: epoch%CheckpointEvery == 0}
 	s.endEntry()
 	inputEpoch, kinds := epoch, []model.Kind{model.KindResults, model.KindClient, model.KindCrossing}
 	if s.Lane == model.ControlLane {
@@ -151,6 +157,7 @@ func (s *Script) verify(through model.Epoch) {
 		for job := model.JobID(max(int(epoch)/2-19, 1)); job <= model.JobID(epoch/2); job++ {
 			if s.random.IntN(4) == 0 {
 				s.Digests = append(s.Digests, model.CellDigest{Epoch: epoch, Cell: s.Cell(job), Digest: model.Hash(s.bytes(32))})
+				s.Digests[len(s.Digests)-1].Contents = uint64(epoch) / 7 % 3
 				if s.Lane == model.ControlLane {
 					break
 				}

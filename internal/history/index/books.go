@@ -4,36 +4,30 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sort"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
 func (l *Lane) cellDigestsSpan(cell model.CellID) span {
 	return func(ctx context.Context, from, through model.Epoch, out *answer) (model.Epoch, error) {
-		s, err := l.holding(ctx, (*historypb.Position).GetVerifiedEpoch, uint64(from))
-		// An ended job has nothing in most segments, which their summaries alone show.
-		for err == nil && s.builder == nil && s.End.VerifiedEpoch < uint64(through) && !mayHold(s.Jobs, cell.Job()) {
-			s, err = l.segment(s.Number + 1)
+		verified := (*historypb.Position).GetVerifiedEpoch
+		if idle, err := l.idleThrough(ctx, cell, verified, from); err != nil || idle >= from {
+			return min(idle, through), err
 		}
+		s, err := l.holding(ctx, verified, uint64(from))
 		if err != nil {
 			return 0, err
 		}
 		c, err := s.cell(ctx, cell)
-		if err != nil {
-			return 0, err
-		}
 		through = min(through, model.Epoch(s.End.VerifiedEpoch))
-		rows := len(c.digests) / digestRowBytes
-		epochAt := func(i int) model.Epoch { return model.Epoch(binary.LittleEndian.Uint64(c.digests[i*digestRowBytes:])) }
-		for i := sort.Search(rows, func(i int) bool { return epochAt(i) >= from }); i < rows && epochAt(i) <= through; i++ {
-			digest := model.Hash(c.digests[i*digestRowBytes+8:])
-			out.data = model.AppendDigests(out.data, model.CellDigest{Epoch: epochAt(i), Cell: cell, Digest: digest})
+		for d := range c.eachDigest(cell) {
+			if d.Epoch >= from && d.Epoch <= through {
+				out.data = model.AppendDigests(out.data, d)
+			}
 		}
-		return through, nil
+		return through, err
 	}
 }
 
@@ -125,33 +119,6 @@ func (l *Lane) Checkpoints() ([]uint64, error) {
 			return epochs, nil
 		}
 	}
-}
-
-// Checkpoint emits the pieces of a shard's latest checkpoint at or before an
-// epoch, each with the checkpoint's epoch. It emits nothing if there is none.
-func (l *Lane) Checkpoint(ctx context.Context, shard int, at model.Epoch, emit Emit) error {
-	ref, err := l.FindCheckpoint(ctx, shard, at)
-	if err != nil || ref == nil {
-		return err
-	}
-	for i, index := range ref.Indexes {
-		err := l.EachEntry(ctx, index, index+1, func(_ uint64, entry []byte) error {
-			for in := range model.Inputs(entry) {
-				if in.Kind == model.KindChunk && in.Source == ref.Source && in.Seq == uint64(i+1) {
-					chunk, err := ledger.ReadChunk(in.Body)
-					if err != nil {
-						return err
-					}
-					return emit(chunk.Data, model.Epoch(ref.Epoch))
-				}
-			}
-			return model.ErrMalformed
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // FindCheckpoint says where a shard's latest checkpoint at or before an epoch lies, or returns nil.

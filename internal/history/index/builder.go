@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -27,12 +28,35 @@ const (
 type cellIndex struct {
 	// entries lists those with inputs for the cell, as varint steps from the segment's start.
 	entries []byte
-	// digests holds rows of an epoch and a hash.
-	digests   []byte
-	lastEntry uint64
+	// digests holds rows of an epoch and a hash. In place of an epoch, a word with contentsFlag gives the contents of those that follow.
+	digests             []byte
+	lastEntry, contents uint64
 }
 
-const digestRowBytes = 8 + len(model.Hash{})
+const contentsFlag = 1 << 63
+
+func (c *cellIndex) addDigest(d *model.CellDigest) {
+	if d.Contents != c.contents {
+		c.digests, c.contents = binary.LittleEndian.AppendUint64(c.digests, d.Contents|contentsFlag), d.Contents
+	}
+	c.digests = append(binary.LittleEndian.AppendUint64(c.digests, uint64(d.Epoch)), d.Digest[:]...)
+}
+
+func (c cellIndex) eachDigest(id model.CellID) iter.Seq[model.CellDigest] {
+	return func(yield func(model.CellDigest) bool) {
+		for d, rows := (model.CellDigest{Cell: id}), c.digests; len(rows) > 0; {
+			word := binary.LittleEndian.Uint64(rows)
+			if rows = rows[8:]; word&contentsFlag != 0 {
+				d.Contents = word &^ contentsFlag
+				continue
+			}
+			d.Epoch, d.Digest, rows = model.Epoch(word), model.Hash(rows), rows[len(d.Digest):]
+			if !yield(d) {
+				return
+			}
+		}
+	}
+}
 
 // builder is the index of the open segment. Its slices only grow, so a reader
 // may keep a copy of one that it took under the lane's lock.
@@ -156,8 +180,7 @@ func (b *builder) addDigests(in *model.Input) error {
 		return err
 	}
 	for i := range digests {
-		c := b.cell(digests[i].Cell)
-		c.digests = append(binary.LittleEndian.AppendUint64(c.digests, uint64(digests[i].Epoch)), digests[i].Digest[:]...)
+		b.cell(digests[i].Cell).addDigest(&digests[i])
 	}
 	if t := b.timeline; len(digests) > 0 {
 		t.DigestEntries = append(t.DigestEntries, b.books.Index)

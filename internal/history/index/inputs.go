@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"encoding/binary"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -95,35 +94,32 @@ func firstEpoch(t *historypb.Timeline) model.Epoch {
 	return in.Epoch
 }
 
-// dataSpan walks the epochs of a data lane. between writes the inputs of the entries from lo up to hi.
-func (l *Lane) dataSpan(ctx context.Context, from, through model.Epoch, out *answer,
-	prepare func(segment) (between func(lo, hi uint64) error, err error),
-) (model.Epoch, error) {
+// epochsAt returns the stretch of as many of those epochs of a data lane as one segment
+// holds, and the last of them. It has no markers if the lane began after them.
+func (l *Lane) epochsAt(ctx context.Context, from, through model.Epoch) (stretch, model.Epoch, error) {
 	s, err := l.stretchAt(ctx, from)
-	if err != nil {
-		return 0, err
+	switch {
+	case err != nil:
+		return stretch{}, 0, err
+	case s.first > from:
+		return stretch{}, min(s.first-1, through), nil
+	case len(s.seals) == 0:
+		return stretch{}, 0, history.ErrBehind
 	}
-	if s.first > from {
-		return min(s.first-1, through), nil
-	}
-	if len(s.seals) == 0 {
-		return 0, history.ErrBehind
-	}
-	between, err := prepare(s.segment)
-	if err != nil {
-		return 0, err
-	}
-	through = min(through, from+model.Epoch(len(s.seals))-1)
-	for i := range int(through-from) + 1 {
+	s.seals = s.seals[:min(model.Epoch(len(s.seals)), through-from+1)]
+	return s, from + model.Epoch(len(s.seals)) - 1, nil
+}
+
+// dataSpan walks the epochs of a data lane. between writes the inputs of the entries from lo up to hi.
+func (l *Lane) dataSpan(ctx context.Context, from, through model.Epoch, out *answer, between func(lo, hi uint64) error) (model.Epoch, error) {
+	s, through, err := l.epochsAt(ctx, from, through)
+	for i := 0; i < len(s.seals) && err == nil; i++ {
 		out.data = append(out.data, s.seals[i]...)
-		if err := between(s.entries[i], s.entries[i+1]); err != nil {
-			return 0, err
-		}
-		if err := out.endEpoch(from + model.Epoch(i)); err != nil {
-			return 0, err
+		if err = between(s.entries[i], s.entries[i+1]); err == nil {
+			err = out.endEpoch(from + model.Epoch(i))
 		}
 	}
-	return through, nil
+	return through, err
 }
 
 func (l *Lane) laneSpan(f *filter) span {
@@ -134,7 +130,7 @@ func (l *Lane) laneSpan(f *filter) span {
 		if l.Lane == model.ControlLane {
 			return l.controlSpan(ctx, from, through, out, between)
 		}
-		return l.dataSpan(ctx, from, through, out, func(segment) (func(lo, hi uint64) error, error) { return between, nil })
+		return l.dataSpan(ctx, from, through, out, between)
 	}
 }
 
@@ -186,52 +182,4 @@ func (l *Lane) EntryOf(ctx context.Context, epoch model.Epoch) (uint64, error) {
 		return 0, err
 	}
 	return entries[0], nil
-}
-
-// tapeSpan reads only the entries that hold inputs for the filter's cell.
-func (l *Lane) tapeSpan(f *filter) span {
-	return func(ctx context.Context, from, through model.Epoch, out *answer) (model.Epoch, error) {
-		visit := func(_ uint64, entry []byte) error { return f.copy(ctx, entry, out) }
-		return l.dataSpan(ctx, from, through, out, func(s segment) (func(lo, hi uint64) error, error) {
-			c, err := s.cell(ctx, f.cell)
-			wanted := postings{steps: c.entries, at: s.Start.Index}
-			return func(lo, hi uint64) error {
-				for {
-					first, end := wanted.nextRun(lo, hi)
-					if first == end {
-						return nil
-					}
-					if err := l.EachEntry(ctx, first, end, visit); err != nil {
-						return err
-					}
-					lo = end
-				}
-			}, err
-		})
-	}
-}
-
-// postings walks a cell's list of entries.
-type postings struct {
-	steps []byte
-	at    uint64
-}
-
-// nextRun returns the first run of consecutive entries from lo up to hi. It is empty if there is none.
-func (p *postings) nextRun(lo, hi uint64) (first, end uint64) {
-	for len(p.steps) > 0 {
-		step, size := binary.Uvarint(p.steps)
-		next := p.at + step
-		if next >= hi || (end != 0 && next != end) {
-			break
-		}
-		if next >= lo {
-			if end == 0 {
-				first = next
-			}
-			end = next + 1
-		}
-		p.steps, p.at = p.steps[size:], next
-	}
-	return first, end
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -27,6 +28,8 @@ const (
 	retryAfter = time.Second
 
 	cachedSegments = 8
+	// Searches for nearby segments read mostly the same summaries.
+	cachedSummaries = 256
 )
 
 // Archive holds the segments that logs have let go.
@@ -34,8 +37,10 @@ type Archive interface {
 	// ReadIndex returns a range of a segment's index file.
 	ReadIndex(ctx context.Context, lane model.LaneID, segment, offset, size uint64) ([]byte, error)
 	// ReadEntries returns one or more of a segment's entries, from lo up to but not
-	// including hi. Derivable bodies are empty, except in the control lane.
+	// including hi. Derivable bodies may be empty, except in the control lane.
 	ReadEntries(ctx context.Context, lane model.LaneID, segment, lo, hi uint64) ([][]byte, error)
+	// ReadParts visits, of a segment's wanted entries, at least the inputs whose StreamOf is the given one, in order.
+	ReadParts(ctx context.Context, lane model.LaneID, segment, stream uint64, wanted []uint64, visit func(index uint64, part []byte) error) error
 }
 
 // Carrier returns the body that an archived input has lost.
@@ -59,6 +64,8 @@ type Lane struct {
 	Config
 	timelines *lru.Cache[uint64, *historypb.Timeline]
 	tables    *lru.Cache[uint64, []byte]
+	summaries *lru.Cache[uint64, *historypb.Summary]
+	presence  presence
 
 	mu sync.RWMutex
 	// rows has a summary for each segment before the open one.
@@ -88,6 +95,7 @@ func New(config Config) *Lane {
 	// The only error is for a size that is not positive.
 	l.timelines, _ = lru.New[uint64, *historypb.Timeline](cachedSegments)
 	l.tables, _ = lru.New[uint64, []byte](cachedSegments)
+	l.summaries, _ = lru.New[uint64, *historypb.Summary](cachedSummaries)
 	return l
 }
 
@@ -143,14 +151,14 @@ func (l *Lane) Reach(ctx context.Context, index uint64) error {
 	}
 }
 
-// Delete removes the index's files. Run must have returned.
+// Delete removes the index's files. Run and MapCells must have returned.
 func (l *Lane) Delete() error {
 	dir := path.Dir(l.fileName(0))
 	names, err := l.FS.List(dir)
 	for _, name := range names {
 		err = errors.Join(err, l.FS.Remove(path.Join(dir, name)))
 	}
-	return err
+	return errors.Join(err, runs.Delete(l.FS, l.presenceFolder()))
 }
 
 func (l *Lane) fileName(segment uint64) string {
@@ -182,8 +190,10 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 		if err != nil {
 			return err
 		}
+		l.presence.use(nil, nil)
 		l.timelines.Purge()
 		l.tables.Purge()
+		l.summaries.Purge()
 		l.update(func() { l.open = next })
 		return l.rows.Truncate(int64(count) * RowBytes)
 	}

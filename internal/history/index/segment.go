@@ -85,7 +85,11 @@ func (l *Lane) segment(number uint64) (segment, error) {
 	case number > open:
 		err = history.ErrBehind
 	case number < open:
-		s.Summary, err = l.readRow(number)
+		if s.Summary, _ = l.summaries.Get(number); s.Summary == nil {
+			if s.Summary, err = l.readRow(number); err == nil {
+				l.summaries.Add(number, s.Summary)
+			}
+		}
 	}
 	return s, l.repair(number, err)
 }

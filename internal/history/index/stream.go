@@ -63,7 +63,7 @@ func (l *Lane) Stream(ctx context.Context, request *historypb.ReadRequest, emit 
 	case historypb.Topic_TOPIC_LANE:
 		write = l.laneSpan(l.newFilter(model.Grid, request.Carried, request.Divergences))
 	case historypb.Topic_TOPIC_TAPE:
-		if write = l.tapeSpan(l.newFilter(cell, true, nil)); cell == model.Grid {
+		if write = l.tapeSpan(l.newFilter(cell, true, nil), request.Sparse); cell == model.Grid {
 			write = l.laneSpan(l.newFilter(cell, true, nil))
 		}
 	case historypb.Topic_TOPIC_CELL_DIGESTS:

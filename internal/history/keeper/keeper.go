@@ -232,6 +232,8 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	if id == model.ControlLane {
 		r.catalog = catalog.New(k.dir, k.source, k.config.Changes, k.config.Log)
 		r.running.Go(func() { r.catalog.Run(ctx) })
+	} else {
+		r.running.Go(func() { r.index.MapCells(ctx) })
 	}
 	if k.archive != nil {
 		r.archiver = &archive.Archiver{

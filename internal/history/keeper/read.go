@@ -36,6 +36,10 @@ func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit 
 		answer, err = k.status(ctx, r.index, request)
 	case historypb.Topic_TOPIC_BLOCKS:
 		answer, err = k.blocks(ctx, request)
+	case historypb.Topic_TOPIC_MARKERS:
+		found := new(historypb.ReadResponse)
+		found.Data, err = r.index.Markers(ctx, model.Epoch(request.FromEpoch), through, model.Time(request.Time))
+		answer = found
 	case historypb.Topic_TOPIC_CATALOG:
 		if r.catalog == nil {
 			return fmt.Errorf("%w: an archive has no catalog", cluster.ErrBadRequest)
@@ -47,6 +51,9 @@ func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit 
 		}
 		if _, err := r.index.Await(ctx, index.Vouched(lane), request.FromEpoch); err != nil {
 			return err
+		}
+		if len(request.Cells) > 0 {
+			return r.index.CellStates(ctx, int(request.Shard), request.Cells, through, emit)
 		}
 		return r.index.Checkpoint(ctx, int(request.Shard), through, emit)
 	default:

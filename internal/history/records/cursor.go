@@ -17,6 +17,8 @@ const (
 	// idleEpochs is how far a query may get without a derivation and keep it.
 	// Starting again costs a replay from the last checkpoint.
 	idleEpochs = 2000
+	// farEpochs is twice what usually lies between two checkpoints.
+	farEpochs = 6000
 	// After a block of more than aheadBytes, a derivation waits until the query wants the next.
 	aheadBytes = 256 << 10
 )
@@ -168,6 +170,18 @@ func (c *cursor) derive(want model.CellDigest) ([]byte, error) {
 	if c.derivation == nil {
 		c.startDeriving(want.Epoch)
 	}
+	block, passed, err := c.takeUntil(want, c.derivation.at != 0)
+	if passed {
+		c.stopDeriving()
+		c.startDeriving(want.Epoch)
+		block, _, err = c.takeUntil(want, false)
+	}
+	return block, err
+}
+
+// takeUntil takes the derivation's blocks until the wanted one. With mayPass, it gives up
+// on meeting one so much earlier that a start from the next checkpoint is quicker.
+func (c *cursor) takeUntil(want model.CellDigest, mayPass bool) (_ []byte, passed bool, _ error) {
 	d := c.derivation
 	d.at = want.Epoch
 	mismatch := func() error {
@@ -177,14 +191,17 @@ func (c *cursor) derive(want model.CellDigest) ([]byte, error) {
 	for block, ok := d.take(); ok; block, ok = d.take() {
 		order := model.CompareDigests(block.digest, want)
 		if order == 0 && sha256.Sum256(block.records) == want.Digest {
-			return block.records, nil
+			return block.records, false, nil
 		}
 		if order >= 0 {
-			return nil, mismatch()
+			return nil, false, mismatch()
+		}
+		if mayPass && block.digest.Epoch+farEpochs < want.Epoch {
+			return nil, true, nil
 		}
 	}
 	if d.err != nil {
-		return nil, fmt.Errorf("deriving the records of %s in epoch %d: %w", want.Cell, want.Epoch, d.err)
+		return nil, false, fmt.Errorf("deriving the records of %s in epoch %d: %w", want.Cell, want.Epoch, d.err)
 	}
-	return nil, mismatch()
+	return nil, false, mismatch()
 }

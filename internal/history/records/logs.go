@@ -20,6 +20,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 )
@@ -85,6 +86,10 @@ type Query struct {
 	Binary bool
 	// Whole keeps each block in one response, however large it is.
 	Whole bool
+	// Raw, if set, takes each block as it is, and the responses then only tell how far the query has come.
+	Raw func(model.CellDigest, []byte) error
+	// Blocks lets a Raw query pass over blocks without a wanted record.
+	Blocks record.Filter
 }
 
 // Stream sends the answer to a query. Whatever it has sent when it fails is a
@@ -150,22 +155,14 @@ func (r *reader) watchForEnd(job uint64) error {
 	}
 }
 
-// kindSet has a bit for each field number of Record.
-type kindSet uint64
-
-const allKinds = ^kindSet(0)
-
 // CheckKinds returns an ErrBadQuery unless each name is a kind of record.
 func CheckKinds(names []string) error {
 	_, err := parseKinds(names)
 	return err
 }
 
-func parseKinds(names []string) (kindSet, error) {
-	if len(names) == 0 {
-		return allKinds, nil
-	}
-	var kinds kindSet
+func parseKinds(names []string) (record.Filter, error) {
+	var kinds []record.Kind
 	fields := (*reprisev1.Record)(nil).ProtoReflect().Descriptor().Fields()
 	for _, name := range names {
 		field := fields.ByName(protoreflect.Name(name))
@@ -174,9 +171,9 @@ func parseKinds(names []string) (kindSet, error) {
 			for i := range known {
 				known[i] = string(fields.Get(i).Name())
 			}
-			return 0, fmt.Errorf("%w: %.40q is not a kind of record; use %s", ErrBadQuery, name, strings.Join(known, ", "))
+			return record.Filter{}, fmt.Errorf("%w: %.40q is not a kind of record; use %s", ErrBadQuery, name, strings.Join(known, ", "))
 		}
-		kinds |= 1 << field.Number()
+		kinds = append(kinds, record.Kind(field.Number()))
 	}
-	return kinds, nil
+	return record.OfKinds(kinds...), nil
 }

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/history"
 )
 
@@ -31,7 +33,9 @@ type reader struct {
 	// cells are those asked for, unless everything is.
 	cells      []model.CellID
 	everything bool
-	out        *responder
+	// filter names the blocks that need not be read.
+	filter record.Filter
+	out    *responder
 	// done is the epoch through which all has been sent, and last is where the query ends.
 	done, last atomic.Uint64
 
@@ -41,10 +45,10 @@ type reader struct {
 	cancelDerivations context.CancelFunc
 }
 
-func newReader(ctx context.Context, s *Service, query Query, kinds kindSet, send func(*reprisev1.LogsResponse) error) *reader {
-	r := &reader{Service: s, ctx: ctx, shards: map[shardID]*cursor{}}
+func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter, send func(*reprisev1.LogsResponse) error) *reader {
+	r := &reader{Service: s, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), shards: map[shardID]*cursor{}}
 	r.derivations, r.cancelDerivations = context.WithCancel(ctx)
-	r.out = &responder{src: s.src, kinds: kinds, binary: query.Binary, whole: query.Whole, send: func(response *reprisev1.LogsResponse) error {
+	r.out = &responder{src: s.src, kinds: kinds, binary: query.Binary, whole: query.Whole, raw: query.Raw, send: func(response *reprisev1.LogsResponse) error {
 		// A derivation holds a whole shard in memory, which a stalled reader must not keep.
 		stalled := time.AfterFunc(stalledAfter, r.cancelDerivations)
 		err := send(response)
@@ -115,6 +119,7 @@ func (r *reader) window(head history.Head, from, through model.Epoch) ([]model.C
 		limit := len(digests) + max(windowDigests/streams, 1)
 		// A piece holds whole epochs, so the window can end with any epoch of it.
 		collect := func(piece []model.CellDigest) error {
+			piece = slices.DeleteFunc(piece, func(d model.CellDigest) bool { return r.filter.Excludes(d.Contents) })
 			if digests = append(digests, piece...); len(digests) < limit {
 				return nil
 			}

@@ -18,7 +18,7 @@ const (
 	responseBytes = 512 << 10
 	// blockOverhead is about what a block adds to its records.
 	blockOverhead = 32
-	// timesAtOnce is how many epochs' times are read ahead.
+	// timesAtOnce is the most epochs' times that are read ahead.
 	timesAtOnce = 4096
 )
 
@@ -27,9 +27,10 @@ var recordsField = (*reprisev1.Block)(nil).ProtoReflect().Descriptor().Fields().
 // responder gathers blocks into responses.
 type responder struct {
 	src    Source
-	kinds  kindSet
+	kinds  record.Filter
 	binary bool
 	whole  bool
+	raw    func(model.CellDigest, []byte) error
 	send   func(*reprisev1.LogsResponse) error
 
 	blocks []*reprisev1.Block
@@ -41,12 +42,15 @@ type responder struct {
 
 // add appends a checked block of a window that ends with that epoch.
 func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte, through model.Epoch) error {
+	if r.raw != nil {
+		return r.raw(d, records)
+	}
 	var encoded []byte
-	if r.kinds == allKinds {
+	if r.kinds == (record.Filter{}) {
 		encoded = r.newPiece(len(records))
 	}
 	for packed := range record.All(records) {
-		if r.kinds>>uint(packed.Kind())&1 == 0 {
+		if !r.kinds.WantsKind(packed.Kind()) {
 			continue
 		}
 		// A response is copied on its way out, and decoded it takes many times its size. In pieces, the client reads while we write.
@@ -110,7 +114,12 @@ func (r *responder) flush(ctx context.Context, through model.Epoch) error {
 // timeOf returns an epoch's time. It may read ahead through a later epoch.
 func (r *responder) timeOf(ctx context.Context, epoch, through model.Epoch) (*timestamppb.Timestamp, error) {
 	if epoch < r.timesFrom || epoch >= r.timesFrom+model.Epoch(len(r.times)) {
-		times, err := r.src.Times(ctx, epoch, min(through, epoch+timesAtOnce))
+		// A job whose blocks lie far apart would use only one of them.
+		var ahead model.Epoch
+		if epoch < r.timesFrom+timesAtOnce+model.Epoch(len(r.times)) {
+			ahead = timesAtOnce
+		}
+		times, err := r.src.Times(ctx, epoch, min(through, epoch+ahead))
 		if err != nil {
 			return nil, err
 		}

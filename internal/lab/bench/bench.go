@@ -26,7 +26,6 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
-	remote "github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/lab/bench/check"
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
@@ -260,7 +259,7 @@ func (r *run) judge(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	r.countReplayWorkers(last)
-	r.replayGrid(ctx, remote.Dial(r.cluster.api.HTTP(), r.cluster.api.Endpoints()))
+	r.replayGrid(ctx, r.cluster.history())
 	r.say("checking the logs")
 	r.evidence.Progress = r.Progress
 	verdict, err := check.Run(ctx, &r.evidence)
@@ -305,7 +304,10 @@ func (r *run) replayGrid(ctx context.Context, source history.Source) {
 	options := replay.Options{
 		From: model.Epoch(grid.From), Through: model.Epoch(r.evidence.Through), Workers: r.replayWorkers, WithoutCarried: true,
 	}
-	if options.Machines = r.replayMachines; r.ReplayWorkers > 0 {
+	if len(r.replayMachines) > 0 {
+		// Each site has the cluster's configuration, so the origin need say nothing.
+		options.Machines, options.Origin = r.replayMachines, []byte{}
+	} else if r.ReplayWorkers > 0 {
 		options.Command = append([]string{r.Binary}, r.ReplayWorker...)
 	}
 	result, err := replay.Grid(ctx, source, options)

@@ -14,6 +14,8 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/history"
+	remote "github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -106,7 +108,9 @@ func ServeSite(ctx context.Context, dir, address string, progress io.Writer) (er
 	}
 	defer context.AfterFunc(ctx, func() { providing.Close(); replaying.Close() })()
 	var serving errgroup.Group
-	serving.Go(func() error { return replay.ServeWorker(replaying, replaying) })
+	serving.Go(func() error {
+		return replay.ServeWorker(replaying, replaying, func(context.Context, []byte) (history.Source, error) { return c.history(), nil })
+	})
 	log := errorLog(progress)
 	err = load.Serve(providing, func(provider string, driver agent.Driver) error { return c.addAgent(provider, driver, log) })
 	return errors.Join(err, serving.Wait())
@@ -125,6 +129,8 @@ func dialGenerator(ctx context.Context, credentials *pki.Credentials, address st
 	}
 	return conn, nil
 }
+
+func (c *cluster) history() history.Source { return remote.Dial(c.api.HTTP(), c.api.Endpoints()) }
 
 // replayMachines returns the sites, as a replay uses them.
 func (c *cluster) replayMachines() (machines []replay.Machine) {

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
 
 // checkReplay replays the grid without carried bytes, from the start and from a
@@ -35,7 +36,7 @@ func (w *world) checkReplay(p *past) {
 		verdict("the grid", report, err)
 	}
 	if job := pick(w.rand, w.client.jobs...).job; job.State != reprisev1.JobState_JOB_STATE_REFUSED {
-		report, err = replay.Job(ctx, src, job, replay.JobOptions{})
+		report, err = replay.Job(ctx, journaltest.Seeking{Source: src}, job, replay.JobOptions{})
 		verdict("one job", report, err)
 	}
 }

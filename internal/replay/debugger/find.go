@@ -1,6 +1,7 @@
 package debugger
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -15,23 +16,42 @@ import (
 )
 
 // firstSearchEpochs is the span of the first look for a record. Each later one is twice as long.
-const firstSearchEpochs = 64
+const firstSearchEpochs = 8
 
-type matcher func(*reprisev1.Record) bool
+// matcher describes wanted records.
+type matcher struct {
+	// filter and needle spare most records their decoding. Every wanted one passes the first, and holds the bytes of the second.
+	filter record.Filter
+	needle []byte
+	test   func(*reprisev1.Record) bool
+}
+
+// ofKind returns a matcher for the records of a kind that pass a test, which may be nil.
+func ofKind(kind record.Kind, test func(*reprisev1.Record) bool) matcher {
+	return matcher{filter: record.OfKinds(kind), test: test}
+}
+
+func (m matcher) matches(packed record.Packed) (bool, error) {
+	if !m.filter.WantsKind(packed.Kind()) || !bytes.Contains(packed, m.needle) {
+		return false, nil
+	}
+	r, err := packed.Decode()
+	return err == nil && (m.test == nil || m.test(r)), err
+}
 
 // subjects are what a question can be about.
 var subjects = map[string]matcher{
-	"any":         func(*reprisev1.Record) bool { return true },
-	"end":         isEnd,
-	"message":     func(r *reprisev1.Record) bool { return r.GetDelivery() != nil },
-	"rejection":   func(r *reprisev1.Record) bool { return r.GetRejection() != nil },
-	"revocation":  isRevocation,
-	"termination": isTermination,
-	"restart": func(r *reprisev1.Record) bool {
+	"any":         {},
+	"end":         ofKind(record.KindJob, isEnd),
+	"message":     ofKind(record.KindDelivery, nil),
+	"rejection":   ofKind(record.KindRejection, nil),
+	"revocation":  ofKind(record.KindReservation, isRevocation),
+	"termination": ofKind(record.KindEscalation, isTermination),
+	"restart": ofKind(record.KindEscalation, func(r *reprisev1.Record) bool {
 		return r.GetEscalation().GetAction() == reprisev1.Action_ACTION_RESTART
-	},
-	"telemetry": func(r *reprisev1.Record) bool { return r.GetTelemetry() != nil },
-	"reply":     func(r *reprisev1.Record) bool { return r.GetSent().GetAddress() != 0 },
+	}),
+	"telemetry": ofKind(record.KindTelemetry, nil),
+	"reply":     ofKind(record.KindSent, func(r *reprisev1.Record) bool { return r.GetSent().GetAddress() != 0 }),
 }
 
 // Subjects lists what Why can be asked about.
@@ -76,41 +96,36 @@ func fromDevice(kind reprisev1.MessageKind) bool {
 
 // matcherOf returns what a request asks for, apart from the part and the epoch.
 func matcherOf(what string, request *reprisev1.WhyRequest) (matcher, error) {
-	subject := subjects[what]
-	if subject == nil {
-		return nil, refuse(ErrBadRequest, "cannot explain %.40q; ask about one of: %s", what, strings.Join(Subjects(), ", "))
+	subject, known := subjects[what]
+	if !known {
+		return matcher{}, refuse(ErrBadRequest, "cannot explain %.40q; ask about one of: %s", what, strings.Join(Subjects(), ", "))
 	}
-	return func(r *reprisev1.Record) bool {
+	wanted := matcher{filter: subject.filter, test: func(r *reprisev1.Record) bool {
 		pid, hasProcess := processOf(r)
 		tagged, hasTag := content(r).Interface().(interface{ GetTag() int64 })
-		return subject(r) &&
+		return (subject.test == nil || subject.test(r)) &&
 			(request.Process == nil || hasProcess && pid == *request.Process) &&
 			(request.Tag == nil || hasTag && tagged.GetTag() == *request.Tag) &&
 			(request.Reservation == nil || reservationOf(r) == *request.Reservation) &&
 			(request.Name == "" || r.GetTelemetry().GetName() == request.Name)
-	}, nil
+	}}
+	switch {
+	case request.Name != "" && subject.filter.WantsKind(record.KindTelemetry):
+		wanted.filter, wanted.needle = record.Named(request.Name), []byte(request.Name)
+	case request.GetTag() != 0:
+		wanted.needle = protowire.AppendVarint(nil, protowire.EncodeZigZag(request.GetTag()))
+	}
+	return wanted, nil
 }
 
-// scan yields a job's records of some epochs, with their places. It reads them from the cache where it can.
-func (s *Session) scan(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, yield func(spot, *reprisev1.Record) error) error {
+// eachBlock yields a job's blocks of some epochs, except for some that a filter excludes. It reads them from the cache where it can.
+func (s *Session) eachBlock(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, filter record.Filter, yield func(spot, []byte) error) error {
 	reached := from - 1
 	request := &reprisev1.LogsRequest{Job: job.Id, FromEpoch: uint64(from), ThroughEpoch: uint64(through)}
-	return s.logs.Stream(ctx, records.Query{Request: request, Job: job, Binary: true, Whole: true}, func(response *reprisev1.LogsResponse) error {
-		for _, block := range response.Blocks {
-			at := spot{job: job, cell: cellOf(job, block.Part)}.at(model.Epoch(block.Epoch), 0)
-			// A block can hold a million records, so they are decoded one at a time.
-			for rest := []byte(block.ProtoReflect().GetUnknown()); len(rest) > 0; at.Index++ {
-				_, _, tagSize := protowire.ConsumeTag(rest)
-				packed, size := protowire.ConsumeBytes(rest[tagSize:])
-				r, err := record.Packed(packed).Decode()
-				if err == nil {
-					err = yield(at, r)
-				}
-				if rest = rest[tagSize+size:]; err != nil {
-					return err
-				}
-			}
-		}
+	query := records.Query{Request: request, Job: job, Blocks: filter, Raw: func(d model.CellDigest, block []byte) error {
+		return yield(spot{job: job, cell: d.Cell}.at(d.Epoch, 0), block)
+	}}
+	return s.logs.Stream(ctx, query, func(response *reprisev1.LogsResponse) error {
 		if now := model.Epoch(response.ThroughEpoch); now > reached {
 			s.done.Add(uint64(now - reached))
 			reached = now
@@ -119,14 +134,39 @@ func (s *Session) scan(ctx context.Context, job *reprisev1.Job, from, through mo
 	})
 }
 
+// scan yields a job's records of some epochs, with their places.
+func (s *Session) scan(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, yield func(spot, *reprisev1.Record) error) error {
+	return s.eachBlock(ctx, job, from, through, record.Filter{}, func(at spot, block []byte) error {
+		// A block can hold a million records, so they are decoded one at a time.
+		for packed := range record.All(block) {
+			r, err := packed.Decode()
+			if err == nil {
+				err = yield(at, r)
+			}
+			if at.Index++; err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // findLast returns the last wanted record through an epoch, in one part or with nil in any.
 func (s *Session) findLast(ctx context.Context, job *reprisev1.Job, part *uint32, through model.Epoch, wanted matcher) (found *spot, err error) {
 	start := model.Epoch(job.StartEpoch)
+	var all []record.Packed
 	for span := model.Epoch(firstSearchEpochs); through >= start && found == nil && err == nil; span *= 2 {
 		from := through + 1 - min(span, through+1-start)
-		err = s.scan(ctx, job, from, through, func(at spot, r *reprisev1.Record) error {
-			if (part == nil || at.cell.Part() == int(*part)) && wanted(r) {
-				found = &at
+		err = s.eachBlock(ctx, job, from, through, wanted.filter, func(at spot, block []byte) error {
+			if part != nil && at.cell.Part() != int(*part) || !bytes.Contains(block, wanted.needle) {
+				return nil
+			}
+			all = slices.AppendSeq(all[:0], record.All(block))
+			for at.Index = len(all) - 1; at.Index >= 0; at.Index-- {
+				if matches, err := wanted.matches(all[at.Index]); matches || err != nil {
+					found = &at
+					return err
+				}
 			}
 			return nil
 		})
@@ -142,14 +182,14 @@ func (s *Session) findEnd(ctx context.Context, job *reprisev1.Job, part *uint32)
 		blamed := func(r *reprisev1.Record) bool {
 			return isTermination(r) && job.Error != "" && sameError(r.GetEscalation().Error, job.Error)
 		}
-		if found, err := s.findLast(ctx, job, part, model.Epoch(job.EndEpoch), blamed); found != nil || err != nil {
+		if found, err := s.findLast(ctx, job, part, model.Epoch(job.EndEpoch), ofKind(record.KindEscalation, blamed)); found != nil || err != nil {
 			return found, err
 		}
 	}
 	if part == nil {
 		part = new(uint32)
 	}
-	return s.findLast(ctx, job, part, model.Epoch(job.EndEpoch), isEnd)
+	return s.findLast(ctx, job, part, model.Epoch(job.EndEpoch), subjects["end"])
 }
 
 // sameError compares a process's error with the grid's copy, which may be cut short.

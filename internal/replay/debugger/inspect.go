@@ -124,7 +124,7 @@ func (s *Session) beforeRemovals(ctx context.Context, end spot) (*spot, error) {
 
 // view replays one cell, and returns it as it was at a record or, with nil, at the end of the epoch.
 func (s *Session) view(ctx context.Context, job *reprisev1.Job, id model.CellID, epoch model.Epoch, stop *spot) (view *cell.View, err error) {
-	options := replay.TraceOptions{Start: model.Epoch(job.StartEpoch), From: epoch, Through: epoch, Input: s.tracer.count}
+	options := replay.TraceOptions{Start: model.Epoch(job.StartEpoch), From: epoch, Through: epoch, Watched: epoch, Progress: s.tracer.count}
 	if stop != nil {
 		options.Record = func(at cell.Place, _ cell.Cause, _ cell.Detail, inspect func() *cell.View) {
 			if at == stop.Place {

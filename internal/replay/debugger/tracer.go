@@ -20,6 +20,8 @@ const (
 	maxTracedBytes = 256 << 20
 	// noteBytes is about the size of a note with its cause, and of a kept input without its body.
 	noteBytes = 256
+	// Watching is slow, so a cell's first replay watches only its last epochs, and each later one many times more.
+	firstWatched, watchedGrowth, mostWatched = 8, 32, 1 << 20
 )
 
 // tracer replays cells under observation, and keeps the latest epochs of each.
@@ -33,10 +35,12 @@ type tracer struct {
 
 // stretch is what one replay of a cell showed of the epochs from..through.
 type stretch struct {
-	// began is the first epoch that was run. Causes before it are unknown.
+	// began is the first epoch that was watched. Causes before it are unknown.
 	began, from, through model.Epoch
 	epochs               map[model.Epoch]*tracedEpoch
 	bytes                int
+	// watched is how many epochs it was to watch.
+	watched model.Epoch
 }
 
 type tracedEpoch struct {
@@ -129,12 +133,16 @@ func (t *tracer) trace(ctx context.Context, at spot, from model.Epoch) (*stretch
 		clear(t.stretches)
 		t.bytes = 0
 	}
-	s := &stretch{through: at.Epoch, epochs: map[model.Epoch]*tracedEpoch{}}
+	s := &stretch{through: at.Epoch, epochs: map[model.Epoch]*tracedEpoch{}, watched: firstWatched}
+	if old := t.stretches[at.cell]; old != nil {
+		s.watched = min(old.watched*watchedGrowth, mostWatched)
+	}
 	var marker model.Epoch
 	traced, err := replay.Trace(ctx, t.src, at.cell, replay.TraceOptions{
 		Start: model.Epoch(at.job.StartEpoch), From: from, Through: at.Epoch,
+		Watched: min(from, at.Epoch-min(s.watched, at.Epoch)), Progress: t.count,
 		Input: func(in *model.Input) {
-			if t.count(in); in.Kind == model.KindMarker {
+			if in.Kind == model.KindMarker {
 				marker = in.Epoch
 				return
 			}
@@ -164,11 +172,7 @@ func (t *tracer) trace(ctx context.Context, at spot, from model.Epoch) (*stretch
 }
 
 // count notes the progress of a replay.
-func (t *tracer) count(in *model.Input) {
-	if in.Kind == model.KindMarker {
-		t.replayed.Add(1)
-	}
-}
+func (t *tracer) count(epochs uint64) { t.replayed.Add(epochs) }
 
 func (s *stretch) epoch(epoch model.Epoch) *tracedEpoch {
 	if s.epochs[epoch] == nil {

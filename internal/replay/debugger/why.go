@@ -168,7 +168,7 @@ func (w *walk) shortcut(at spot, r *reprisev1.Record) (move, error) {
 	case r.GetDelivery().GetError() == reprisev1.Reason_REASON_RESERVATION_REVOKED:
 		return w.lastRecord(at, revocationOf(sender))
 	case r.GetDelivery().GetKind() == reprisev1.MessageKind_MESSAGE_KIND_FINISH:
-		return w.lastRecord(at, func(r *reprisev1.Record) bool { return r.GetJob().GetState() == reprisev1.JobState_JOB_STATE_FINISHING })
+		return w.lastRecord(at, ofKind(record.KindJob, func(r *reprisev1.Record) bool { return r.GetJob().GetState() == reprisev1.JobState_JOB_STATE_FINISHING }))
 	}
 	return nil, nil
 }
@@ -183,7 +183,7 @@ func (w *walk) lastRecord(in spot, wanted matcher) (move, error) {
 }
 
 func revocationOf(id uint64) matcher {
-	return func(r *reprisev1.Record) bool { return isRevocation(r) && reservationOf(r) == id }
+	return ofKind(record.KindReservation, func(r *reprisev1.Record) bool { return isRevocation(r) && reservationOf(r) == id })
 }
 
 // cause follows a cause within the cell of a spot.
@@ -278,13 +278,13 @@ func (w *walk) relate() error {
 	var wanted matcher
 	switch rejection.GetReason() {
 	case reprisev1.Reason_REASON_JOB_ENDED:
-		wanted = func(r *reprisev1.Record) bool { return r.GetJob().GetState() > reprisev1.JobState_JOB_STATE_RUNNING }
+		wanted = ofKind(record.KindJob, func(r *reprisev1.Record) bool { return r.GetJob().GetState() > reprisev1.JobState_JOB_STATE_RUNNING })
 	case reprisev1.Reason_REASON_RESERVATION_REVOKED:
 		wanted = revocationOf(rejection.Sender)
 	case reprisev1.Reason_REASON_NO_SUCH_PROCESS:
-		wanted = func(r *reprisev1.Record) bool {
+		wanted = ofKind(record.KindProcess, func(r *reprisev1.Record) bool {
 			return r.GetProcess().GetKind() == reprisev1.ProcessEvent_KIND_EXITED && r.GetProcess().Process == rejection.Process
-		}
+		})
 	default:
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -144,7 +145,7 @@ func (w *walk) refusal(in spot, refused *journalpb.Refused) (move, error) {
 		waited := func(r *reprisev1.Record) bool {
 			return r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_WAITING && reservationOf(r) == refused.Id
 		}
-		if next, err := w.lastRecord(in, waited); next != nil || err != nil {
+		if next, err := w.lastRecord(in, ofKind(record.KindReservation, waited)); next != nil || err != nil {
 			return next, err
 		}
 	}
@@ -198,7 +199,7 @@ func (w *walk) fault(id uint64, in spot) (move, error) {
 	failed := func(r *reprisev1.Record) bool {
 		return isTermination(r) && r.GetEscalation().Error == g.request.GetEscalate().Error
 	}
-	if next, err := w.lastRecord(spot{job: origin, cell: g.sender()}.at(g.input.Epoch, 0), failed); next != nil || err != nil {
+	if next, err := w.lastRecord(spot{job: origin, cell: g.sender()}.at(g.input.Epoch, 0), ofKind(record.KindEscalation, failed)); next != nil || err != nil {
 		return next, err
 	}
 	return w.crossing(&g.input, g.epoch, g.item)

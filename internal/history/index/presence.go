@@ -1,0 +1,147 @@
+package index
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+)
+
+const (
+	// Segments are mapped once there are mappedAtLeast new ones, since that syncs the disk that the log is on.
+	mappedAtLeast = 8
+	mappedRows    = 1 << 17
+	mapEvery      = time.Second
+)
+
+// presence is a table of the segments in which each cell has inputs or digests. Its mark is how many
+// segments it covers, and a print of the last. It is only a shortcut: summaries answer for the rest.
+type presence struct {
+	mu sync.RWMutex
+	// table is nil unless it is open, and known to describe this history.
+	table *runs.Table
+	// abandon ends the use of that table.
+	abandon context.CancelCauseFunc
+}
+
+// presenceKey sorts a cell's segments from the oldest.
+func presenceKey(cell model.CellID, segment uint64) runs.Key {
+	return runs.Key{Table: uint64(cell), ID: ^segment}
+}
+
+func markAfter(s *historypb.Summary) runs.Mark {
+	return runs.Mark{s.Number + 1, uint64(s.End.Time) ^ uint64(s.Cells.GetChecksum())}
+}
+
+func (l *Lane) presenceFolder() string { return fmt.Sprintf("cells-%d", l.Lane) }
+
+// MapCells notes which segments hold each cell until the context ends, so that a job's age costs its readers nothing.
+func (l *Lane) MapCells(ctx context.Context) {
+	for ; ctx.Err() == nil; history.Sleep(ctx, retryAfter) {
+		if err := l.keepMapping(ctx); errors.Is(err, runs.ErrDamaged) {
+			l.Log.Warn("rebuilding the map of cells", "lane", l.Lane, "error", errors.Join(err, runs.Delete(l.FS, l.presenceFolder())))
+		}
+	}
+}
+
+func (l *Lane) keepMapping(ctx context.Context) error {
+	table, err := runs.Open(l.FS, l.presenceFolder())
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	defer l.presence.use(nil, nil)
+	for ctx.Err() == nil {
+		mark := table.Mark()
+		if mark[0] > 0 {
+			last, err := l.Summary(mark[0] - 1)
+			if err != nil || last.Cells == nil {
+				return err // The index has not got that far.
+			}
+			if markAfter(last) != mark {
+				return fmt.Errorf("%w: it describes another history", runs.ErrDamaged)
+			}
+		}
+		l.presence.use(table, abandon)
+		if l.Closed() < mark[0]+mappedAtLeast {
+			history.Sleep(ctx, history.UntilBeat(mapEvery))
+		} else if err := l.mapMore(ctx, table); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (p *presence) use(table *runs.Table, abandon context.CancelCauseFunc) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.table, p.abandon = table, abandon
+}
+
+func (l *Lane) mapMore(ctx context.Context, table *runs.Table) error {
+	var rows []runs.Row
+	mark := table.Mark()
+	for mark[0] < l.Closed() && len(rows) < mappedRows {
+		s, err := l.segment(mark[0])
+		if err != nil || s.builder != nil {
+			return err
+		}
+		cells, err := l.readSection(ctx, s.Summary, s.Cells)
+		if err != nil {
+			return l.repair(s.Number, err)
+		}
+		for row := range slices.Chunk(cells, cellRowBytes) {
+			rows = append(rows, runs.Row{Key: presenceKey(model.CellID(binary.LittleEndian.Uint64(row)), s.Number)})
+		}
+		mark = markAfter(s.Summary)
+	}
+	if err := table.Write(rows, mark); err != nil {
+		return err
+	}
+	return table.Tidy(ctx)
+}
+
+// next returns the first segment from a given one that the table does not rule out for a cell.
+func (p *presence) next(cell model.CellID, from uint64) (segment uint64, sure bool) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if p.table == nil {
+		return from, false
+	}
+	covered := p.table.Mark()[0]
+	switch rows, err := p.table.Rows(presenceKey(cell, from), 1); {
+	case err != nil:
+		p.abandon(err)
+		return from, false
+	case len(rows) > 0:
+		return ^rows[0].ID, true
+	}
+	return max(from, covered), false
+}
+
+// idleThrough returns the epoch, by some measure, through which the closed segments are known to
+// hold nothing of a cell from a given one on. If none is, that is earlier than from.
+func (l *Lane) idleThrough(ctx context.Context, cell model.CellID, reach Measure, from model.Epoch) (model.Epoch, error) {
+	s, err := l.holding(ctx, reach, uint64(from))
+	if err != nil {
+		return 0, err
+	}
+	number, sure := l.presence.next(cell, s.Number)
+	for s, err = l.segment(min(number, l.Closed())); err == nil && !sure && s.builder == nil && !mayHold(s.Jobs, cell.Job()); {
+		s, err = l.segment(s.Number + 1)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return model.Epoch(reach(s.Start)), nil
+}

@@ -98,7 +98,7 @@ func (a *agent) command(out *meshpb.Output) {
 
 func (a *agent) produce() {
 	j := a.journal
-	now := int64(j.now())
+	now := int64(j.Now())
 	begun := sort.Search(len(a.windows), func(i int) bool { return a.windows[i].Start > now })
 	open := slices.DeleteFunc(a.windows[:begun], func(w *journalpb.Window) bool {
 		var body []byte

@@ -4,7 +4,9 @@
 package journaltest
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/core/stored"
@@ -38,6 +41,10 @@ type Journal struct {
 	Lateness float64
 	// ResultsPerEpoch is how many results each open window gives without being asked.
 	ResultsPerEpoch int
+	// Rules are those of the next seal, and of the programs that are compiled from now on.
+	Rules rules.Set
+	// Observe, if set, sees what the grid decides in each epoch.
+	Observe func(*grid.Outcome)
 
 	// Lanes is the history, from the control lane. Tests may tamper with it.
 	Lanes []*Lane
@@ -55,6 +62,8 @@ type Journal struct {
 	// Replies are those that cells have sent to clients and agents.
 	Replies []*meshpb.Output
 
+	time        model.Time
+	forgotten   model.Epoch
 	random      *rand.Rand
 	programs    *cell.Programs
 	compiled    map[string]*journalpb.Program
@@ -89,6 +98,7 @@ type liveShard struct {
 func New(seed uint64, lanes int) *Journal {
 	j := &Journal{
 		CheckpointEvery: 50, Lateness: 0.3, EpochHashes: make([]model.Hash, 1), Blocks: map[model.CellDigest][]byte{},
+		Rules: rules.Latest(), time: startTime,
 		Grid: grid.New(), Jobs: map[model.JobID]*reprisev1.Job{}, Faults: map[uint64]*reprisev1.Fault{},
 		random: rand.New(rand.NewPCG(seed, 0)), programs: new(cell.Programs),
 		compiled: map[string]*journalpb.Program{}, clientSeqs: map[model.CellID]uint64{},
@@ -115,7 +125,8 @@ func (j *Journal) AddLane() {
 // Epoch returns the latest epoch.
 func (j *Journal) Epoch() model.Epoch { return model.Epoch(len(j.EpochHashes) - 1) }
 
-func (j *Journal) now() model.Time { return startTime + model.Time(j.Epoch())*EpochLength }
+// Now returns the time of the latest epoch.
+func (j *Journal) Now() model.Time { return j.time }
 
 // Control puts a journal node's input into the next epoch.
 func (j *Journal) Control(control *journalpb.Control) {
@@ -129,7 +140,7 @@ func (j *Journal) Submit(owner, source string, spec *reprisev1.JobSpec) (model.J
 	program := j.compiled[source]
 	if program == nil {
 		var err error
-		if program, _, err = cell.Compile("job.star", []byte(source)); err != nil {
+		if program, _, err = cell.CompileUnder(j.Rules, "job.star", []byte(source)); err != nil {
 			return 0, err
 		}
 		j.compiled[source] = program
@@ -173,18 +184,45 @@ func (j *Journal) arrivals(lane *Lane) (arrived []model.Input) {
 // Run adds that many epochs.
 func (j *Journal) Run(epochs int) {
 	for range epochs {
-		j.step()
+		j.Step(j.time+EpochLength, j.CheckpointEvery > 0 && (j.Epoch()+1)%j.CheckpointEvery == 0)
 	}
 }
 
-func (j *Journal) step() {
+// Busy reports whether any input is on its way.
+func (j *Journal) Busy() bool {
+	return len(j.controls) > 0 || slices.ContainsFunc(j.Lanes, func(lane *Lane) bool { return len(lane.travelling) > 0 })
+}
+
+// Wake returns the earliest time that a cell waits for, or the end of time.
+func (j *Journal) Wake() model.Time {
+	wake := model.Time(math.MaxInt64)
+	for _, lane := range j.Lanes[1:] {
+		for _, s := range lane.shards {
+			wake = min(wake, cmp.Or(s.set.Wake(), wake))
+		}
+	}
+	return wake
+}
+
+// Forget drops the inputs, records and checkpoints so far, so that a long run fits into memory.
+func (j *Journal) Forget() {
+	for _, lane := range j.Lanes {
+		clear(lane.Epochs[j.forgotten:])
+		clear(lane.Digests[j.forgotten:])
+		for _, s := range lane.shards {
+			clear(s.checkpoints)
+		}
+	}
+	j.forgotten, j.checkpoints, j.Blocks = j.Epoch(), nil, map[model.CellDigest][]byte{}
+}
+
+// Step adds one epoch, at a later time of the caller's choosing.
+func (j *Journal) Step(at model.Time, checkpoint bool) {
+	j.time = at
 	previous := j.EpochHashes[j.Epoch()]
 	j.EpochHashes = append(j.EpochHashes, model.Hash{})
 	epoch := j.Epoch()
-	seal := model.Seal{
-		Epoch: epoch, Time: j.now(), Lanes: len(j.Lanes) - 1, Semantics: model.Semantics,
-		Checkpoint: j.CheckpointEvery > 0 && epoch%j.CheckpointEvery == 0,
-	}
+	seal := model.Seal{Epoch: epoch, Time: at, Lanes: len(j.Lanes) - 1, Semantics: j.Rules.Version(), Checkpoint: checkpoint}
 	for _, lane := range j.Lanes {
 		lane.Epochs, lane.Digests = append(lane.Epochs, nil), append(lane.Digests, nil)
 	}
@@ -209,6 +247,9 @@ func (j *Journal) runGrid(seal model.Seal) (decisions []model.Input) {
 	}
 	control.Epochs[seal.Epoch] = append(inputs, seal.Input(model.KindSeal))
 	outcome := j.Grid.Seal(seal)
+	if j.Observe != nil {
+		j.Observe(outcome)
+	}
 	if len(outcome.Records) > 0 {
 		control.shards[0].Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)
 	}

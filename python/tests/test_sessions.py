@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from cluster import events, granted
+from cluster import events, eventually, granted
 from programs import BELL, DICE
 
 import reprise
@@ -148,3 +148,41 @@ def test_work_at_a_windows_end_gets_one_outcome_and_the_next_owner_starts_on_tim
     assert granted(successor)[0]["start"] == granted(job)[0]["end"] == end * 10**9
     (first,) = (record for record in successor.records("delivery") if "command" in record.fields)
     assert first.time.timestamp() >= end - 0.05
+
+
+def test_devices_are_booked_together_or_not_at_all(client, admin):
+    pair = {"omega": [0.3, -0.3], "couplings": [[0, 1, 1.0]], "k": 0.5, "duration": 1.0}
+    with client.book_together(["beta/q1", "analog"], 30) as (quantum, analog):
+        windows = quantum.hold(60), analog.hold(60)
+        assert len({(window.start, window.end) for window in windows}) == 1
+        assert len(analog.run(pair, shots=2, stream=True, timeout=60).shots) == 2
+        admin.fail("beta/q1", 0.3)
+        eventually(lambda: events(quantum.job, "detached"))
+        assert quantum.run(BELL, timeout=60).device == "beta/q1"
+        assert windows[0].start < quantum.hold(60).start < quantum.hold(60).end <= windows[0].end
+
+        later = windows[0].start + timedelta(seconds=10)
+        with pytest.raises(reprise.DeviceError, match="time_taken"):
+            client.book_together(["beta/q0", "beta/q1"], 5, at=later)
+        assert not [entry for entry in client.reservations(device="beta/q0") if entry.start == later]
+
+
+def test_a_far_booking_outlives_an_outage_and_answers_while_it_waits(client, admin):
+    booking = client.book("beta/q0", 3600, at=datetime.now(UTC) + timedelta(days=3))
+    window, batch = booking.hold(60), booking.submit([BELL])
+    admin.fail("beta/q0")
+    eventually(lambda: client.device("beta/q0").down)
+    admin.restore("beta/q0")
+    eventually(lambda: not client.device("beta/q0").down)
+    assert booking.hold(60) == window
+
+    def state():
+        return [entry.state for entry in client.reservations(job=booking.id)]
+
+    admin.fail("beta/q0", timedelta(days=4))
+    eventually(lambda: state() not in ([], ["granted"]))
+    admin.restore("beta/q0")
+    eventually(lambda: state() == ["granted"])
+    assert booking.hold(60).start == window.start
+    assert not batch.done()
+    booking.cancel()

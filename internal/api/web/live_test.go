@@ -27,7 +27,7 @@ func TestViewsFollowAnOutage(t *testing.T) {
 	control(t, c, "alpha", "fail")
 	b.sees("dialog", "20 qubits, down")
 	b.until(`!` + find("dialog td", "granted"))
-	b.sees("main", "0 windows")
+	b.sees("dialog td", "revoked") // its place is kept for its holder
 	b.sees(".names .pill", "down")
 	b.click("dialog button", "Close")
 	b.until(`document.activeElement.value == "alpha/q0"`)

@@ -156,6 +156,10 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 
 	m, format := c.resultMessage(agent, item)
 	refusal := c.refusal()
+	var holder uint64
+	if r != nil {
+		holder = r.holder
+	}
 	switch {
 	case refusal != noReason:
 	case r == nil && former == nil:
@@ -169,7 +173,9 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 			break
 		}
 		cmd := r.commands[i]
-		m.command = cmd.id
+		if m.command = cmd.id; c.rules.BooksTogether() && c.processes.get(r.holder) == nil {
+			holder = cmd.process // one process may book for several others, and end
+		}
 		if item.Flags&(model.FlagLast|model.FlagError) != 0 {
 			c.takeOutcome(r, i, m, item.Payload, format)
 			return
@@ -177,7 +183,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 	}
 	receiver := c.mainPID()
 	if r != nil {
-		m.handle, receiver = r.handle, pick(r.receivers, item.Key, r.holder)
+		m.handle, receiver = r.handle, pick(r.receivers, item.Key, holder)
 		if r.want.spread && item.Command == 0 {
 			receiver = c.spreadTo(m)
 		}

@@ -7,7 +7,7 @@ from .errors import ApiError, ConfigError, DeviceError, JobEnded, JobFailed, Not
 from .job import Job
 from .messages import Connection, Reply
 from .records import Record
-from .session import Batch, Command, Outcome, Session, Window
+from .session import Batch, Command, Outcome, Session, Together, Window
 from .views import Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
 
 __all__ = [
@@ -36,6 +36,7 @@ __all__ = [
     "Session",
     "State",
     "Status",
+    "Together",
     "Unavailable",
     "Usage",
     "Window",

@@ -4,6 +4,7 @@ import os
 import re
 import secrets
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack
 from datetime import datetime
 from importlib.resources import files
 from pathlib import Path
@@ -16,7 +17,7 @@ from .admin import Admin
 from .config import Config
 from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
-from .session import Batch, Session
+from .session import Batch, Session, Together
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
@@ -157,14 +158,39 @@ class Client:
             raise
         return session
 
+    def book_together(
+        self,
+        devices: Sequence[str],
+        seconds: Seconds,
+        *,
+        at: datetime | None = None,
+        expire: Seconds = 60,
+        **options: Unpack[JobOptions],
+    ) -> Together:
+        """Books several devices for the same time, all or none, and returns a session like ``book``'s for each."""
+        if isinstance(devices, str) or not devices:
+            raise ValueError("book_together takes a list of devices, such as ['alpha/q0', 'analog']")
+        rules = {"renew": False, "at": at and in_utc(at).timestamp(), "expire": seconds_of(expire)}
+        job = self._submit_session(seconds, rules | {"together": [self._target(name) for name in devices]}, options)
+        sessions = Together(Session(self._transport, job, reattached=False, key=key) for key in range(len(devices)))
+        with ExitStack() as on_failure:
+            on_failure.enter_context(sessions)
+            sessions[0].hold()
+            on_failure.pop_all()
+        return sessions
+
     def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
+        job = self._submit_session(seconds, {**self._target(device), **rules}, options)
+        return Session(self._transport, job, reattached=False)
+
+    def _target(self, device: str) -> dict[str, str]:
+        return {"device": device, "domain": device if device in ("quantum", "analog") else self.device(device).domain}
+
+    def _submit_session(self, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Job:
         if seconds_of(seconds) == 0:
             raise ValueError("a window needs more than 0 seconds")
-        args = {"device": device, "domain": device, "seconds": seconds_of(seconds), **rules}
-        if device not in ("quantum", "analog"):
-            args["domain"] = self.device(device).domain
         source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
-        return Session(self._transport, self._submit(_SESSION_PROGRAM, source, args, None, options), reattached=False)
+        return self._submit(_SESSION_PROGRAM, source, {"seconds": seconds_of(seconds), **rules}, None, options)
 
     def attach(self, id: int) -> Session:
         """Finds a session again, to go on with it or to read its batches."""

@@ -134,8 +134,9 @@ class Session:
     Leaving its ``with`` block closes it; leaving by an exception also abandons unfinished commands.
     """
 
-    def __init__(self, transport: Transport, job: Job, reattached: bool) -> None:
+    def __init__(self, transport: Transport, job: Job, reattached: bool, key: int = 0) -> None:
         self._transport = transport
+        self._key = key
         self._reattached = reattached
         self._reading = threading.Lock()
         self._open: dict[int, _Answers] = {}
@@ -204,7 +205,7 @@ class Session:
     def close(self) -> None:
         """Ends the session once its queued commands have run, without waiting. Their outcomes stay readable."""
         if not self._closed:
-            self._connection.send({"close": True})
+            self._connection.send({"close": True}, key=self._key)
             self._closed = True
             self._hang_up_if_done()
 
@@ -220,7 +221,7 @@ class Session:
         # Tags are random, since a client that reattaches cannot know those of requests under way.
         tag = 1 + secrets.randbits(48)
         answers = self._open[tag] = _Answers(total)
-        self._connection.send_all(messages, tag=tag)
+        self._connection.send_all(messages, key=self._key, tag=tag)
         return tag, answers
 
     def _answers(self, tag: int) -> _Answers:
@@ -285,3 +286,22 @@ def _messages(commands: list[Json], stream: bool) -> Iterator[Json]:
             yield {"commands": commands[first:end], "first": first, "total": len(commands), "stream": stream}
             first, size = end, 0
         size += next_size
+
+
+class Together(tuple[Session, ...]):
+    """A session for each of several devices that were booked for the same time.
+
+    They are one job. Use ``with`` on all of them together; cancelling one cancels all.
+    """
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        for session in self[1:]:
+            if failure is None:
+                session.close()
+            else:
+                session._closed = True
+                session._connection.close()
+        self[0].__exit__(failure)

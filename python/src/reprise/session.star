@@ -7,6 +7,8 @@
 #                                                        "device", "noisy", "value" or "error"};
 #                                                        before it, if streamed: {"index", "from", "shots"}
 #   {"close": true}                                    none
+#
+# Devices that were booked together have a session each. A request's key says which it is for.
 
 ATTEMPTS = 3
 IN_FLIGHT = 256
@@ -14,6 +16,8 @@ MAX_REPLY_BYTES = 4000000
 SHOTS_REPLY_BYTES = 500000
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
+
+REQUESTS = ("client", "message")
 
 # These errors say that the window is gone, and nothing about the command.
 WINDOW_LOST = ("revoked", "window_ended", "window_missed", "outcome_unknown")
@@ -52,6 +56,9 @@ def hold(state, args):
         if state["lost"] and not args["renew"]:
             return state["lost"]
         window = book(args["device"], args["seconds"], at = args["at"])
+    return adopt(state, window)
+
+def adopt(state, window):
     if not window.ok:
         state["lost"] = window.error
         log("refused", error = window.error)
@@ -59,6 +66,10 @@ def hold(state, args):
     state.update(window = window, start = window.start, end = window.end)
     log("booked", **describe(window))
     return None
+
+def answer_hold(state, request, error):
+    body = {"error": error} if error else {"window": dict(describe(state["window"]), start = state["start"], end = state["end"])}
+    reply(request.origin, body, tag = request.tag)
 
 def let_go(state, args, rule):
     window = state["window"] or state["revoked"]
@@ -113,7 +124,9 @@ def run_round(state, args, request, tasks):
     again, lost = [], None
     while running:
         m = recv()
-        if m.kind != "result" and m.kind != "timeout":
+        if m.kind in REQUESTS and m.value == {"hold": True} and not lost:
+            answer_hold(state, m, None)  # the commands may wait for days
+        elif m.kind != "result" and m.kind != "timeout":
             state["backlog"].append(m)
         elif not m.last:
             if m.command in running:
@@ -164,8 +177,10 @@ def next_message(state, args):
         state["active"] = now()
     return recv(timeout = max(state["active"] + args["expire"] - now(), 0.0))
 
-def serve(args):
+def serve(args, window):
     state = {"window": None, "lost": None, "revoked": None, "start": 0.0, "end": 0.0, "backlog": [], "active": now()}
+    if window:
+        adopt(state, window)
     while True:
         m = next_message(state, args)
         if m == None:
@@ -174,7 +189,7 @@ def serve(args):
             return "finished"
         if m.kind == "fault" and state["window"] and state["window"].id in m.value.revoked:
             let_go(state, args, "revoked")
-        if m.kind != "client":
+        if m.kind not in REQUESTS:
             continue
         if type(m.value) != "dict":
             reply(m.origin, {"error": "not a request of a session"}, tag = m.tag)
@@ -183,12 +198,31 @@ def serve(args):
         elif "commands" in m.value:
             run_batch(state, args, m)
         else:
-            error = hold(state, args)
-            reply(m.origin, {"error": error} if error else {"window": describe(state["window"])}, tag = m.tag)
+            answer_hold(state, m, hold(state, args))
         state["active"] = now()
 
+def book_together(args):
+    return book([each["device"] for each in args["together"]], args["seconds"], at = args["at"])
+
+def pass_on(pids):
+    """Gives the sessions the requests that came before they listened."""
+    while True:
+        m = recv(kind = "client", timeout = 0)
+        if m == None:
+            return
+        send(pids[m.key % len(pids)], m.value, tag = m.tag, origin = m.origin)
+
 def main(args):
-    listen([spawn(serve, args, domain = args["domain"], name = "session", watch = True)])
-    rule = recv(kind = "exit").value
+    sessions = [(args, None)]
+    if "together" in args:
+        # The booker ends, so that each session can take back its own window after a fault.
+        spawn(book_together, args, watch = True)
+        windows = recv(kind = "exit").value
+        sessions = [(dict(args, at = w.start, **each), w) for each, w in zip(args["together"], windows)]
+    pids = [spawn(serve, own, window, domain = own["domain"], name = "session", watch = True) for own, window in sessions]
+    listen(pids)
+    pass_on(pids)
+    for _ in pids:
+        rule = recv(kind = "exit").value
     log("ended", rule = rule)
     return {"rule": rule}

@@ -196,7 +196,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 	for _, offered := range start.Devices {
 		d, known := g.devices.Get(offered.Name)
 		if !known {
-			d = g.newDevice(offered.Name)
+			d = newDevice(offered.Name)
 			g.addDevice(d)
 		}
 		d.agent, d.domain, d.size, d.retired = a, offered.Domain, offered.Size, false

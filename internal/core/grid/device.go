@@ -49,11 +49,9 @@ type device struct {
 	exposedTo *fault
 }
 
-func (g *Grid) newDevice(name string) *device {
+func newDevice(name string) *device {
 	d := &device{name: name}
-	if d.calendar.Add(ledger.Span{End: never}, 0); g.Rules().SharesFreedTime() {
-		d.join()
-	}
+	d.deriveFreeTime(0)
 	return d
 }
 

@@ -14,18 +14,28 @@ import (
 type freeTime struct {
 	// spare is what was forfeited because of a fault, and calendar all the rest.
 	calendar, spare ledger.Ledger
-	// open is both together. It is not saved, and is kept only once freed time is shared.
+	// open is both together. It is kept only once freed time is shared, and then neither it nor calendar is saved.
 	open ledger.Ledger
 	// voided is all the time that has been forfeited, whether or not it is held again.
 	// Its labels, which name the faults behind it, are overlay.
 	voided ledger.Ledger
 }
 
-func (f *freeTime) join() {
-	for _, l := range [...]*ledger.Ledger{&f.calendar, &f.spare} {
-		for entry := range l.Overlapping(ledger.Always()) {
-			f.open.Add(entry.Span, 0)
-		}
+// deriveFreeTime works out the calendar and the open time from the windows and the spare time.
+func (d *device) deriveFreeTime(from model.Time) {
+	d.calendar, d.open = ledger.Ledger{}, ledger.Ledger{}
+	free := func(until model.Time) {
+		d.calendar.Add(ledger.Span{Start: from, End: until}, 0)
+		d.open.Add(ledger.Span{Start: from, End: until}, 0)
+	}
+	d.held.Scan(func(_ model.Time, r *reservation) bool {
+		free(r.Start)
+		from = r.End
+		return true
+	})
+	free(never)
+	for entry := range d.spare.Overlapping(ledger.Always()) {
+		d.calendar.Remove(entry.Span)
 	}
 }
 

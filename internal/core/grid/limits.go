@@ -39,10 +39,10 @@ const (
 	answerBudget = 16 << 20
 	cellBudget   = 2 << 20
 
-	// An outage revokes or gives back so many of a provider's windows in one epoch, so that it holds up no
-	// other job. Those that start within unpaced never wait.
-	windowsPerEpoch = 4096
-	unpaced         = model.Time(time.Minute)
+	// An outage revokes so many of a provider's windows at once, and then revokes or gives back so many in
+	// each epoch, which leaves the grid most of that epoch for other jobs. Those that start within unpaced never wait.
+	windowsAtOnce, windowsPerEpoch = 4096, 512
+	unpaced                        = model.Time(time.Minute)
 	// announceAhead is about how long before its start an agent hears of a window.
 	announceAhead = model.Time(15 * time.Minute)
 

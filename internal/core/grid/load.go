@@ -73,6 +73,9 @@ func (g *Grid) load(state *journalpb.GridState) error {
 	}
 	for _, saved := range state.Devices {
 		d := g.deviceByName[saved.Name]
+		if g.Rules().SharesFreedTime() {
+			d.deriveFreeTime(g.now())
+		}
 		d.offered, _ = d.held.Get(model.Time(saved.Offered))
 		d.offerWithheld = saved.OfferWithheld && d.offered != nil
 	}
@@ -103,14 +106,14 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 			freeTime: freeTime{calendar: unpackLedger(saved.Calendar), spare: unpackLedger(saved.Spare), voided: unpackLedger(saved.Voided)},
 			lookAt:   model.Time(saved.LookAt), left: ledger.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
 		}
+		if err := errors.Join(d.spare.Unpack(saved.PackedSpare), d.voided.Unpack(saved.PackedVoided)); err != nil {
+			return err
+		}
 		for _, o := range saved.Outages {
 			d.outages = append(d.outages, &outage{
 				fault: o.Fault, until: model.Time(o.Until), reached: model.Time(o.Reached), restored: model.Time(o.Restored),
 				extent: model.Time(o.Extent), over: o.Over,
 			})
-		}
-		if g.Rules().SharesFreedTime() {
-			d.join()
 		}
 		g.addDevice(d)
 		if !d.retired {

@@ -2,6 +2,7 @@ package grid_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,7 +153,13 @@ func BenchmarkMillionWindows(b *testing.B) {
 				c.Schedule(model.NodeOf(model.Agent, 1))
 				b.ReportMetric(time.Since(began).Seconds()*1000, "queries-ms")
 				began = time.Now()
-				c.Save()
+				c.SaveWith(func(steps []func()) {
+					var running sync.WaitGroup
+					for _, step := range steps {
+						running.Go(step)
+					}
+					running.Wait()
+				})
 				b.ReportMetric(time.Since(began).Seconds()*1000, "save-ms")
 			}
 		})

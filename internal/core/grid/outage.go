@@ -45,7 +45,11 @@ func (d *device) outageOf(fault uint64) *outage {
 
 // batch returns an epoch's share of the windows that start from one time up to another, and where the next share begins.
 func (d *device) batch(from, before, now model.Time) (windows []*reservation, next model.Time) {
-	next, share := max(from, before), max(windowsPerEpoch/max(len(d.agent.devices), 1), 1)
+	share := windowsPerEpoch
+	if from == 0 {
+		share = windowsAtOnce
+	}
+	next, share = max(from, before), max(share/max(len(d.agent.devices), 1), 1)
 	d.held.Ascend(from, func(start model.Time, r *reservation) bool {
 		if start >= before || len(windows) >= share && start >= now+unpaced {
 			next = max(from, min(start, before))

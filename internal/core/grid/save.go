@@ -3,7 +3,6 @@ package grid
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -24,23 +23,48 @@ func (g *Grid) Save() []byte {
 	})
 }
 
-// jobsPerStep makes a step of SaveWith a few milliseconds.
-const jobsPerStep = 1024
+// chunkJobs cuts the jobs into runs that take a few milliseconds each to save.
+func chunkJobs(jobs []*job) (chunks [][]*job) {
+	const windowsPerJob, windowsPerStep = 16, 16 << 10
+	first, weight := 0, 0
+	for i, j := range jobs {
+		weight += windowsPerJob
+		for _, p := range j.parts {
+			weight += p.held.Len()
+		}
+		if weight >= windowsPerStep || i == len(jobs)-1 {
+			chunks, first, weight = append(chunks, jobs[first:i+1]), i+1, 0
+		}
+	}
+	return chunks
+}
 
 // SaveWith is Save for a caller with several cores. run must call each step once, in any order or all at once.
 func (g *Grid) SaveWith(run func(steps []func())) []byte {
+	var steps []func()
+	devices := make([]*journalpb.GridDevice, g.devices.Len())
 	for i, d := range g.devices.Values() {
-		d.index = i
+		d.index, devices[i] = i, d.save()
+		steps = d.appendLedgerSteps(steps, devices[i], g.Rules())
 	}
 	// Messages that are joined end to end read as one.
-	chunks := slices.Collect(slices.Chunk(g.jobs.Values(), jobsPerStep))
+	chunks := chunkJobs(g.jobs.Values())
 	pieces := make([][]byte, 1+len(chunks))
-	steps := []func(){func() { pieces[0] = g.saveAllButJobs() }}
 	for i, jobs := range chunks {
 		steps = append(steps, func() { pieces[1+i] = saveJobs(jobs, g.now()) })
 	}
 	run(steps)
+	pieces[0] = g.saveAllButJobs(devices)
 	return bytes.Join(pieces, nil)
+}
+
+func (d *device) appendLedgerSteps(steps []func(), saved *journalpb.GridDevice, set rules.Set) []func() {
+	if !set.SharesFreedTime() {
+		return append(steps, func() {
+			saved.Calendar, saved.Spare, saved.Voided = packLedger(&d.calendar), packLedger(&d.spare), packLedger(&d.voided)
+		})
+	}
+	return append(steps, func() { saved.PackedSpare = d.spare.Pack() }, func() { saved.PackedVoided = d.voided.Pack() })
 }
 
 func saveJobs(jobs []*job, now model.Time) []byte {
@@ -51,11 +75,11 @@ func saveJobs(jobs []*job, now model.Time) []byte {
 	return model.Marshal(state)
 }
 
-func (g *Grid) saveAllButJobs() []byte {
+func (g *Grid) saveAllButJobs(devices []*journalpb.GridDevice) []byte {
 	state := &journalpb.GridState{
 		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
 		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
-		Admissions: g.admissions,
+		Admissions: g.admissions, Devices: devices,
 	}
 	if g.Rules() != (rules.Set{}) {
 		state.Semantics = g.Rules().Version()
@@ -64,9 +88,6 @@ func (g *Grid) saveAllButJobs() []byte {
 		state.Agents = append(state.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
 		})
-	}
-	for _, d := range g.devices.Values() {
-		state.Devices = append(state.Devices, d.save())
 	}
 	for _, j := range g.ended {
 		state.Ended = append(state.Ended, uint64(j.id))
@@ -86,8 +107,8 @@ func (g *Grid) saveAllButJobs() []byte {
 func (d *device) save() *journalpb.GridDevice {
 	saved := &journalpb.GridDevice{
 		Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
-		Calendar: packLedger(&d.calendar), Spare: packLedger(&d.spare), Voided: packLedger(&d.voided), Maintenance: d.maintenance,
-		LookAt: int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End), OfferWithheld: d.offerWithheld,
+		Maintenance: d.maintenance,
+		LookAt:      int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End), OfferWithheld: d.offerWithheld,
 	}
 	if d.offered != nil {
 		saved.Offered = int64(d.offered.Start)

@@ -19,7 +19,7 @@ func (g *Grid) adopt(before rules.Set) {
 		return
 	}
 	for _, d := range g.devices.Values() {
-		d.join()
+		d.deriveFreeTime(g.now())
 		d.lookAt = 0
 	}
 	// Jobs may be waiting behind time that was stranded, and their cells have had no way to say so.

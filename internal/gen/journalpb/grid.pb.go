@@ -269,7 +269,7 @@ type GridDevice struct {
 	Retired bool                   `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The faults that keep it down.
 	Down []uint64 `protobuf:"varint,6,rep,packed,name=down,proto3" json:"down,omitempty"`
-	// Ledgers, as a start, an end and a label for each span.
+	// Semantics 1: ledgers, as a start, an end and a label for each span.
 	Calendar    []int64        `protobuf:"varint,7,rep,packed,name=calendar,proto3" json:"calendar,omitempty"`
 	Spare       []int64        `protobuf:"varint,8,rep,packed,name=spare,proto3" json:"spare,omitempty"`
 	Voided      []int64        `protobuf:"varint,9,rep,packed,name=voided,proto3" json:"voided,omitempty"`
@@ -282,6 +282,9 @@ type GridDevice struct {
 	// The start of the window that has been offered an earlier one, and whether its cell has yet to hear.
 	Offered       int64 `protobuf:"varint,15,opt,name=offered,proto3" json:"offered,omitempty"`
 	OfferWithheld bool  `protobuf:"varint,16,opt,name=offer_withheld,json=offerWithheld,proto3" json:"offer_withheld,omitempty"`
+	// Since semantics 2: ledgers, as ledger.Pack gives them. The calendar follows from these and the windows.
+	PackedSpare   []byte `protobuf:"bytes,17,opt,name=packed_spare,json=packedSpare,proto3" json:"packed_spare,omitempty"`
+	PackedVoided  []byte `protobuf:"bytes,18,opt,name=packed_voided,json=packedVoided,proto3" json:"packed_voided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +429,20 @@ func (x *GridDevice) GetOfferWithheld() bool {
 		return x.OfferWithheld
 	}
 	return false
+}
+
+func (x *GridDevice) GetPackedSpare() []byte {
+	if x != nil {
+		return x.PackedSpare
+	}
+	return nil
+}
+
+func (x *GridDevice) GetPackedVoided() []byte {
+	if x != nil {
+		return x.PackedVoided
+	}
+	return nil
 }
 
 // How far a fault has come through one device's calendar.
@@ -1034,7 +1051,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vapplied_seq\x18\x03 \x01(\x04R\n" +
 	"appliedSeq\x12\x1a\n" +
-	"\bprovider\x18\x04 \x01(\tR\bprovider\"\xff\x03\n" +
+	"\bprovider\x18\x04 \x01(\tR\bprovider\"\xc7\x04\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1054,7 +1071,9 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\bleft_end\x18\r \x01(\x03R\aleftEnd\x128\n" +
 	"\aoutages\x18\x0e \x03(\v2\x1e.reprise.journal.v1.GridOutageR\aoutages\x12\x18\n" +
 	"\aoffered\x18\x0f \x01(\x03R\aoffered\x12%\n" +
-	"\x0eoffer_withheld\x18\x10 \x01(\bR\rofferWithheld\"\x9a\x01\n" +
+	"\x0eoffer_withheld\x18\x10 \x01(\bR\rofferWithheld\x12!\n" +
+	"\fpacked_spare\x18\x11 \x01(\fR\vpackedSpare\x12#\n" +
+	"\rpacked_voided\x18\x12 \x01(\fR\fpackedVoided\"\x9a\x01\n" +
 	"\n" +
 	"GridOutage\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +

@@ -86,7 +86,7 @@ func TestTreeStaysShallow(t *testing.T) {
 				l.Remove(Span{start / 2, start/2 + 2})
 			}
 		}
-		if height := l.nodes[l.root].height; height > tallest {
+		if height := l.node(l.root).height; height > tallest {
 			t.Errorf("%s: the height is %d", name, height)
 		}
 	}

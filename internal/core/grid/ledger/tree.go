@@ -6,13 +6,14 @@ import "github.com/reprise-grid/reprise/internal/core/model"
 // so that a search by length skips whole subtrees; the libraries' trees offer no such summary.
 // Nodes name each other by index, which gives the garbage collector nothing to follow.
 type tree struct {
-	nodes []node
+	// pages hold the nodes, so that growing never copies them all.
+	pages [][]node
 	// unused leads, by left, through the nodes that can be used again.
 	root, unused link
 }
 
 // link is a node's index. That of the first node, which is empty, stands for none.
-type link int32
+type link uint32
 
 type node struct {
 	Entry
@@ -21,9 +22,22 @@ type node struct {
 	height            int8
 }
 
+const pageNodes = 1 << 12
+
+func (t *tree) node(i link) *node { return &t.pages[i/pageNodes][i%pageNodes] }
+
+func (t *tree) grow() link {
+	if len(t.pages[len(t.pages)-1]) == pageNodes {
+		t.pages = append(t.pages, make([]node, 0, pageNodes))
+	}
+	last := len(t.pages) - 1
+	t.pages[last] = append(t.pages[last], node{})
+	return link(last*pageNodes + len(t.pages[last]) - 1)
+}
+
 func (t *tree) firstEndingAfter(at model.Time) (first Entry, found bool) {
 	for i := t.root; i != 0; {
-		if n := &t.nodes[i]; n.End > at {
+		if n := t.node(i); n.End > at {
 			first, found, i = n.Entry, true, n.left
 		} else {
 			i = n.right
@@ -34,10 +48,10 @@ func (t *tree) firstEndingAfter(at model.Time) (first Entry, found bool) {
 
 // firstWithLength is logarithmic if one of its two bounds excludes nothing.
 func (t *tree) firstWithLength(i link, from, least, most model.Time) (Entry, bool) {
-	if i == 0 || t.nodes[i].longest < least || t.nodes[i].shortest > most {
+	if i == 0 || t.node(i).longest < least || t.node(i).shortest > most {
 		return Entry{}, false
 	}
-	n := &t.nodes[i]
+	n := t.node(i)
 	if n.Start >= from {
 		if e, found := t.firstWithLength(n.left, from, least, most); found {
 			return e, true
@@ -53,28 +67,28 @@ func (t *tree) visit(i link, s Span, yield func(Entry) bool) bool {
 	if i == 0 {
 		return true
 	}
-	n := &t.nodes[i]
+	n := t.node(i)
 	return (n.Start <= s.Start || t.visit(n.left, s, yield)) &&
 		(!n.Overlaps(s) || yield(n.Entry)) &&
 		(n.End >= s.End || t.visit(n.right, s, yield))
 }
 
 func (t *tree) insert(e Entry) {
-	if t.nodes == nil {
-		t.nodes = make([]node, 1)
+	if t.pages == nil {
+		t.pages = [][]node{make([]node, 1)}
 	}
 	added := t.unused
 	if added == 0 {
-		added, t.nodes = link(len(t.nodes)), append(t.nodes, node{})
+		added = t.grow()
 	}
-	t.unused, t.nodes[added] = t.nodes[added].left, node{Entry: e}
+	t.unused, *t.node(added) = t.node(added).left, node{Entry: e}
 	t.root = t.change(t.root, e.Start, func(link) link { return added })
 }
 
 // resize gives the entry with that start another span, which must leave the order as it is.
 func (t *tree) resize(start model.Time, to Span) {
 	t.root = t.change(t.root, start, func(i link) link {
-		t.nodes[i].Span = to
+		t.node(i).Span = to
 		return i
 	})
 }
@@ -83,24 +97,24 @@ func (t *tree) delete(start model.Time) { t.root = t.change(t.root, start, t.unl
 
 // unlink returns a subtree without its top entry.
 func (t *tree) unlink(i link) link {
-	n := &t.nodes[i]
+	n := t.node(i)
 	if n.left == 0 || n.right == 0 {
 		child := max(n.left, n.right)
 		n.left, t.unused = t.unused, i
 		return child
 	}
 	next := n.right
-	for t.nodes[next].left != 0 {
-		next = t.nodes[next].left
+	for t.node(next).left != 0 {
+		next = t.node(next).left
 	}
-	n.Entry = t.nodes[next].Entry
+	n.Entry = t.node(next).Entry
 	n.right = t.change(n.right, n.Start, t.unlink)
 	return i
 }
 
 // change replaces the subtree whose top has that start, or the empty one where it would be, and returns the new top.
 func (t *tree) change(i link, start model.Time, replace func(link) link) link {
-	switch n := &t.nodes[i]; {
+	switch n := t.node(i); {
 	case i == 0 || start == n.Start:
 		i = replace(i)
 	case start < n.Start:
@@ -111,7 +125,7 @@ func (t *tree) change(i link, start model.Time, replace func(link) link) link {
 	if i == 0 {
 		return 0
 	}
-	switch n, lean := &t.nodes[i], t.lean(i); {
+	switch n, lean := t.node(i), t.lean(i); {
 	case lean > 1:
 		if t.lean(n.right) < 0 {
 			n.right = t.rotateRight(n.right)
@@ -127,28 +141,28 @@ func (t *tree) change(i link, start model.Time, replace func(link) link) link {
 }
 
 func (t *tree) lean(i link) int8 {
-	return t.nodes[t.nodes[i].right].height - t.nodes[t.nodes[i].left].height
+	return t.node(t.node(i).right).height - t.node(t.node(i).left).height
 }
 
 func (t *tree) rotateLeft(i link) link {
-	top := t.nodes[i].right
-	t.nodes[i].right = t.nodes[top].left
-	t.nodes[top].left = t.summarise(i)
+	top := t.node(i).right
+	t.node(i).right = t.node(top).left
+	t.node(top).left = t.summarise(i)
 	return t.summarise(top)
 }
 
 func (t *tree) rotateRight(i link) link {
-	top := t.nodes[i].left
-	t.nodes[i].left = t.nodes[top].right
-	t.nodes[top].right = t.summarise(i)
+	top := t.node(i).left
+	t.node(i).left = t.node(top).right
+	t.node(top).right = t.summarise(i)
 	return t.summarise(top)
 }
 
 func (t *tree) summarise(i link) link {
-	n := &t.nodes[i]
+	n := t.node(i)
 	n.height, n.shortest, n.longest = 1, n.Length(), n.Length()
 	for _, child := range [...]link{n.left, n.right} {
-		if c := &t.nodes[child]; child != 0 {
+		if c := t.node(child); child != 0 {
 			n.height, n.shortest, n.longest = max(n.height, c.height+1), min(n.shortest, c.shortest), max(n.longest, c.longest)
 		}
 	}

@@ -45,7 +45,6 @@ type Follower struct {
 	leader func(msg any)
 
 	replica model.NodeID
-	standby bool
 	session uint64
 	restore *restore // until the machine has its checkpoint
 
@@ -53,6 +52,7 @@ type Follower struct {
 	received, limit  uint64
 	renewAt, rewound time.Duration
 
+	ahead ahead
 	epoch model.Epoch
 	// cutPending says that the latest marker asked for a checkpoint.
 	cutPending bool
@@ -81,12 +81,15 @@ func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, mach
 // Begin starts a new session from the latest checkpoint.
 func (f *Follower) Begin() {
 	f.session = f.env.Rand().Uint64()
-	f.restore, f.reporter, f.uploads, f.cutPending = &restore{}, reporter{}, uploads{}, false
+	f.restore, f.reporter, f.uploads, f.ahead, f.cutPending = &restore{}, reporter{}, uploads{}, ahead{}, false
 	f.askRestore()
 }
 
 // Restored reports whether the machine has a state.
 func (f *Follower) Restored() bool { return f.restore == nil }
+
+// Session names this run of the copy, from one checkpoint on.
+func (f *Follower) Session() uint64 { return f.session }
 
 // Next returns the first entry that has not been passed to the machine.
 func (f *Follower) Next() uint64 { return f.next }
@@ -104,14 +107,6 @@ func (f *Follower) SetReplica(replica model.NodeID) {
 		f.rewind()
 	} else {
 		f.askRestore()
-	}
-}
-
-// SetStandby says whether the feed may come in larger, later batches.
-func (f *Follower) SetStandby(standby bool) {
-	changed := standby != f.standby
-	if f.standby = standby; changed && f.Restored() {
-		f.subscribe()
 	}
 }
 
@@ -171,7 +166,6 @@ func (f *Follower) subscribe() {
 	f.limit, f.renewAt = max(f.limit, f.allowed()), f.env.Uptime()+renewEvery
 	f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)}, &meshpb.Subscribe{
 		Shard: uint32(f.shard), Session: f.session, Attempt: f.attempt, Next: f.next, Limit: f.limit, Received: f.received,
-		Standby: f.standby,
 	})
 }
 
@@ -189,6 +183,10 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 	case m.Gone:
 		f.Begin()
 		return nil
+	case f.ahead.lost(m):
+		f.env.Log().Warn("this copy ran entries that the lane has lost; starting again from a checkpoint", "lane", f.lane, "shard", f.shard)
+		f.Begin()
+		return nil
 	case m.From > f.next && f.env.Uptime() >= f.rewound+rewindGap:
 		f.rewind()
 		return nil
@@ -196,6 +194,7 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 		return nil
 	}
 	f.next = m.Next
+	f.ahead.take(m)
 	f.received += uint64(len(m.Inputs))
 	indexes, unread := m.SealIndexes, m.Inputs
 	for in, packed := range model.Inputs(m.Inputs) {
@@ -241,5 +240,6 @@ func (f *Follower) advance(in *model.Input, index uint64) error {
 		f.uploads.cut(f.epoch, index)
 	}
 	f.epoch, f.cutPending = seal.Epoch, seal.Checkpoint
+	f.ahead.passMarker(index, seal.Epoch)
 	return f.machine.Advance(seal, in)
 }

@@ -29,7 +29,7 @@ const (
 // orders tell a copy its part, and are sent again when they change.
 type orders struct {
 	leader, replica model.NodeID
-	keeper, standby bool
+	keeper          bool
 	quarantined     model.CellID
 }
 
@@ -44,6 +44,7 @@ type (
 // copies.Machine that takes the feed, and the shard.Sink that takes the results.
 type shardCopy struct {
 	env       actor.Env
+	lane      model.LaneID
 	orders    orders
 	placed    *placedCopy // only a name for the manager; never read here
 	programs  *cell.Programs
@@ -69,12 +70,11 @@ type sent struct {
 func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
 	programs *cell.Programs, writer *cache.Writer, means means,
 ) *shardCopy {
-	c := &shardCopy{env: env, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
+	c := &shardCopy{env: env, lane: lane, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
 	c.follower = copies.New(env, lane, index, o.replica, c, func(msg any) {
 		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
 	})
 	c.startGoverning(means)
-	c.follower.SetStandby(o.standby)
 	actor.OnBeat(env, copies.TickEvery, copyTick{})
 	return c
 }
@@ -108,7 +108,6 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		}
 		c.orders = msg
 		c.follower.SetReplica(msg.replica)
-		c.follower.SetStandby(msg.standby)
 	case dismiss:
 		c.leaving = true
 		c.closeCells()
@@ -148,7 +147,7 @@ func (c *shardCopy) Flush() {
 	c.busy += c.env.Uptime() - began
 	c.govern()
 
-	complete := c.cells.Complete()
+	complete := c.complete()
 	report := c.follower.ReportDue(complete)
 	if report || len(c.ready.crossings) > 0 {
 		c.handOver(complete)
@@ -162,6 +161,9 @@ func (c *shardCopy) Flush() {
 	c.follower.Flush()
 }
 
+// complete returns the epoch through which the cells are done, on committed entries alone.
+func (c *shardCopy) complete() model.Epoch { return c.follower.Confirmed(c.cells.Complete()) }
+
 // Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog needs a thread of its own.
 func (c *shardCopy) Brief() bool { return c.follower.Restored() && !c.running }
 
@@ -171,7 +173,12 @@ func (c *shardCopy) sendOutputs() {
 		for size := 0; n < len(rest) && size < outputsBytes; n++ {
 			size += len(rest[n].Payload.GetRaw()) + len(rest[n].Payload.GetJson())
 		}
-		c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, &meshpb.Outputs{Outputs: rest[:n:n], Standby: c.orders.standby})
+		outputs := &meshpb.Outputs{Outputs: rest[:n:n]}
+		if basis := c.follower.Basis(); basis.Term == 0 {
+			c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, outputs)
+		} else {
+			c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.LanePort(c.lane)}, &meshpb.Tentative{Term: basis.Term, Index: basis.Index, Outputs: outputs})
+		}
 		rest = rest[n:]
 	}
 	c.ready.outputs = nil
@@ -182,7 +189,10 @@ func (c *shardCopy) handOver(complete model.Epoch) {
 		complete = min(complete, c.held.crossings[0].Epoch-1)
 	}
 	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
-		&crossings{of: c.placed, batch: c.ready.crossings, complete: complete, bytes: c.governor.bytes, standby: c.orders.standby})
+		&crossings{
+			of: c.placed, lane: c.lane, session: c.follower.Session(), basis: c.follower.Basis(),
+			batch: c.ready.crossings, complete: complete, bytes: c.governor.bytes,
+		})
 	c.ready.crossings = nil
 }
 
@@ -193,7 +203,7 @@ func (c *shardCopy) tick() {
 	}
 	c.outbox.trim()
 	c.review()
-	c.follower.Upload(c.orders.keeper, c.cells.Complete())
+	c.follower.Upload(c.orders.keeper, c.complete())
 	now := c.env.Uptime()
 	if now >= c.resendAt && c.cells.Complete() >= c.follower.News.Verified {
 		c.resendAt = now + resendCommandsEvery

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
@@ -18,8 +19,10 @@ type crossing struct {
 // into one stream of offers for each lane.
 type crossings struct {
 	of      *placedCopy
+	lane    model.LaneID
+	session uint64
+	basis   copies.Basis
 	batch   []crossing
-	standby bool
 	// complete is the epoch through which the copy has handed over every crossing.
 	complete model.Epoch
 	// bytes is about how much memory the copy's cells take.
@@ -28,6 +31,9 @@ type crossings struct {
 
 // sentCrossings tracks a copy's crossings until they are stamped.
 type sentCrossings struct {
+	session uint64
+	// way takes them: the worker's own producer, or a tentative one while the copy runs ahead.
+	way       *producer.Producer
 	unstamped []unstamped
 	held      int
 	complete  model.Epoch
@@ -35,53 +41,70 @@ type sentCrossings struct {
 }
 
 type unstamped struct {
-	source uint64
-	epoch  model.Epoch
-	lane   model.LaneID
+	*model.Input
+	// ticket is 0 for a cell's last crossing while it is held. It waits for the cell's
+	// others, so that callers get their answers before they learn that the service has ended.
 	ticket uint64
-	weight int
-	// held is a cell's last crossing. It waits for the cell's others, so that
-	// callers get their answers before they learn that the service has ended.
-	held *model.Input
 }
 
 func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
+	if msg.session != s.session {
+		// The copy has started again, and sends all that is still due. What it sent before may rest on lost entries.
+		*s = sentCrossings{session: msg.session, window: window{throttled: s.throttled}}
+	}
+	if msg.basis.Term != 0 {
+		p = p.Tentative(msg.lane, msg.basis.Term, msg.basis.Index)
+	}
+	if p != s.way {
+		s.reroute(p)
+	}
 	s.complete = msg.complete
 	for i := range msg.batch {
 		c := &msg.batch[i]
-		u := unstamped{source: c.Source, epoch: c.Epoch, lane: c.Cell.Lane(), weight: weightOf(&c.Input)}
-		s.weight += u.weight
-		if c.last {
-			u.held = &c.Input
+		u := unstamped{Input: &c.Input}
+		if s.weight += weightOf(u.Input); c.last {
 			s.held++
-		} else if msg.standby {
-			u.ticket = p.AddUnhurried(&c.Input)
 		} else {
-			u.ticket = p.Add(&c.Input)
+			u.ticket = p.Add(u.Input)
 		}
 		s.unstamped = append(s.unstamped, u)
 	}
 }
 
-// settle forgets what is stamped, releases what no longer has to wait, and
-// returns the epoch through which every crossing is stamped.
-func (s *sentCrossings) settle(p *producer.Producer) model.Epoch {
+// reroute offers again all that is not stamped, since the old way may be stuck behind another copy's lost entries.
+func (s *sentCrossings) reroute(way *producer.Producer) {
+	s.forgetStamped()
+	s.way = way
+	for i, u := range s.unstamped {
+		if u.ticket != 0 {
+			s.unstamped[i].ticket = way.Add(u.Input)
+		}
+	}
+}
+
+func (s *sentCrossings) forgetStamped() {
 	s.unstamped = slices.DeleteFunc(s.unstamped, func(u unstamped) bool {
-		saved, _ := p.Saved(u.lane)
-		stamped := u.held == nil && u.ticket <= saved
+		saved, _ := s.way.Saved(u.Cell.Lane())
+		stamped := u.ticket != 0 && u.ticket <= saved
 		if stamped {
-			s.weight -= u.weight
+			s.weight -= weightOf(u.Input)
 		}
 		return stamped
 	})
+}
+
+// settle forgets what is stamped, releases what no longer has to wait, and
+// returns the epoch through which every crossing is stamped.
+func (s *sentCrossings) settle() model.Epoch {
+	s.forgetStamped()
 	settled := s.complete
 	for i := range s.unstamped {
 		u := &s.unstamped[i]
-		settled = min(settled, u.epoch-1)
-		if u.held != nil && !slices.ContainsFunc(s.unstamped[:i], func(earlier unstamped) bool {
-			return earlier.source == u.source && earlier.lane != u.lane
+		settled = min(settled, u.Epoch-1)
+		if u.ticket == 0 && !slices.ContainsFunc(s.unstamped[:i], func(earlier unstamped) bool {
+			return earlier.Source == u.Source && earlier.Cell.Lane() != u.Cell.Lane()
 		}) {
-			u.ticket, u.held = p.Add(u.held), nil
+			u.ticket = s.way.Add(u.Input)
 			s.held--
 		}
 	}

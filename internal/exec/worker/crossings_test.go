@@ -36,7 +36,7 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 	sent.add(p, &crossings{batch: c.ready.crossings, complete: 1})
 
 	for _, want := range []model.LaneID{1, model.ControlLane} {
-		sent.settle(p)
+		sent.settle()
 		p.Flush()
 		offers := actortest.Take[*meshpb.Offer](env)
 		var lanes []model.LaneID
@@ -50,7 +50,7 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 		}
 		p.Receive(actor.Addr{Node: journal, Port: actor.LanePort(want)}, &meshpb.OfferReply{Id: offers[0].Id})
 	}
-	if settled := sent.settle(p); settled != 1 {
+	if settled := sent.settle(); settled != 1 {
 		t.Errorf("settled through epoch %d", settled)
 	}
 }

@@ -70,7 +70,9 @@ type servedLane struct {
 	leaving  bool
 	answered bool
 	term     uint64
-	copies   [model.ShardsPerLane]*placedCopy
+	// leaderAhead is how far the leader's uptime seemed ahead of this node's at its last answer.
+	leaderAhead time.Duration
+	copies      [model.ShardsPerLane]*placedCopy
 }
 
 // placedCopy is the manager's view of a copy.
@@ -141,9 +143,9 @@ func (m *Manager) Flush() {
 				continue
 			}
 			if c.sent.held > 0 {
-				c.sent.settle(m.producer)
+				c.sent.settle()
 			}
-			if cells, changed := c.sent.recount(m.producer, now); changed {
+			if cells, changed := c.sent.recount(now); changed {
 				m.env.Send(actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}, cells)
 			}
 		}
@@ -195,6 +197,13 @@ func (m *Manager) tick() {
 		}
 		m.hello(lane)
 	}
+	m.producer.KeepTentative(m.usesWay)
+}
+
+func (m *Manager) usesWay(way *producer.Producer) bool {
+	return slices.ContainsFunc(m.lanes, func(lane *servedLane) bool {
+		return slices.ContainsFunc(lane.copies[:], func(c *placedCopy) bool { return c != nil && c.sent.way == way })
+	})
 }
 
 func (m *Manager) hello(lane *servedLane) {
@@ -202,9 +211,12 @@ func (m *Manager) hello(lane *servedLane) {
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{
-				Shard: uint32(shard), Settled: uint64(c.sent.settle(m.producer)), Bytes: uint64(c.bytes),
+				Shard: uint32(shard), Settled: uint64(c.sent.settle()), Bytes: uint64(c.bytes),
 			})
 		}
+	}
+	if lane.leaderAhead != 0 {
+		hello.Echo, hello.Term = int64(m.env.Uptime()+lane.leaderAhead), lane.term
 	}
 	lane.answered = false
 	m.producer.Send(lane.id, hello)
@@ -232,7 +244,7 @@ func (m *Manager) assign(lane *servedLane, leader model.NodeID, msg *meshpb.Assi
 	if msg.Term < lane.term && leader != m.producer.Leader(lane.id) {
 		return
 	}
-	lane.term, lane.answered = msg.Term, true
+	lane.term, lane.answered, lane.leaderAhead = msg.Term, true, time.Duration(msg.Stamp)-m.env.Uptime()
 	var wanted [model.ShardsPerLane]*meshpb.Assignment
 	for _, a := range msg.Shards {
 		wanted[a.Shard%model.ShardsPerLane] = a
@@ -257,7 +269,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		return
 	}
 	next := orders{
-		leader: leader, replica: model.NodeID(a.Replica), keeper: a.Keeper, standby: a.Standby, quarantined: model.CellID(a.Quarantined),
+		leader: leader, replica: model.NodeID(a.Replica), keeper: a.Keeper, quarantined: model.CellID(a.Quarantined),
 	}
 	switch {
 	case slices.Contains(m.closing, addr.Port):

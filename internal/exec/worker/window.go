@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
 // A cell waits while too many of its crossings are on their way. That bounds the worker's buffers
@@ -42,12 +41,12 @@ func weightOf(in *model.Input) int {
 }
 
 // recount returns the cells that must wait, and whether they have changed.
-func (s *sentCrossings) recount(p *producer.Producer, now time.Duration) (cells throttle, changed bool) {
+func (s *sentCrossings) recount(now time.Duration) (cells throttle, changed bool) {
 	if s.weight <= cellWindow && len(s.throttled) == 0 || len(s.unstamped) > manyUnstamped && now < s.countedAt+recountEvery {
 		return nil, false
 	}
 	s.countedAt = now
-	s.settle(p)
+	s.settle()
 	limit := cellWindow
 	if s.weight > copyWindow {
 		limit = 0
@@ -55,9 +54,9 @@ func (s *sentCrossings) recount(p *producer.Producer, now time.Duration) (cells 
 	if s.weight > limit {
 		weights := map[uint64]int{}
 		for _, u := range s.unstamped {
-			before := weights[u.source]
-			if weights[u.source] += u.weight; before <= limit && before+u.weight > limit {
-				cells = append(cells, model.CellID(u.source))
+			before := weights[u.Source]
+			if weights[u.Source] += weightOf(u.Input); before <= limit && weights[u.Source] > limit {
+				cells = append(cells, model.CellID(u.Source))
 			}
 		}
 		slices.Sort(cells)

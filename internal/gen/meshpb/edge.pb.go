@@ -604,10 +604,8 @@ func (x *Listening) GetAddresses() []uint64 {
 
 // From a worker to a relay, and from there to listeners.
 type Outputs struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Outputs []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	// From a copy on standby, so probably repeats.
-	Standby       bool `protobuf:"varint,2,opt,name=standby,proto3" json:"standby,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outputs       []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,13 +645,6 @@ func (x *Outputs) GetOutputs() []*Output {
 		return x.Outputs
 	}
 	return nil
-}
-
-func (x *Outputs) GetStandby() bool {
-	if x != nil {
-		return x.Standby
-	}
-	return false
 }
 
 type Output struct {
@@ -1624,10 +1615,9 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06Listen\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\x06R\taddresses\")\n" +
 	"\tListening\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\x06R\taddresses\"V\n" +
+	"\taddresses\x18\x01 \x03(\x06R\taddresses\"B\n" +
 	"\aOutputs\x121\n" +
-	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12\x18\n" +
-	"\astandby\x18\x02 \x01(\bR\astandby\"\xc7\x01\n" +
+	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputsJ\x04\b\x02\x10\x03\"\xc7\x01\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +

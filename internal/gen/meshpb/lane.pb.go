@@ -268,9 +268,7 @@ type Subscribe struct {
 	// Stop after this many bytes in this attempt.
 	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The bytes of this attempt that have come so far.
-	Received uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
-	// As in the copy's Assignment.
-	Standby       bool `protobuf:"varint,7,opt,name=standby,proto3" json:"standby,omitempty"`
+	Received      uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,13 +345,6 @@ func (x *Subscribe) GetReceived() uint64 {
 	return 0
 }
 
-func (x *Subscribe) GetStandby() bool {
-	if x != nil {
-		return x.Standby
-	}
-	return false
-}
-
 // The inputs of one shard in the entries from..next-1. There may be none.
 type Feed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +362,13 @@ type Feed struct {
 	Gone    bool   `protobuf:"varint,9,opt,name=gone,proto3" json:"gone,omitempty"`
 	Attempt uint64 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The shard's checkpoints that are agreed and not yet uploaded. They are sent when there is a new one, and on renewals.
-	States        []*journalpb.StateDigest `protobuf:"bytes,11,rep,name=states,proto3" json:"states,omitempty"`
+	States []*journalpb.StateDigest `protobuf:"bytes,11,rep,name=states,proto3" json:"states,omitempty"`
+	// Set by a leader that feeds this copy its entries as it proposes them: its term.
+	AheadTerm uint64 `protobuf:"varint,12,opt,name=ahead_term,json=aheadTerm,proto3" json:"ahead_term,omitempty"`
+	// The last entry that the replica has applied, and the term of entry from-1 if it has applied that.
+	Committed     uint64 `protobuf:"varint,13,opt,name=committed,proto3" json:"committed,omitempty"`
+	CommittedTerm uint64 `protobuf:"varint,14,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	FromTerm      uint64 `protobuf:"varint,15,opt,name=from_term,json=fromTerm,proto3" json:"from_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +478,34 @@ func (x *Feed) GetStates() []*journalpb.StateDigest {
 		return x.States
 	}
 	return nil
+}
+
+func (x *Feed) GetAheadTerm() uint64 {
+	if x != nil {
+		return x.AheadTerm
+	}
+	return 0
+}
+
+func (x *Feed) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *Feed) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *Feed) GetFromTerm() uint64 {
+	if x != nil {
+		return x.FromTerm
+	}
+	return 0
 }
 
 // From a copy to its lane's leader: its digests for the epochs after..through.
@@ -761,7 +786,10 @@ type Hello struct {
 	// The worker wants its shards moved elsewhere.
 	Leaving bool `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The memory that the worker has for this lane's cells; 0 if it has no limit.
-	RoomBytes     uint64 `protobuf:"varint,3,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	RoomBytes uint64 `protobuf:"varint,3,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	// The stamp of the latest Assignments, advanced by the time since they came, and their term.
+	Echo          int64  `protobuf:"varint,8,opt,name=echo,proto3" json:"echo,omitempty"`
+	Term          uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +841,20 @@ func (x *Hello) GetLeaving() bool {
 func (x *Hello) GetRoomBytes() uint64 {
 	if x != nil {
 		return x.RoomBytes
+	}
+	return 0
+}
+
+func (x *Hello) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Hello) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -881,9 +923,11 @@ func (x *Running) GetBytes() uint64 {
 
 // Every shard of the lane that the worker should run.
 type Assignments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Assignment          `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Assignment          `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The leader's uptime.
+	Stamp         int64 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +976,13 @@ func (x *Assignments) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Assignments) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -940,9 +991,7 @@ type Assignment struct {
 	// This copy stores the shard's telemetry and uploads its checkpoints.
 	Keeper bool `protobuf:"varint,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// Hold back what this cell sends: the copies disagree about it. 0 is none.
-	Quarantined uint64 `protobuf:"varint,4,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// Another copy is keeping up, so this one is fed in larger, later batches.
-	Standby       bool `protobuf:"varint,5,opt,name=standby,proto3" json:"standby,omitempty"`
+	Quarantined   uint64 `protobuf:"varint,4,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,13 +1052,6 @@ func (x *Assignment) GetQuarantined() uint64 {
 		return x.Quarantined
 	}
 	return 0
-}
-
-func (x *Assignment) GetStandby() bool {
-	if x != nil {
-		return x.Standby
-	}
-	return false
 }
 
 // From a data lane's leader to grid hosts: push the markers after this epoch.
@@ -1308,15 +1350,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bGotChunk\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb5\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa1\x01\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
-	"\breceived\x18\x06 \x01(\x04R\breceived\x12\x18\n" +
-	"\astandby\x18\a \x01(\bR\astandby\"\xe1\x02\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceivedJ\x04\b\a\x10\b\"\xe2\x03\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -1329,7 +1370,12 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04gone\x18\t \x01(\bR\x04gone\x12\x18\n" +
 	"\aattempt\x18\n" +
 	" \x01(\x04R\aattempt\x127\n" +
-	"\x06states\x18\v \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"\xce\x01\n" +
+	"\x06states\x18\v \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12\x1d\n" +
+	"\n" +
+	"ahead_term\x18\f \x01(\x04R\taheadTerm\x12\x1c\n" +
+	"\tcommitted\x18\r \x01(\x04R\tcommitted\x12%\n" +
+	"\x0ecommitted_term\x18\x0e \x01(\x04R\rcommittedTerm\x12\x1b\n" +
+	"\tfrom_term\x18\x0f \x01(\x04R\bfromTerm\"\xce\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1351,26 +1397,28 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"shareBytes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"t\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\x9c\x01\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
 	"\n" +
-	"room_bytes\x18\x03 \x01(\x04R\troomBytes\"O\n" +
+	"room_bytes\x18\x03 \x01(\x04R\troomBytes\x12\x12\n" +
+	"\x04echo\x18\b \x01(\x03R\x04echo\x12\x12\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\"O\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"V\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"l\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x90\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05stamp\x18\b \x01(\x03R\x05stamp\"|\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12 \n" +
-	"\vquarantined\x18\x04 \x01(\x04R\vquarantined\x12\x18\n" +
-	"\astandby\x18\x05 \x01(\bR\astandby\"P\n" +
+	"\vquarantined\x18\x04 \x01(\x04R\vquarantinedJ\x04\b\x05\x10\x06\"P\n" +
 	"\fWatchMarkers\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +

@@ -1,7 +1,7 @@
 package lane
 
 import (
-	"net"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,8 +21,6 @@ const (
 	deadTicks = 20
 	// A copy within caughtUpEpochs of the lane can take over from another.
 	caughtUpEpochs = 30
-	// A first copy that reports trailingEpochs behind another no longer lets that one stand by.
-	trailingEpochs = 8
 	// Reports to the control lane are between reportGap and reportTicks apart.
 	reportGap   = 20 * time.Millisecond
 	reportTicks = 5
@@ -38,6 +36,9 @@ type dataDuties struct {
 	// settled is the epoch through which some copy of each shard has had every crossing stamped.
 	settled [model.ShardsPerLane]model.Epoch
 	ticks   int
+	// first is the worker whose copy of each shard the leader feeds.
+	first      [model.ShardsPerLane]model.NodeID
+	roundTrips map[model.NodeID]roundTrips
 
 	wakeSoon bool
 	reported progress
@@ -54,7 +55,7 @@ type progress struct {
 }
 
 func newDataDuties(l *leader) *dataDuties {
-	d := &dataDuties{leader: l}
+	d := &dataDuties{leader: l, roundTrips: map[model.NodeID]roundTrips{}}
 	d.markers.taken = max(l.epoch, l.afterEpoch())
 	return d
 }
@@ -86,6 +87,7 @@ func (d *dataDuties) tick() {
 	for shard, workers := range d.placement.Workers {
 		d.View.setWorkers(shard, workers)
 	}
+	maps.DeleteFunc(d.roundTrips, func(_ model.NodeID, r roundTrips) bool { return d.env.Uptime()-r.heardAt > deadTicks*leaderTickEvery })
 	d.askEnded()
 	if d.ticks%reportTicks == 0 {
 		d.report()
@@ -160,24 +162,20 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	d.placement.Hello(from.Node, m.Leaving, running)
 	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 
-	followers, frugal := d.feedersOf(from.Node), onOneHost(d.Topology)
-	reply := &meshpb.Assignments{Term: d.term}
+	now, followers := d.env.Uptime(), d.feedersOf(from.Node)
+	if m.Term == d.term {
+		d.roundTrips[from.Node] = d.roundTrips[from.Node].with(now-time.Duration(m.Echo), now)
+	}
+	reply := &meshpb.Assignments{Term: d.term, Stamp: int64(now)}
 	for shard, workers := range d.placement.Workers {
 		at := slices.Index(workers, from.Node)
 		if at < 0 {
 			continue
 		}
-		// The copies are fed by different replicas, so that one slow or dead node delays only one.
-		// The first has the replica that learns of commits soonest.
+		d.chooseFirst(shard)
 		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
-		a.Standby = at > 0 && frugal && d.keepsUp(shard, workers[0], from.Node)
-		switch {
-		case d.raft.CommitsEarly():
-			if at < len(followers) {
-				a.Replica = uint32(followers[at])
-			}
-		case at > 0 && len(followers) > 0:
-			a.Replica = uint32(followers[(from.Node.Number()+at)%len(followers)])
+		if from.Node != d.first[shard] && len(followers) > 0 {
+			a.Replica = uint32(followers[from.Node.Number()%len(followers)])
 		}
 		if disputed := d.verifier.shards[shard].Disputed; disputed != nil && copies.IsCell(disputed.Cell) {
 			a.Quarantined = uint64(disputed.Cell)
@@ -185,23 +183,6 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		reply.Shards = append(reply.Shards, a)
 	}
 	d.env.Send(from, reply)
-}
-
-// onOneHost reports whether all journal nodes share a machine. A delay there tends to hit both copies,
-// and they compete for its cores, so racing them costs more than it gains.
-func onOneHost(topology *journalpb.Topology) bool {
-	host := func(node *journalpb.JournalNode) string {
-		host, _, _ := net.SplitHostPort(node.MeshAddress)
-		return host
-	}
-	return !slices.ContainsFunc(topology.Nodes, func(node *journalpb.JournalNode) bool { return host(node) != host(topology.Nodes[0]) })
-}
-
-// keepsUp reports whether one worker's copy of a shard is about as far as another's.
-func (d *dataDuties) keepsUp(shard int, node, other model.NodeID) bool {
-	agreed := d.verifier.shards[shard]
-	run, rival := agreed.Find(node), agreed.Find(other)
-	return run != nil && rival != nil && run.Reported && run.Have+trailingEpochs >= rival.Have
 }
 
 func (l *leader) healthyFollowers() (nodes []model.NodeID) {

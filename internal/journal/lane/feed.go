@@ -19,22 +19,18 @@ const (
 	nearEntries = 256
 )
 
-// A copy on standby is fed once in each standbyGap, which saves wake-ups and cache misses. The
-// shards take turns in standbyGroups, so that their batches leave threads free for the first copies.
-const (
-	standbyGap    = 10 * time.Millisecond
-	standbyGroups = 2
-)
+// confirmWithin is how long a feed may wait for company if it only says that a marker has committed.
+const confirmWithin = 10 * time.Millisecond
 
 // feeds are the copies that this replica feeds.
 type feeds struct {
 	subscribers []*subscriber
-	// live holds the messages being filled for the subscribers that have every entry so far.
-	live fanout
+	// These hold the messages being filled for the subscribers that have every entry so far: as it commits, or as it is proposed.
+	committed, proposed fanout
+	// aheadOn names, on a leader, the worker whose copy of each shard runs ahead of the commit.
+	aheadOn [model.ShardsPerLane]model.NodeID
 	// unsent says that some subscriber may need attention.
 	unsent bool
-	// dueAt is the earliest turn of a standby that has inputs waiting, or 0.
-	dueAt time.Duration
 }
 
 type subscriber struct {
@@ -49,11 +45,13 @@ type subscriber struct {
 	usual int
 	// stateEpoch is that of the latest agreed checkpoint that it has been told of.
 	stateEpoch uint64
+	// live is the fanout that fills out, if one does.
+	live *fanout
+	// ahead says that it gets entries before they commit, and unconfirmed are the markers that it has had so.
+	ahead       bool
+	unconfirmed []uint64
 	// owed says that a renewal awaits its answer.
-	live, reading, owed bool
-	standby             bool
-	// dueAt is when a standby's next turn comes.
-	dueAt time.Duration
+	reading, owed bool
 }
 
 // fanout splits entries among the shards' feeds.
@@ -98,21 +96,43 @@ func (s *subscriber) fill(lane model.LaneID, entries []wal.Entry) {
 	}
 }
 
-func (f *feeds) setLive(s *subscriber, live bool) {
-	if s.live == live {
+func (s *subscriber) setLive(live *fanout) {
+	if s.live != nil {
+		s.live[s.shard] = slices.DeleteFunc(s.live[s.shard], func(other *subscriber) bool { return other == s })
+	}
+	if s.live = live; live != nil {
+		live[s.shard] = append(live[s.shard], s)
+	}
+}
+
+// setAhead changes which entries a subscriber gets from now on.
+func (s *subscriber) setAhead(ahead bool) {
+	if ahead == s.ahead {
 		return
 	}
-	if s.live = live; live {
-		f.live[s.shard] = append(f.live[s.shard], s)
-	} else {
-		f.live[s.shard] = slices.DeleteFunc(f.live[s.shard], func(other *subscriber) bool { return other == s })
+	if s.ahead && !s.reading {
+		s.out = &meshpb.Feed{From: s.out.From, Next: s.out.From} // what it held may not commit
+	}
+	s.ahead = ahead
+	s.setLive(nil)
+}
+
+// feedAhead lets the copy of a shard on that worker run ahead, and no other.
+func (l *Lane) feedAhead(shard int, worker model.NodeID) {
+	f := &l.feeds
+	if f.aheadOn[shard] == worker {
+		return
+	}
+	f.aheadOn[shard], f.unsent = worker, true
+	for _, s := range f.subscribers {
+		s.setAhead(f.aheadOn[s.shard] == s.addr.Node)
 	}
 }
 
 func (f *feeds) remove(gone func(*subscriber) bool) {
 	f.subscribers = slices.DeleteFunc(f.subscribers, func(s *subscriber) bool {
 		if gone(s) {
-			f.setLive(s, false)
+			s.setLive(nil)
 			return true
 		}
 		return false
@@ -142,54 +162,48 @@ func (l *Lane) subscribe(from actor.Addr, m *meshpb.Subscribe) {
 	if at < 0 {
 		at, f.subscribers = len(f.subscribers), append(f.subscribers, &subscriber{
 			addr: from, shard: int(m.Shard), session: m.Session, attempt: m.Attempt, sent: m.Received,
-			out: &meshpb.Feed{From: m.Next, Next: m.Next},
+			out: &meshpb.Feed{From: m.Next, Next: m.Next}, ahead: f.aheadOn[m.Shard] == from.Node,
 		})
 	}
 	if s := f.subscribers[at]; s.attempt == m.Attempt {
 		s.limit, s.expires, s.owed = max(s.limit, m.Limit), l.env.Uptime()+feedLease, true
-		s.standby, f.unsent = m.Standby, true
+		f.unsent = true
 	}
 }
 
-func (l *Lane) feedEntry(index uint64, entry []byte) {
-	l.feeds.live.add(l.ID, index, entry)
+// feedEntry adds an entry to the messages of one fanout.
+func (l *Lane) feedEntry(live *fanout, index uint64, entry []byte) {
 	l.feeds.unsent = true
+	if !slices.ContainsFunc(l.feeds.subscribers, func(s *subscriber) bool { return s.live == live }) {
+		return
+	}
+	live.add(l.ID, index, entry)
 	for _, s := range l.feeds.subscribers {
-		if !s.live {
+		if s.live != live {
 			continue
 		}
 		if s.out.Next = index + 1; len(s.out.Inputs) >= feedBytes {
-			l.sendFeed(s)
+			l.sendFeed(s, 0)
 		}
 	}
 }
 
 func (l *Lane) sendFeeds() {
-	f, now := &l.feeds, l.env.Uptime()
-	if f.unsent || f.dueAt != 0 && now >= f.dueAt {
-		l.sendDueFeeds(now)
-	}
-	if f.dueAt != 0 {
-		l.wakeBy(f.dueAt)
-	}
-}
-
-func (l *Lane) sendDueFeeds(now time.Duration) {
 	f := &l.feeds
-	f.unsent, f.dueAt = false, 0
+	if !f.unsent {
+		return
+	}
+	f.unsent = false
 	for _, s := range f.subscribers {
-		if !s.live && !s.reading && s.sent < s.limit {
+		if s.live == nil && !s.reading && s.sent < s.limit {
 			l.catchUp(s)
 		}
-		// The grid host must see every index, to know when a read barrier is behind it.
-		news := len(s.out.Inputs) > 0 || l.ID == model.ControlLane && s.out.Next > s.out.From
 		switch {
-		case s.owed || news && (!s.standby || !s.live || now >= s.dueAt):
-			l.sendFeed(s)
-			phase := standbyGap * time.Duration(s.shard%standbyGroups) / standbyGroups
-			s.dueAt = now + standbyGap - (now+phase)%standbyGap
-		case news && (f.dueAt == 0 || s.dueAt < f.dueAt):
-			f.dueAt = s.dueAt
+		// The grid host must see every index, to know when a read barrier is behind it.
+		case s.owed, len(s.out.Inputs) > 0, l.ID == model.ControlLane && s.out.Next > s.out.From:
+			l.sendFeed(s, 0)
+		case len(s.unconfirmed) > 0 && s.unconfirmed[0] <= l.ledger.Index:
+			l.sendFeed(s, confirmWithin)
 		}
 	}
 }
@@ -200,11 +214,19 @@ func (l *Lane) catchUp(s *subscriber) {
 		s.fill(l.ID, l.Log.Cached(l.ID, s.out.Next, end, 4*feedBytes))
 	}
 	switch {
-	case s.out.Next == end:
-		l.feeds.setLive(s, true)
 	case s.out.Next < end:
 		s.reading = true
 		l.env.Send(l.local(actor.ReaderPort(l.ID)), &feedRead{of: s, shard: s.shard, from: s.out.Next, end: end})
+	case s.ahead:
+		rest := l.leader.uncommitted
+		for len(rest) > 0 && rest[0].Index < s.out.Next {
+			rest = rest[1:]
+		}
+		if s.fill(l.ID, rest); s.out.Next == max(end, l.leader.proposed+1) {
+			s.setLive(&l.feeds.proposed)
+		}
+	case s.out.Next == end:
+		s.setLive(&l.feeds.committed)
 	}
 }
 
@@ -219,14 +241,19 @@ func (l *Lane) feedFromDisk(read *feedRead) {
 	if s.out.Gone {
 		s.limit = 0
 	}
-	l.sendFeed(s)
+	l.sendFeed(s, 0)
 	l.feeds.unsent = true
 }
 
-func (l *Lane) sendFeed(s *subscriber) {
+func (l *Lane) sendFeed(s *subscriber, within time.Duration) {
 	out := s.out
 	out.Session, out.Attempt = s.session, s.attempt
 	out.VerifiedEpoch, out.SettledEpoch = uint64(l.ledger.Verified), uint64(l.ledger.Seal.Settled)
+	out.Committed, out.CommittedTerm, out.FromTerm = l.ledger.Index, l.committedTerm(l.ledger.Index), l.committedTerm(out.From-1)
+	if s.ahead {
+		out.AheadTerm, s.unconfirmed = l.leader.term, append(s.unconfirmed, out.SealIndexes...)
+	}
+	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(index uint64) bool { return index <= out.Committed })
 	out.CheckpointEpoch = l.ledger.Checkpoints[s.shard].GetEpoch()
 	if states := l.ledger.States[s.shard]; len(states) > 0 && (s.owed || states[len(states)-1].Epoch != s.stateEpoch) {
 		out.States, s.stateEpoch = states, states[len(states)-1].Epoch
@@ -234,7 +261,7 @@ func (l *Lane) sendFeed(s *subscriber) {
 	s.usual = (s.usual + min(2*len(out.Inputs), feedBytes/16)) / 2
 	s.out, s.owed = &meshpb.Feed{From: out.Next, Next: out.Next}, false
 	if s.sent += uint64(len(out.Inputs)); s.sent >= s.limit {
-		l.feeds.setLive(s, false)
+		s.setLive(nil)
 	}
-	l.env.Send(s.addr, out)
+	l.env.SendWithin(within, s.addr, out)
 }

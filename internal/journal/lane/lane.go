@@ -48,12 +48,13 @@ type Config struct {
 // Lane is the actor at a LanePort.
 type Lane struct {
 	Config
-	env    actor.Env
-	raft   *replica.Group
-	ledger *ledger.Ledger
-	feeds  feeds
-	reach  reach
-	askers askers
+	env        actor.Env
+	raft       *replica.Group
+	ledger     *ledger.Ledger
+	feeds      feeds
+	tentatives tentatives
+	reach      reach
+	askers     askers
 	// leader is set while this replica leads.
 	leader      *leader
 	knownLeader model.NodeID
@@ -143,6 +144,7 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 		l.syncRole()
 		return
 	}
+	from, msg = unwrap(from, msg)
 	if from.Node == l.env.Self().Node && l.receiveLocal(from, msg) {
 		return
 	}
@@ -222,6 +224,8 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.Subscribe:
 		l.subscribe(from, m)
+	case *meshpb.Tentative:
+		l.takeTentative(from, m)
 	case *meshpb.FindCheckpoint:
 		l.findCheckpoint(from, m)
 	case *journalpb.Topology:
@@ -254,6 +258,7 @@ func (l *Lane) Flush() {
 		l.syncRole()
 		l.sendFeeds()
 	}
+	l.releaseTentatives()
 	l.publish()
 }
 
@@ -318,7 +323,7 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		l.env.Fail(err)
 		return
 	}
-	l.feedEntry(index, entry)
+	l.feedEntry(&l.feeds.committed, index, entry)
 	if l.ledger.Topology != topology {
 		l.announceTopology()
 	}

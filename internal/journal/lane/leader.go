@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -42,6 +43,9 @@ type leader struct {
 	entry      []byte
 	proposed   uint64
 	proposedAt time.Duration
+	// uncommitted are the entries that a copy needs when it begins to run ahead, and spare is the buffer of an earlier one.
+	uncommitted []wal.Entry
+	spare       []byte
 	// answers wait for their entries to commit, in order; the last unproposed wait for entry.
 	answers    []answer
 	unproposed int
@@ -178,7 +182,12 @@ func (l *leader) propose() {
 		l.env.Fail(err)
 		return
 	}
-	l.proposed, l.proposedAt, l.entry = index, l.env.Uptime(), l.entry[:0]
+	l.uncommitted = append(l.uncommitted, wal.Entry{Index: index, Data: l.entry})
+	l.feedEntry(&l.feeds.proposed, index, l.entry)
+	if l.spare == nil {
+		l.spare = make([]byte, 0, len(l.entry))
+	}
+	l.proposed, l.proposedAt, l.entry, l.spare = index, l.env.Uptime(), l.spare, nil
 	for ; l.unproposed > 0; l.unproposed-- {
 		l.answers[len(l.answers)-l.unproposed].index = index
 	}
@@ -198,6 +207,9 @@ func (l *leader) answerOnCommit(to actor.Addr, msg proto.Message) {
 }
 
 func (l *leader) committed(index uint64) {
+	if len(l.uncommitted) > 0 && l.uncommitted[0].Index == index {
+		l.spare, l.uncommitted = l.uncommitted[0].Data[:0], slices.Delete(l.uncommitted, 0, 1)
+	}
 	n := 0
 	for ; n < len(l.answers)-l.unproposed && l.answers[n].index <= index; n++ {
 		if a := l.answers[n]; a.to.Node.Role() == model.Journal {
@@ -215,6 +227,9 @@ func (l *leader) committed(index uint64) {
 
 // resign sends producers on at once. Whatever of theirs does commit, the next leader will see as a duplicate.
 func (l *leader) resign() {
+	for shard := range l.feeds.aheadOn {
+		l.feedAhead(shard, 0)
+	}
 	for _, a := range l.answers {
 		if reply, ok := a.msg.(*meshpb.OfferReply); ok {
 			l.env.Send(a.to, l.notLeader(reply.Id))

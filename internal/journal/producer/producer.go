@@ -27,8 +27,8 @@ const (
 	offerGapPerLane = 250 * time.Microsecond
 	// agentGap is the least for an agent, whose results come at any time. A worker's come in the batches of its feed.
 	agentGap = 1900 * time.Microsecond
-	// unhurriedGap is for inputs that no route waits for, which include all that wait for a seal anyway.
-	unhurriedGap = 5 * time.Millisecond
+	// longestGap bounds it. The control lane's inputs always have that, since they wait for a seal anyway.
+	longestGap = 5 * time.Millisecond
 
 	tickEvery = 25 * time.Millisecond
 	// After suspectAfter without an answer, the replicas are asked who leads.
@@ -49,6 +49,10 @@ type Producer struct {
 	ticking  bool
 	// gapEndsAt is the earliest gapEnded that is set, or 0.
 	gapEndsAt time.Duration
+
+	// basis is set in a tentative producer, and tentative lists those that an ordinary one has made.
+	basis     basis
+	tentative []*Producer
 }
 
 type (
@@ -61,7 +65,6 @@ type stream struct {
 	offers   []offer
 	inFlight int // offers[:inFlight] have been sent to target
 	open     []byte
-	hurried  bool // some input in open is
 	target   reign
 
 	added, saved uint64
@@ -73,6 +76,7 @@ type stream struct {
 type offer struct {
 	msg    *meshpb.Offer
 	ticket uint64 // of its last input
+	basis  uint64 // the index that it rests on, if it is tentative
 	// request is nil for inputs that were added.
 	request *Request
 	// over says that the offer is saved, or that its request has failed.
@@ -81,18 +85,16 @@ type offer struct {
 
 // New returns a producer that starts from a topology that may be out of date.
 func New(env actor.Env, topology *journalpb.Topology) *Producer {
-	// Ids start at random, so that a reply to an earlier run of this actor matches nothing.
-	return &Producer{Router: NewRouter(env, topology), lastID: env.Rand().Uint64() >> 1}
+	return newProducer(NewRouter(env, topology))
+}
+
+func newProducer(router *Router) *Producer {
+	// Ids start at random, so that a reply to another producer, or to an earlier run of this actor, matches nothing.
+	return &Producer{Router: router, lastID: router.env.Rand().Uint64() >> 1}
 }
 
 // Add queues an input for the lane of its cell. Tickets count from 1 in each lane.
 func (p *Producer) Add(in *model.Input) (ticket uint64) {
-	p.stream(in.Cell.Lane()).hurried = true
-	return p.AddUnhurried(in)
-}
-
-// AddUnhurried is Add for an input that may wait a few milliseconds for company.
-func (p *Producer) AddUnhurried(in *model.Input) (ticket uint64) {
 	s := p.stream(in.Cell.Lane())
 	before := len(s.open)
 	s.open = in.Append(s.open)
@@ -119,6 +121,14 @@ func (p *Producer) Receive(from actor.Addr, msg any) bool {
 	if p.Router.Receive(from, msg) {
 		return true
 	}
+	handled := p.receive(from, msg)
+	for _, t := range p.tentative {
+		handled = t.receive(from, msg) || handled
+	}
+	return handled
+}
+
+func (p *Producer) receive(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.OfferReply:
 		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
@@ -142,6 +152,9 @@ func (p *Producer) Receive(from actor.Addr, msg any) bool {
 
 // Flush sends what it can.
 func (p *Producer) Flush() {
+	for _, t := range p.tentative {
+		t.Flush()
+	}
 	if p.buffered == 0 {
 		return
 	}
@@ -176,8 +189,7 @@ func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
 }
 
 func (p *Producer) close(s *stream) {
-	s.hurried = false
-	p.enqueue(s, s.open, offer{ticket: s.added})
+	p.enqueue(s, s.open, offer{ticket: s.added, basis: p.basis.index})
 	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
 }
 
@@ -186,12 +198,12 @@ func (p *Producer) due(lane model.LaneID, s *stream) bool {
 	if len(s.offers) >= maxOffers/2 {
 		return false
 	}
-	gap := time.Duration(len(p.routes)-1) * offerGapPerLane
+	gap := min(time.Duration(len(p.routes)-1)*offerGapPerLane, longestGap)
 	if p.env.Self().Node.Role() == model.Agent {
 		gap = max(gap, agentGap)
 	}
-	if lane == model.ControlLane || !s.hurried {
-		gap = max(gap, unhurriedGap)
+	if lane == model.ControlLane {
+		gap = longestGap
 	}
 	at, now := s.closedAt+gap, p.env.Uptime()
 	if at > now && (p.gapEndsAt == 0 || at < p.gapEndsAt) {
@@ -221,7 +233,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 		case o.request == nil && s.inFlight >= maxOffers:
 			return
 		case o.request == nil || o.request.Wanted():
-			p.Send(lane, o.msg)
+			p.transmit(lane, s, o)
 		}
 	}
 }

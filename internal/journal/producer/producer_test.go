@@ -171,13 +171,11 @@ func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
 	for name, c := range map[string]struct {
 		node model.NodeID
 		cell model.CellID
-		add  func(*Producer, *model.Input) uint64
 		gap  time.Duration
 	}{
-		"a worker's crossing":  {worker, job, (*Producer).Add, 250 * time.Microsecond},
-		"an agent's result":    {agent, job, (*Producer).Add, 1900 * time.Microsecond},
-		"a standby's crossing": {worker, job, (*Producer).AddUnhurried, 5 * time.Millisecond},
-		"a control input":      {agent, 0, (*Producer).Add, 5 * time.Millisecond},
+		"a worker's crossing": {worker, job, 250 * time.Microsecond},
+		"an agent's result":   {agent, job, 1900 * time.Microsecond},
+		"a control input":     {agent, 0, 5 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			env, lanes := actortest.NewEnv(actor.Addr{Node: c.node}), topology(1, 1)
@@ -185,7 +183,7 @@ func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
 			p := New(env, lanes)
 			offersAfter := func(wait time.Duration) int {
 				env.Clock += wait
-				c.add(p, &model.Input{Kind: model.KindControl, Cell: c.cell})
+				p.Add(&model.Input{Kind: model.KindControl, Cell: c.cell})
 				p.Flush()
 				return len(actortest.Take[*meshpb.Offer](env))
 			}
@@ -217,7 +215,7 @@ func TestAWaitingInputLeavesThoughNothingElseHappens(t *testing.T) {
 	w.add(1)
 	w.Run(time.Millisecond)
 	w.add(1)
-	if w.Run(unhurriedGap); offers != 2 {
+	if w.Run(longestGap); offers != 2 {
 		t.Errorf("%d offers left within a gap of the second input", offers)
 	}
 }

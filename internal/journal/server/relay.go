@@ -14,10 +14,6 @@ const (
 	listenLease = 5 * time.Second
 	// outputsBytes closes one message to a listener.
 	outputsBytes = 1 << 20
-	// standbyWithin is how long the outputs of standbys wait for company.
-	standbyWithin = 5 * time.Millisecond
-	// busyWithin is how long the others do, while they follow each other more closely than that.
-	busyWithin = time.Millisecond
 	// A node that has just started can feed copies before its listeners have renewed their leases. For so long,
 	// it keeps that many bytes of outputs for them, as the other copy's worker may die before sending its own.
 	earlyFor, earlyBytes = 2 * time.Second, 8 << 20
@@ -30,8 +26,6 @@ const (
 type relay struct {
 	listeners map[uint64][]listener
 	outgoing  []outgoing
-	// hurriedAt is when the outputs of a first copy last came.
-	hurriedAt time.Duration
 	// early holds the outputs that found no listener, by address. It is nil after earlyUntil.
 	early      map[uint64][]*meshpb.Output
 	earlySize  int
@@ -55,8 +49,6 @@ type outgoing struct {
 	to    actor.Addr
 	msg   *meshpb.Outputs
 	bytes int
-	// hurried says that it holds more than standbys' outputs.
-	hurried bool
 }
 
 func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
@@ -99,24 +91,14 @@ func (r *relay) forward(outputs *meshpb.Outputs) {
 			}
 			o := &r.outgoing[at]
 			o.msg.Outputs = append(o.msg.Outputs, output)
-			o.hurried = o.hurried || !outputs.Standby
 			o.bytes += payloadSize(output)
 		}
 	}
 }
 
 func (r *relay) flush(env actor.Env) {
-	now := env.Uptime()
-	busy := now < r.hurriedAt+busyWithin
 	for _, o := range r.outgoing {
-		within := standbyWithin
-		if o.hurried {
-			if within = 0; busy {
-				within = busyWithin
-			}
-			r.hurriedAt = now
-		}
-		env.SendWithin(within, o.to, o.msg)
+		env.Send(o.to, o.msg)
 	}
 	clear(r.outgoing)
 	r.outgoing = r.outgoing[:0]

@@ -52,7 +52,7 @@ func (n *Node) Start(env actor.Env) actor.Actor {
 func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Outputs:
-		if from.Node.Role() == model.Worker {
+		if from.Node.Role() == model.Worker || from.Node == s.env.Self().Node {
 			s.relay.forward(m)
 		}
 	case *meshpb.Listen:

@@ -70,6 +70,7 @@ func (j *journal) note(node model.NodeID, lane model.LaneID, e wal.Entry) {
 	if err := j.ledgers[lane].Apply(e.Index, e.Data); err != nil {
 		j.world.violated(Saved, "%v", err)
 	}
+	j.world.checkDivergences(j.ledgers[lane].Divergences)
 	for in := range model.Inputs(e.Data) {
 		if in.Kind == model.KindSeal {
 			j.world.checkTime(j.ledgers[lane].Seal.Time)

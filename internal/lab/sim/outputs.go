@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -20,14 +21,18 @@ func (w *world) noteOutputs(to actor.Addr, msg any) {
 	}
 }
 
-// checkOutputs demands that all that left the cluster follows from the journal, and that the
-// journal records no divergence. Only a copy with bad memory may cause an exception to either.
+// checkDivergences demands that the journal records none, unless a copy has bad memory. One would hide a wrong crossing from replay.
+func (w *world) checkDivergences(recorded []*journalpb.Divergence) {
+	if len(recorded) > 0 && !w.corrupted {
+		d := recorded[0]
+		w.violated(Replay, "lane %d diverged in epochs %d to %d, though no copy was given a wrong input", d.Lane, d.FromEpoch, d.ThroughEpoch)
+	}
+}
+
+// checkOutputs demands that all that left the cluster follows from the journal, with the same exception.
 func (w *world) checkOutputs(p *past) {
 	if w.corrupted {
 		return
-	}
-	for _, d := range p.head.Divergences {
-		w.violated(Replay, "lane %d diverged in epochs %d to %d, though no copy was given a wrong input", d.Lane, d.FromEpoch, d.ThroughEpoch)
 	}
 	for _, out := range w.outputs {
 		if derived := p.outputs[idOf(out)]; derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(out)) {

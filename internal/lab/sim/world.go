@@ -117,9 +117,7 @@ func (w *world) start() {
 	}
 	for i := range nodes {
 		id := model.NodeOf(model.Journal, i+1)
-		// Second copies stand by only where the journal nodes share a host.
-		host := [...]string{"localhost", id.String()}[w.seed%2]
-		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: fmt.Sprint(host, ":", i)}
+		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: fmt.Sprint(id, ":", i)}
 	}
 	lanes := pick(w.rand, 1, 2, 2, 3)
 	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas); w.grows() {

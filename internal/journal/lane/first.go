@@ -1,0 +1,80 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+)
+
+// The leader feeds one copy of each shard itself, and lets it run ahead of the commit. Its twin
+// is fed committed entries by a follower, and so answers if that copy is slow or has to start again.
+const (
+	// A copy that reports trailingEpochs behind its twin gives up its place.
+	trailingEpochs = 15
+	// A copy runs ahead only while its twin is within twinEpochs of it.
+	twinEpochs = 100
+	// slowerBy, on top of half as much again, makes one worker's round trip slower than another's.
+	slowerBy = 1500 * time.Microsecond
+)
+
+// roundTrips are the latest between the leader and one worker.
+type roundTrips struct {
+	recent  [7]time.Duration
+	heardAt time.Duration
+}
+
+func (r roundTrips) with(sample, now time.Duration) roundTrips {
+	copy(r.recent[1:], r.recent[:])
+	r.recent[0], r.heardAt = sample, now
+	return r
+}
+
+func (r roundTrips) median() time.Duration {
+	slices.Sort(r.recent[:])
+	return r.recent[len(r.recent)/2]
+}
+
+// reportedThrough returns the last epoch that a worker's copy of a shard has reported, or 0.
+func (d *dataDuties) reportedThrough(shard int, node model.NodeID) model.Epoch {
+	if run := d.verifier.shards[shard].Find(node); run != nil && run.Reported {
+		return run.Have
+	}
+	return 0
+}
+
+// outruns reports whether one worker's copy of a shard clearly answers sooner than another's.
+func (d *dataDuties) outruns(shard int, node, other model.NodeID) bool {
+	own, others := d.reportedThrough(shard, node), d.reportedThrough(shard, other)
+	if own > others+trailingEpochs || others > own+trailingEpochs {
+		return own > others
+	}
+	trip := d.roundTrips[node].median()
+	return trip > 0 && d.roundTrips[other].median() > trip*3/2+slowerBy
+}
+
+// chooseFirst picks the copy of a shard that the leader feeds. It begins with the one that does not also keep the telemetry.
+func (d *dataDuties) chooseFirst(shard int) {
+	workers, first, ahead := d.placement.Workers[shard], d.first[shard], model.NodeID(0)
+	if !slices.Contains(workers, first) || d.ticks <= adoptTicks && d.feeds.aheadOn[shard] == 0 {
+		if first = 0; len(workers) > 0 {
+			first = workers[min(1, len(workers)-1)]
+		}
+	}
+	for _, node := range workers {
+		if d.outruns(shard, node, first) {
+			first = node
+		}
+	}
+	through := d.reportedThrough(shard, first)
+	backsUp := func(twin model.NodeID) bool {
+		twins := d.reportedThrough(shard, twin)
+		return twin != first && twins > 0 && twins+twinEpochs >= through
+	}
+	if through > 0 && slices.ContainsFunc(workers, backsUp) && rules.Of(d.ledger.Seal).RunsAhead() {
+		ahead = first
+	}
+	d.first[shard] = first
+	d.feedAhead(shard, ahead)
+}

@@ -41,6 +41,21 @@ func (c *clock) wall(at time.Duration) model.Time {
 
 func (c *clock) since(wall model.Time) time.Duration { return time.Duration(wall - c.wall(0)) }
 
+// skew is how far an agent's clock, by which results fall due, is ahead of the run's, on which replies are timed.
+type skew struct {
+	ahead, at time.Duration
+	known     bool
+}
+
+// note takes the agent's time, which may be a little old. So that no wait is understated, the
+// skew rises at once, and falls only as fast as an agent's clock can slew.
+func (s *skew) note(agents, own time.Duration) {
+	if s.known {
+		agents = max(agents, own+s.ahead-(own-s.at)/100)
+	}
+	*s = skew{ahead: agents - own, at: own, known: true}
+}
+
 // until waits for a time of the run, and reports whether the context lasted.
 func (c *clock) until(ctx context.Context, at time.Duration) bool {
 	select {

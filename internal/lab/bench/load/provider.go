@@ -22,6 +22,7 @@ const (
 
 // provider is the agent.Driver of one provider's free-running devices.
 type provider struct {
+	skew skew
 	*books
 	number  int
 	devices []*device
@@ -118,6 +119,7 @@ func (p *provider) Poll(wallNow model.Time, report agent.Reporter) agent.Progres
 	p.Lock()
 	defer p.Unlock()
 	now, end := p.clock.since(wallNow), p.plan.Duration()
+	p.skew.note(now, p.clock.now())
 	target := min(now, p.next+maxStride, end)
 	for _, hold := range slices.Backward(p.holds) {
 		if hold.Start() < target && p.released(hold.Start()) > now {
@@ -228,7 +230,7 @@ func (p *provider) Reply(_ model.Time, reply agent.Reply) {
 	p.Lock()
 	defer p.Unlock()
 	if p.clock.running() {
-		p.reply(reply.Tag, p.clock.now())
+		p.reply(reply.Tag, p.clock.now()+p.skew.ahead)
 	}
 }
 

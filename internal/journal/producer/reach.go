@@ -42,7 +42,7 @@ func (rt *route) ask(replicas []uint32, now time.Duration) (unreached []uint32) 
 		s.asks++
 		silences[i] = s
 	}
-	rt.silences = silences
+	rt.silences, rt.accused = silences, len(unreached) > 0
 	return unreached
 }
 
@@ -57,7 +57,7 @@ func (r *Router) callRoll() {
 	r.planned = false
 	for i := range r.routes {
 		lane, rt := model.LaneID(i), &r.routes[i]
-		if len(rt.silences) > 0 || rt.used && lane != model.ControlLane && r.env.Self().Node.Role() == model.Worker {
+		if len(rt.silences) > 0 || rt.accused || rt.used && lane != model.ControlLane && r.env.Self().Node.Role() == model.Worker {
 			r.Suspect(lane)
 		}
 		rt.used = false

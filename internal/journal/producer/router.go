@@ -41,6 +41,8 @@ type route struct {
 	// used says that something was sent since the last roll call.
 	used     bool
 	silences []silence
+	// accused says that the last question named some replica as unreached, which the next must take back.
+	accused bool
 }
 
 // NewRouter starts from a topology that may be out of date.

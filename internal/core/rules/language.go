@@ -13,3 +13,9 @@ func (s Set) HasLinearAlgebra() bool { return s.Version() >= 2 }
 
 // DiscountsMix reports whether a call of mix on an int costs only its rounds, and not a call's usual price.
 func (s Set) DiscountsMix() bool { return s.Version() < 2 }
+
+// HasShortCuts reports whether small objects, simple keys, formats and sorts cost what their quick forms take.
+func (s Set) HasShortCuts() bool { return s.Version() >= 2 }
+
+// GroupsDigits reports whether a format may have a comma between thousands, and the verb for percentages.
+func (s Set) GroupsDigits() bool { return s.Version() >= 2 }

@@ -66,7 +66,11 @@ func ownedText(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(
 // concatText returns the bytes of a and then b, as a string of its own.
 func concatText(a, b []byte) string {
 	joined := make([]byte, len(a)+len(b))
-	copyBulk(joined[copyBulk(joined, a):], b)
+	if len(joined) <= strideBytes {
+		copy(joined[copy(joined, a):], b)
+	} else {
+		copyBulk(joined[copyBulk(joined, a):], b)
+	}
 	return ownedText(joined)
 }
 

@@ -163,6 +163,9 @@ func fitsInt(f float64) bool { return f >= -(1<<63) && f < 1<<63 }
 func (m *Machine) sortedOrder(keys []Value, reverse bool) []int32 {
 	n := len(keys)
 	m.alloc(product(n, 8))
+	if order := m.simpleOrder(keys, reverse); order != nil {
+		return order
+	}
 	from, to := make([]int32, n), make([]int32, n)
 	for i := range from {
 		from[i] = int32(i)

@@ -88,14 +88,22 @@ func (m *Machine) counted(v Value) Value {
 
 func (m *Machine) newSequence(kind Kind, n int) Value {
 	m.alloc(objectBytes + product(n, valueBytes))
-	m.chargeEach(n, missCost(n)/8) // fresh pages, and the collector's scan of them
+	if n > cachedDict {
+		m.chargeEach(n, missCost(n)/8) // fresh pages, and the collector's scan of them
+	}
 	return sequenceValue(kind, n)
 }
 
 // sequenceOf makes a list or tuple from a copy of elems.
 func (m *Machine) sequenceOf(kind Kind, elems ...Value) Value {
 	v := m.newSequence(kind, len(elems))
-	copyBulk(v.seq().elems, elems)
+	if to := v.seq().elems; len(elems) <= 4 {
+		for i, e := range elems {
+			to[i] = e
+		}
+	} else {
+		copyBulk(to, elems)
+	}
 	return finished(v)
 }
 
@@ -111,7 +119,14 @@ func (m *Machine) appendTo(list *sequence, elems ...Value) {
 	n := int64(len(elems))
 	m.reserve(n * valueBytes)
 	m.charge(n * 2 * valueBytes / bytesPerFuel) // growing copies each element about once more
-	list.elems = appendBulk(m, list.elems, elems...)
+	if list.elems == nil && n == 1 {
+		list.elems = new([2]Value)[:0]
+	}
+	if n == 1 && len(list.elems) < cap(list.elems) {
+		list.elems = append(list.elems, elems[0])
+	} else {
+		list.elems = appendBulk(m, list.elems, elems...)
+	}
 }
 
 // newArray returns an array whose elements the caller must all set.
@@ -153,8 +168,17 @@ func (m *Machine) allocText(n int64) { m.alloc(textBytes(n)) }
 // copyText copies s, so that a small piece never keeps a large string alive.
 func copyText[T string | []byte](m *Machine, kind Kind, s T) Value {
 	m.allocText(int64(len(s)))
-	if text, ok := any(s).(string); ok {
-		return textValue(kind, concatText(bytesIn(text), nil))
+	if len(s) == 1 {
+		return textValue(kind, everyByte[s[0]:][:1])
 	}
-	return textValue(kind, string(s))
+	text := make([]byte, len(s))
+	for done := 0; done < len(s); {
+		done += copyTextStride(text[done:min(done+strideBytes, len(s))], s[done:])
+	}
+	return textValue(kind, ownedText(text))
 }
+
+// copyTextStride is copyStride for text.
+//
+//go:noinline
+func copyTextStride[T string | []byte](dst []byte, src T) int { return copy(dst, src) }

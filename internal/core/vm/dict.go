@@ -107,11 +107,14 @@ func (m *Machine) find(d *dict, key Value, hash uint32, depth int) int {
 	return -1
 }
 
-func (m *Machine) position(d *dict, key Value) int { return m.find(d, key, uint32(m.hash(key, 0)), 0) }
+func (m *Machine) position(d *dict, key Value) int {
+	i, _ := m.locate(d, key)
+	return i
+}
 
 // get returns the value of key, or the absent Value.
 func (m *Machine) get(d *dict, key Value) Value {
-	if i := m.position(d, key); i >= 0 {
+	if i, _ := m.locate(d, key); i >= 0 {
 		return d.entries[i].value
 	}
 	return Value{}
@@ -119,18 +122,31 @@ func (m *Machine) get(d *dict, key Value) Value {
 
 // put sets the value of key, and reports whether the key is new.
 func (m *Machine) put(d *dict, key, value Value) bool {
-	hash := uint32(m.hash(key, 0))
-	if i := m.find(d, key, hash, 0); i >= 0 {
+	i, hash := m.locate(d, key)
+	if i >= 0 {
 		d.entries[i].value = value
 		return false
 	}
-	m.alloc(entryBytes)
-	entries := append(Grow(m, d.entries, 1), entry{key, value, hash})
+	m.insert(d, entry{key, value, hash})
+	return true
+}
+
+// insert adds an entry whose key is new.
+func (m *Machine) insert(d *dict, e entry) {
+	m.reserve(entryBytes)
+	m.charge(m.price(fuelObject+entryBytes/bytesPerFuel, 2*fuelVisit))
+	entries := d.entries
+	if entries == nil {
+		entries = new([smallDict / 2]entry)[:0]
+	} else if len(entries) == cap(entries) {
+		entries = Grow(m, entries, 1)
+	}
+	entries = append(entries, e)
 	if indexSize(len(entries)) != len(d.index) {
 		m.reindex(d, entries)
 	} else {
 		if d.index != nil {
-			slot, distance := freeSlot(d.index, hash)
+			slot, distance := freeSlot(d.index, e.hash)
 			if distance > maxProbes {
 				panic(errCollisions())
 			}
@@ -140,7 +156,6 @@ func (m *Machine) put(d *dict, key, value Value) bool {
 	}
 	d.live++
 	d.version++
-	return true
 }
 
 // remove deletes key and returns its value, or the absent Value.

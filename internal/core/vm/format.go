@@ -2,78 +2,43 @@ package vm
 
 import (
 	"math"
-	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 )
 
-// maxPrecision bounds both the width and the precision of a conversion.
-const maxPrecision = 999
-
-// conversion says how to write one value, for both % and format.
-type conversion struct {
-	fill      string // a space if empty
-	align     byte   // '<', '>', '^', '=' for padding after the sign, or 0
-	sign      string // for a number that is not negative
-	width     int
-	precision int // -1 if not given
-	verb      byte
-}
-
-// Both patterns have the same groups: fill, alignment, sign, zero, width,
-// precision and verb.
-var (
-	percentPattern = regexp.MustCompile(`^()(-?)([+ ]?)(0?)(\d{0,3})(?:\.(\d{1,3}))?([srdioxXeEfFgGc])`)
-	formatPattern  = regexp.MustCompile(`^(?:(.?)([<>^]))?([+ ]?)(0?)(\d{0,3})(?:\.(\d{1,3}))?([sdboxXeEfFgGc]?)$`)
-)
-
-// parseConversion reads the conversion that s starts with, and its length.
-func (m *Machine) parseConversion(pattern *regexp.Regexp, s string) (conversion, int) {
-	m.charge(4 * fuelFloatText)
-	const longest = 16
-	s = s[:min(len(s), longest)]
-	groups := pattern.FindStringSubmatch(s)
-	if groups == nil {
-		raise(CodeValue, "bad format %q; width and precision can have 3 digits", s)
-	}
-	firstByte := func(s string) byte { return (s + "\x00")[0] }
-	c := conversion{fill: groups[1], align: firstByte(groups[2]), sign: groups[3], precision: -1, verb: firstByte(groups[7])}
-	if c.align == '-' {
-		c.align = '<'
-	} else if groups[4] != "" && c.align == 0 {
-		c.fill, c.align = "0", '='
-	}
-	c.width, _ = strconv.Atoi(groups[5]) // the pattern allows only digits, or nothing
-	if groups[6] != "" {
-		c.precision, _ = strconv.Atoi(groups[6])
-	}
-	return c, len(groups[0])
-}
-
 func (p *printer) convert(c conversion, v Value) {
 	if c.verb == 0 && c.precision >= 0 && (v.isFloat() || v.is(KindComplex)) {
 		c.verb = 'g'
 	}
-	if c.width == 0 && c.sign == "" && c.precision < 0 {
+	if c.width == 0 && c.sign == 0 && !c.grouped && (c.precision < 0 || v.isNumber() && p.m.rules.HasShortCuts()) {
 		p.convertBare(c, v)
 		return
 	}
-	bare := printer{m: p.m}
-	bare.convertBare(c, v)
-	p.m.charge(fuelObject + int64(len(bare.buf)))
-	sign, text := "", ownedText(bare.buf)
+	// The bare text is written in place, and moved aside to make room for the padding.
+	start := len(p.buf)
+	p.convertBare(c, v)
+	p.m.charge(p.m.price(fuelObject, fuelVisit) + int64(len(p.buf)-start))
+	var room [64]byte
+	sign, text := []byte{c.sign}[:0], appendBulk(p.m, room[:0], p.buf[start:]...)
+	p.buf = p.buf[:start]
 	if v.isScalar() {
-		if sign = c.sign; text[0] == '-' || text[0] == '+' {
+		if text[0] == '-' || text[0] == '+' {
 			sign, text = text[:1], text[1:]
+		} else if c.sign != 0 {
+			sign = sign[:1]
 		}
 	} else if c.precision >= 0 {
-		text = firstRunes(text, c.precision)
+		text = text[:len(firstRunes(ownedText(text), c.precision))]
+	}
+	if c.grouped {
+		text = withCommas(c, v, text)
 	}
 	if c.align == 0 && c.verb != 'r' && !v.isScalar() {
 		c.align = '<'
 	}
-	padding := max(0, c.width-len(sign)-utf8.RuneCountInString(text))
+	padding := max(0, c.width-len(sign)-utf8.RuneCount(text))
 	before := padding
 	switch c.align {
 	case '<':
@@ -81,15 +46,40 @@ func (p *printer) convert(c conversion, v Value) {
 	case '^':
 		before = padding / 2
 	case '=':
-		p.put(sign)
-		sign = ""
+		p.putBytes(sign)
+		sign = nil
 	}
-	if c.fill == "" {
-		c.fill = " "
+	p.pad(c.fill, before)
+	p.putBytes(sign)
+	p.putBytes(text)
+	p.pad(c.fill, padding-before)
+}
+
+// pad writes n of a character, or n spaces.
+func (p *printer) pad(fill string, n int) {
+	if fill == "" {
+		fill = " "
 	}
-	for _, piece := range []string{strings.Repeat(c.fill, before), sign, text, strings.Repeat(c.fill, padding-before)} {
-		p.put(piece)
+	p.pay(n * len(fill))
+	p.buf = Grow(p.m, p.buf, n*len(fill))
+	for range n {
+		p.buf = append(p.buf, fill...)
 	}
+}
+
+// withCommas parts the thousands of the digits that a number's text starts with.
+func withCommas(c conversion, v Value, text []byte) []byte {
+	if !v.isNumber() || strings.IndexByte("boxXcsr", c.verb) >= 0 {
+		raise(CodeValue, "a comma in a format needs a number, shown in decimal")
+	}
+	digits := 0
+	for digits < len(text) && isDigit(text[digits]) {
+		digits++
+	}
+	for at := digits - 3; at > 0; at -= 3 {
+		text = slices.Insert(text, at, ',')
+	}
+	return text
 }
 
 func firstRunes(s string, n int) string {
@@ -103,6 +93,7 @@ func firstRunes(s string, n int) string {
 
 // convertBare applies the verb and precision, but no sign or padding.
 func (p *printer) convertBare(c conversion, v Value) {
+	var room [40]byte
 	switch verb := c.verb; {
 	case verb == 0 || verb == 's':
 		p.str(v)
@@ -119,17 +110,21 @@ func (p *printer) convertBare(c conversion, v Value) {
 		p.complex(v.scalar(), verb, c.precision)
 	case verb == 'c' || !v.isNumber():
 		raise(CodeType, "format %c cannot show %s", verb, v)
-	case strings.IndexByte("dibxXo", verb) >= 0:
+	case verb == '%':
+		c.verb = 'f'
+		p.convertBare(c, Float(float64(100*v.number())))
+		p.put("%")
+	case radixOf(verb) != 0:
 		i := v.int()
 		if v.isFloat() {
 			i = truncate(math.Trunc(v.float()))
 		}
-		p.m.charge(2 * fuelObject)
-		digits := strconv.FormatInt(i, [...]int{10, 10, 2, 16, 16, 8}[strings.IndexByte("dibxXo", verb)])
-		if verb == 'X' {
-			digits = strings.ToUpper(digits)
+		p.m.charge(p.m.price(2*fuelObject, 2*fuelVisit))
+		digits := strconv.AppendInt(room[:0], i, radixOf(verb))
+		for i := 0; verb == 'X' && i < len(digits); i++ {
+			digits[i] = withCase(digits[i], true)
 		}
-		p.put(digits)
+		p.putBytes(digits)
 	default:
 		if c.precision < 0 && lowerByte(verb) != 'g' {
 			c.precision = 6
@@ -138,18 +133,43 @@ func (p *printer) convertBare(c conversion, v Value) {
 			verb = 'f'
 		}
 		f, _ := v.AsFloat()
-		p.put(string(p.m.formatFloat(nil, f, verb, c.precision)))
+		p.putBytes(p.m.formatFloat(room[:0], f, verb, c.precision))
 	}
+}
+
+// radixOf returns the base in which a verb writes an int, or 0.
+func radixOf(verb byte) int {
+	switch verb {
+	case 'd', 'i':
+		return 10
+	case 'b':
+		return 2
+	case 'o':
+		return 8
+	case 'x', 'X':
+		return 16
+	}
+	return 0
+}
+
+// cutAt is strings.Cut for a short text, where a loop is quicker than a search.
+func cutAt(s string, b byte) (before, after string, found bool) {
+	for i := range len(s) {
+		if s[i] == b {
+			return s[:i], s[i+1:], true
+		}
+	}
+	return s, "", false
 }
 
 // interpolate is format % operand.
 func (m *Machine) interpolate(format string, operand Value) Value {
-	p, args := printer{m: m}, []Value{operand}
+	p, args := m.newPrinter(), []Value{operand}
 	if operand.Kind() == KindTuple {
 		args = operand.seq().elems
 	}
 	for {
-		plain, rest, found := strings.Cut(format, "%")
+		plain, rest, found := cutAt(format, '%')
 		if p.put(plain); !found {
 			break
 		}
@@ -170,12 +190,16 @@ func (m *Machine) interpolate(format string, operand Value) Value {
 			arg, args = args[0], args[1:]
 		}
 		c, length := conversion{precision: -1}, 1
-		if rest != "" && strings.IndexByte("sdr", rest[0]) >= 0 {
+		if rest != "" && (rest[0] == 's' || rest[0] == 'd' || rest[0] == 'r') {
 			c.verb = rest[0]
-		} else if c, length = m.parseConversion(percentPattern, rest); c.align == 0 {
+		} else if c, length = m.percentSpec(rest); c.align == 0 {
 			c.align = '>'
 		}
-		p.convert(c, arg)
+		if length == 1 && c.verb == 'd' && arg.isInt() && m.rules.HasShortCuts() {
+			p.int(arg.int())
+		} else {
+			p.convert(c, arg)
+		}
 		format = rest[length:]
 	}
 	if len(args) > 0 && operand.Kind() != KindDict {
@@ -185,31 +209,34 @@ func (m *Machine) interpolate(format string, operand Value) Value {
 }
 
 func stringFormat(m *Machine, c *Call) Value {
-	p, format := printer{m: m}, c.text()
+	p, format := m.newPrinter(), c.text()
 	fields := fieldPicker{call: c}
 	m.charge(int64(len(format)))
 	for {
-		i := strings.IndexAny(format, "{}")
-		if i < 0 {
+		i := 0
+		for i < len(format) && format[i] != '{' && format[i] != '}' {
+			i++
+		}
+		if i == len(format) {
 			p.put(format)
 			return p.result()
 		}
-		m.charge(2 * fuelObject)
+		m.charge(m.price(2*fuelObject, fuelVisit))
 		if i+1 < len(format) && format[i+1] == format[i] {
 			p.put(format[:i+1])
 			format = format[i+2:]
 			continue
 		}
-		field, rest, closed := strings.Cut(format[i+1:], "}")
+		field, rest, closed := cutAt(format[i+1:], '}')
 		if format[i] == '}' || !closed {
 			c.reject(CodeValue, "unmatched %q; write it twice to show it", format[i])
 		}
 		p.put(format[:i])
-		field, spec, _ := strings.Cut(field, ":")
-		name, converter, converted := strings.Cut(field, "!")
+		field, spec, _ := cutAt(field, ':')
+		name, converter, converted := cutAt(field, '!')
 		arg, conv := fields.pick(name), conversion{precision: -1}
 		if spec != "" {
-			conv, _ = m.parseConversion(formatPattern, spec)
+			conv = m.formatSpec(spec)
 		}
 		if converted {
 			if converter != "r" && converter != "s" {

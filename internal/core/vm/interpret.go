@@ -24,16 +24,20 @@ func (m *Machine) interpret(t *Thread, end int64) (result Value) {
 // already fetched and paid for, or nil when the fuel is spent or the thread has blocked.
 func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instruction {
 	p := f.fn.proto
+	w := windowOf(regs, p.constants)
 	for last := &p.quick[f.pc]; t.status == Paused; m.settle() {
-		fetched, left, stopped := m.runQuick(f.fn, windowOf(regs, p.constants), last, end-m.fuel)
+		fetched, left, stopped := m.runQuick(f.fn, w, last, end-m.fuel)
 		if last, f.pc, m.fuel = fetched, fetched.next, end-left; !stopped {
 			break
+		}
+		if m.opStart = m.fuel; fetched.cut != noCut && m.takeShortCut(fetched, w) {
+			m.fuel += fuelShortCut
+			continue
 		}
 		in := &p.code[f.pc-1]
 		if in.op == opCallConst && m.rules.DiscountsMix() && m.discountedMix(in, p, regs) {
 			continue
 		}
-		m.opStart = m.fuel
 		m.fuel += fuelSlowPath
 		switch in.op {
 		case opCall, opReturn:

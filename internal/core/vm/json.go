@@ -16,7 +16,7 @@ import (
 func jsonFunctions() []definition {
 	return []definition{
 		{"encode", "x", func(m *Machine, c *Call) Value {
-			p := printer{m: m}
+			p := m.newPrinter()
 			p.json(c.Arg(0), 0)
 			return p.result()
 		}},

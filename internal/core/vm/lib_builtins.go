@@ -51,7 +51,7 @@ func universalFunctions() []definition {
 		{"ord", "s", builtinOrd},
 		{"range", "start, stop?, step?", builtinRange},
 		{"repr", "x", func(m *Machine, c *Call) Value {
-			p := printer{m: m}
+			p := m.newPrinter()
 			p.repr(c.Arg(0))
 			return p.result()
 		}},
@@ -211,7 +211,7 @@ func (c *Call) onlyKeyword(name string) Value {
 }
 
 func builtinFail(m *Machine, c *Call) Value {
-	p := printer{m: m}
+	p := m.newPrinter()
 	for i, arg := range c.Rest() {
 		if i > 0 {
 			p.str(c.onlyKeyword("sep").or(String(" ")))
@@ -257,7 +257,12 @@ func (m *Machine) parseFloat(s string) (float64, error) {
 func builtinInt(m *Machine, c *Call) Value {
 	x := c.Arg(0).or(Int(0))
 	if x.Kind() == KindString {
-		m.charge(fuelObject + 2*int64(x.Len()))
+		m.charge(m.price(fuelObject, fuelVisit) + 2*int64(x.Len()))
+		if c.Arg(1).IsAbsent() {
+			if i, err := strconv.Atoi(x.text()); err == nil {
+				return Int(int64(i))
+			}
+		}
 		return parseInt(c, x, c.intOr(1, 10))
 	}
 	switch {

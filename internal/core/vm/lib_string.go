@@ -42,9 +42,9 @@ func (c *Call) text() string { return c.receiver.text() }
 func stringMethods() []definition {
 	return []definition{
 		{"capitalize", "", changeCase(firstCapital)},
-		{"lower", "", changeCase(lowerCase)},
+		{"lower", "", changeAll('A')},
 		{"title", "", changeCase(titleCase)},
-		{"upper", "", changeCase(upperCase)},
+		{"upper", "", changeAll('a')},
 		{"islower", "", hasCase(lowerCase)},
 		{"istitle", "", hasCase(titleCase)},
 		{"isupper", "", hasCase(upperCase)},
@@ -72,9 +72,9 @@ func stringMethods() []definition {
 		{"rindex", "sub, start?, end?", finder((*Machine).searchLast, true)},
 		{"format", "*, **", stringFormat},
 		{"join", "iterable", stringJoin},
-		{"strip", "chars?", stripper(strings.Trim)},
-		{"lstrip", "chars?", stripper(strings.TrimLeft)},
-		{"rstrip", "chars?", stripper(strings.TrimRight)},
+		{"strip", "chars?", stripper(true, true)},
+		{"lstrip", "chars?", stripper(true, false)},
+		{"rstrip", "chars?", stripper(false, true)},
 		{"partition", "sep", partitioner(false)},
 		{"rpartition", "sep", partitioner(true)},
 		{"replace", "old, new, count?", stringReplace},
@@ -103,6 +103,20 @@ func changeCase(rule caseRule) func(*Machine, *Call) Value {
 		changed := make([]byte, len(s))
 		for i := range changed {
 			changed[i] = withCase(s[i], rule(s, i))
+		}
+		return String(ownedText(changed))
+	}
+}
+
+// changeAll gives the other case to each of the 26 letters from first.
+func changeAll(first byte) func(*Machine, *Call) Value {
+	return func(m *Machine, c *Call) Value {
+		s := c.text()
+		m.allocText(int64(len(s)))
+		m.chargeEach(len(s), m.price(3, 1))
+		changed := make([]byte, len(s))
+		for i := range changed {
+			changed[i] = s[i] ^ byte(count(s[i]-first < 26))*' '
 		}
 		return String(ownedText(changed))
 	}
@@ -243,19 +257,59 @@ func removeAffix(trim func(s, affix string) string) func(*Machine, *Call) Value 
 	}
 }
 
-func stripper(trim func(s, chars string) string) func(*Machine, *Call) Value {
+func stripper(left, right bool) func(*Machine, *Call) Value {
 	return func(m *Machine, c *Call) Value {
 		chars := whitespace
 		if !c.Arg(0).IsNone() {
 			chars = c.string(0)
 		}
-		m.chargeEach(c.receiver.Len()+1, 2+int64(len(chars))/2)
-		return copyText(m, KindString, trim(c.text(), chars))
+		s := c.text()
+		if m.chargeEach(len(s)+1, 2+int64(len(chars))/2); right {
+			s = trimRight(s, chars)
+		}
+		if left {
+			s = trimLeft(s, chars)
+		}
+		return m.pieceOf(c.receiver, s)
 	}
 }
 
+func trimLeft(s, chars string) string {
+	if chars != whitespace {
+		return strings.TrimLeft(s, chars)
+	}
+	for s != "" && isSpace(s[0]) {
+		s = s[1:]
+	}
+	return s
+}
+
+func trimRight(s, chars string) string {
+	if chars != whitespace {
+		return strings.TrimRight(s, chars)
+	}
+	for s != "" && isSpace(s[len(s)-1]) {
+		s = s[:len(s)-1]
+	}
+	return s
+}
+
+// pieceOf is copyText for a piece of a string. The whole of a short one needs no copy, as it has no identity.
+func (m *Machine) pieceOf(whole Value, piece string) Value {
+	if whole.isShortString() && len(piece) == len(whole.shortText()) {
+		m.allocText(int64(len(piece)))
+		return whole
+	}
+	return copyText(m, KindString, piece)
+}
+
 func stringJoin(m *Machine, c *Call) Value {
-	p, separator := printer{m: m}, ""
+	if elems, ok := c.Arg(0).AsSlice(); ok && m.rules.HasShortCuts() {
+		if joined := m.joinShort(elems, c.text()); !joined.IsAbsent() {
+			return joined
+		}
+	}
+	p, separator := m.newPrinter(), ""
 	for e := range m.each(c.Arg(0)) {
 		if e.Kind() != KindString {
 			c.reject(CodeType, "can join only strings, not %s", e.Kind())
@@ -265,6 +319,39 @@ func stringJoin(m *Machine, c *Call) Value {
 		separator = c.text()
 	}
 	return p.result()
+}
+
+// joinShort joins strings in one allocation if all are short, and otherwise returns the absent Value.
+func (m *Machine) joinShort(elems []Value, separator string) Value {
+	m.chargeEach(len(elems), fuelVisit)
+	size := product(max(0, len(elems)-1), int64(len(separator)))
+	for _, e := range elems {
+		if !e.isShortString() || len(separator) > shortString {
+			return Value{}
+		}
+		size += int64(len(e.shortText()))
+	}
+	m.allocText(size)
+	text := make([]byte, 0, size)
+	for i, e := range elems {
+		if i > 0 {
+			text = append(text, separator...)
+		}
+		text = append(text, e.shortText()...)
+	}
+	return String(ownedText(text))
+}
+
+// splitAtByte is split for a separator of one byte and no limit. It counts first, so the list never grows.
+func (m *Machine) splitAtByte(s string, separator byte) Value {
+	m.chargeBytes(2 * len(s))
+	v := m.newSequence(KindList, 1+strings.Count(s, everyByte[separator:][:1]))
+	for i := range v.seq().elems {
+		var piece string
+		piece, s, _ = cutAt(s, separator)
+		v.seq().elems[i] = copyText(m, KindString, piece)
+	}
+	return v
 }
 
 func (c *Call) separator() string {
@@ -307,11 +394,14 @@ func stringReplace(m *Machine, c *Call) Value {
 
 func splitter(right bool) func(*Machine, *Call) Value {
 	return func(m *Machine, c *Call) Value {
+		if sep := c.Arg(0); sep.isShortString() && len(sep.shortText()) == 1 && c.Arg(1).IsAbsent() && m.rules.HasShortCuts() {
+			return m.splitAtByte(c.text(), sep.shortText()[0])
+		}
 		s, v := c.text(), m.newSequence(KindList, 0)
 		onSpace := c.Arg(0).IsNone()
-		trim, findSpace := strings.TrimLeft, strings.IndexAny
+		trim, findSpace := trimLeft, strings.IndexAny
 		if right {
-			trim, findSpace = strings.TrimRight, strings.LastIndexAny
+			trim, findSpace = trimRight, strings.LastIndexAny
 		}
 		if onSpace {
 			m.chargeEach(len(s), 2)

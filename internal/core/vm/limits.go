@@ -49,6 +49,8 @@ const (
 	fuelSlowPath    = 10 // an instruction that leaves the interpreter's inner loop
 	fuelCall        = 10 // entering a function or a builtin
 	fuelObject      = 40 // one allocation, before its bytes
+	fuelSmallObject = 10 // in its place, for up to smallBytes; see rules.Set.HasShortCuts
+	smallBytes      = 256
 	fuelVisit       = 12 // one value in a traversal
 	fuelProbe       = 6
 	fuelCacheMiss   = 100 // touching a table too large for the cache

@@ -147,6 +147,14 @@ func (m *Machine) chargeVisit() {
 	m.charge(fuelVisit + fuelCacheMiss*int64(count(m.fuel-m.opStart > cachedFuel)))
 }
 
+// price returns what some work cost in semantics 1, or what it costs since it was made quicker.
+func (m *Machine) price(first, since int64) int64 {
+	if m.rules.HasShortCuts() {
+		return since
+	}
+	return first
+}
+
 func (m *Machine) chargeEach(n int, fuel int64) { m.charge(product(n, fuel)) }
 func (m *Machine) chargeBytes(n int)            { m.charge(int64(n) / bytesPerFuel) }
 

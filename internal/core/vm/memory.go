@@ -22,10 +22,23 @@ func (m *Machine) Alloc(bytes int64) error {
 // alloc pays for one new object.
 func (m *Machine) alloc(bytes int64) {
 	m.reserve(bytes)
-	m.charge(fuelObject + bytes/bytesPerFuel)
+	if bytes <= smallBytes && m.rules.HasShortCuts() {
+		m.charge(fuelSmallObject + bytes/(2*bytesPerFuel))
+	} else {
+		m.charge(fuelObject + bytes/bytesPerFuel)
+	}
 }
 
 func (m *Machine) reserve(bytes int64) {
+	if bytes < largeBytes && m.used+bytes <= m.limit {
+		m.used += bytes
+	} else {
+		m.reserveMuch(bytes)
+	}
+}
+
+// reserveMuch is the part of reserve that is not inlined.
+func (m *Machine) reserveMuch(bytes int64) {
 	if bytes > m.limit || m.used+bytes > m.threshold+m.limit {
 		panic(m.errMemory())
 	}

@@ -172,7 +172,9 @@ func withElems[T any](n int) (*T, []Value) {
 
 // sequenceValue makes a list, tuple or cell of n absent elements.
 func sequenceValue(kind Kind, n int) Value {
-	if kind == KindList { // which may outgrow its first elements
+	if kind == KindList && n == 0 {
+		return object(kind, new(sequence))
+	} else if kind == KindList { // which may outgrow its first elements
 		return object(kind, &sequence{elems: make([]Value, n)})
 	}
 	s, elems := withElems[sequence](n)

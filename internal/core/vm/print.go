@@ -17,24 +17,53 @@ type printer struct {
 	cut int
 }
 
-func (p *printer) put(s string) {
-	if p.cut > 0 && len(p.buf)+len(s) > p.cut {
-		p.buf = append(p.buf, s[:p.cut-len(p.buf)]...)
+// newPrinter returns one that builds its text in the Scratch, to which result gives that back.
+func (m *Machine) newPrinter() printer {
+	p := printer{m: m, buf: m.text[:0]}
+	m.text = nil
+	return p
+}
+
+func (p *printer) put(s string) { p.putBytes(bytesIn(s)) }
+
+// pay is for n bytes of text.
+func (p *printer) pay(n int) {
+	p.m.reserve(int64(n))
+	p.m.charge(p.m.price(fuelProbe, fuelProbe/2) + 2*int64(n)/bytesPerFuel)
+}
+
+// putBytes keeps no reference to b.
+func (p *printer) putBytes(b []byte) {
+	if len(b) == 0 && p.m.rules.HasShortCuts() {
+		return
+	}
+	if p.cut > 0 && len(p.buf)+len(b) > p.cut {
+		p.buf = append(p.buf, b[:p.cut-len(p.buf)]...)
 		panic(errTooCostly())
 	}
-	p.m.reserve(int64(len(s)))
-	p.m.charge(fuelProbe + 2*int64(len(s))/bytesPerFuel)
-	if len(p.buf)+len(s) < largeBytes {
-		p.buf = append(p.buf, s...)
+	if p.pay(len(b)); len(b) == 1 && len(p.buf) < cap(p.buf) {
+		p.buf = append(p.buf, b[0])
+	} else if len(p.buf)+len(b) < largeBytes {
+		p.buf = append(p.buf, b...)
 	} else {
-		p.buf = appendBulk(p.m, p.buf, bytesIn(s)...)
+		p.buf = appendBulk(p.m, p.buf, b...)
 	}
 }
 
 // result returns the text as a string. Its bytes were counted by put.
 func (p *printer) result() Value {
-	p.m.alloc(objectBytes)
+	if len(p.buf) <= shortString && p.m.rules.HasShortCuts() {
+		p.m.charge(fuelSmallObject)
+	} else {
+		p.m.alloc(objectBytes)
+	}
 	p.m.announce(int64(len(p.buf)) / bytesPerFuel)
+	if cap(p.buf) <= maxScratchBytes {
+		p.m.text = p.buf
+	}
+	if len(p.buf) == 1 {
+		return String(everyByte[p.buf[0]:][:1])
+	}
 	return String(concatText(p.buf, nil))
 }
 
@@ -64,7 +93,7 @@ func (m *Machine) str(v Value) Value {
 	if v.Kind() == KindString {
 		return v
 	}
-	p := printer{m: m}
+	p := m.newPrinter()
 	if v.Kind() == KindBytes {
 		p.validText(v.text())
 	} else {
@@ -83,13 +112,13 @@ func (p *printer) str(v Value) {
 
 func (p *printer) int(i int64) {
 	var digits [20]byte
-	p.m.charge(fuelObject)
-	p.put(string(strconv.AppendInt(digits[:0], i, 10)))
+	p.m.charge(p.m.price(fuelObject, fuelVisit))
+	p.putBytes(strconv.AppendInt(digits[:0], i, 10))
 }
 
 func (p *printer) float(f float64) {
 	var digits [32]byte
-	p.put(string(p.m.formatFloat(digits[:0], f, 'g', -1)))
+	p.putBytes(p.m.formatFloat(digits[:0], f, 'g', -1))
 }
 
 // formatFloat is strconv.AppendFloat with Starlark's spellings.
@@ -102,8 +131,10 @@ func (m *Machine) formatFloat(dst []byte, f float64, verb byte, precision int) [
 	case math.IsInf(f, -1):
 		return append(dst, "-inf"...)
 	}
-	m.charge(fuelFloatText)
-	if precision >= 0 { // may need long arithmetic on every digit
+	m.charge(m.price(fuelFloatText, fuelFloatText/2))
+	if size := math.Abs(f); m.rules.HasShortCuts() && precision <= 9 && size < 1e6 && (size == 0 || size > 1e-6) {
+		m.charge(int64(max(precision, 0)))
+	} else if precision >= 0 { // may need long arithmetic on every digit
 		_, exponent := math.Frexp(f)
 		size := max(exponent, -exponent)
 		m.charge(int64(2*fuelFloatText + size*size/64 + 4*size + precision))

@@ -236,6 +236,13 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 				w.register(in.a).set(element(x.tag(), *x.word(i.n)))
 				continue
 			}
+		case quickIndexText:
+			if x, key := w.value(in.b), w.value(in.c); x.is(KindDict) && x.dict().index == nil {
+				if e := x.dict().firstWithHash(uint32(in.k)); e != nil && e.key.n == key.n && !e.key.isNumber() && (e.key.p == key.p || signOfShort(e.key, key) == signEqual) {
+					w.register(in.a).set(e.value)
+					continue
+				}
+			}
 		case quickSetIndex:
 			switch x, i, v := w.value(in.a), w.value(in.b), w.value(in.c); {
 			case !i.isInt():
@@ -258,6 +265,15 @@ func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *qu
 				}
 			}
 
+		case quickLenOfAny:
+			if x := w.value(in.b); x.is(KindString) {
+				w.register(in.a).set(Int(int64(x.n & lengthMask)))
+				continue
+			} else if x.is(KindDict) {
+				w.register(in.a).set(Int(int64(x.dict().live)))
+				continue
+			}
+			fallthrough
 		case quickLen:
 			if x := w.value(in.b); x.isSequence() {
 				w.register(in.a).set(Int(int64(len(x.seq().elems))))

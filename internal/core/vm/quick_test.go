@@ -9,7 +9,7 @@ import (
 
 var edgeValues = strings.Fields(`0 1 -1 2 3 63 64 -9223372036854775808 9223372036854775807 9007199254740993
 	0.0 -0.0 1.0 -2.5 1e308 math.inf math.nan None True False "" "a" "ab" "b" b"a" "a"*70
-	[] [1,2,3] (1,2.0) {1:2} range(3) range(1,9,2) words([1,-1,3]) ints([4,5]) floats([0.5,1.5]) words(0)
+	[] [1,2,3] (1,2.0) {1:2} {"a":1} range(3) range(1,9,2) words([1,-1,3]) ints([4,5]) floats([0.5,1.5]) words(0)
 	struct(f=1,long_name_a=2,long_name_b=3) struct(long_name_b=4)`)
 
 // withoutShortCuts sends every instruction that has a general case there.
@@ -19,6 +19,7 @@ func withoutShortCuts(p *Program) *Program {
 			if q := &f.quick[i]; q.op > quickGetFree && q.op != quickJump {
 				q.op = quickNever
 			}
+			f.quick[i].cut = noCut
 		}
 	}
 	return p
@@ -29,6 +30,7 @@ func TestTheInnerLoopAgreesWithTheGeneralCases(t *testing.T) {
 		"note(-X)", "note(not X)", "note(1 if X else 0)", "note(0 if not X else 1)", "note([e for e in X])", "note(len(X))",
 		"note(mix(X))", "note(X.sum())", "note(X.f)", "note(X.long_name_a)", "note(X.long_name_b)", "note(X[Y])",
 		"X[Y] = 7; note(x)", "X[1] = Y; note(x)", "X.add_at(Y, 7); note(x)", "X.add_at(1, Y); note(x)", "note(mix(X, Y % 100))",
+		"note(X.get(Y))", "note(X.get(1, Y))", "X.append(Y); note(x)", "note(str(X))", "note(X in Y)", "note(X['a'])", "note({X: 1, Y: 2})",
 	}
 	for _, op := range strings.Fields("+ - / // % & | ^ << >>") {
 		bodies = append(bodies, "note(X "+op+" Y)")

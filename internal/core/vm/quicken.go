@@ -11,9 +11,10 @@ type quick struct {
 	op         quickOp
 	signs      signSet // for which a comparison is true
 	fuel       uint8
-	next       int32 // the number of the instruction that follows
+	cut        shortCut // see shortcut.go
+	next       int32    // the number of the instruction that follows
 	a, b, c, d int32
-	k          uint64 // an int constant, or a field's key
+	k          uint64 // an int constant, a field's key, or what the short cut needs
 }
 
 const quickSize = int32(unsafe.Sizeof(quick{}))
@@ -56,11 +57,13 @@ const (
 	quickNext
 	quickIndex
 	quickIndexK
+	quickIndexText // of a small dict by a constant; see addShortCut
 	quickSetIndex
 	quickAttr
 	quickPeek
 	// The rest are calls of builtins.
 	quickLen
+	quickLenOfAny // strings and dicts too
 	quickWordAdd
 	quickWordMod
 	quickWordOp // k is the operator
@@ -116,6 +119,9 @@ func quicken(p *proto) []quick {
 		} else {
 			*q = f.instruction(in)
 		}
+		if p.program.rules.HasShortCuts() {
+			f.addShortCut(q, in)
+		}
 		q.fuel += fuelInstruction + extraFuel[q.op]
 		q.next = f.pc + 1
 	}
@@ -125,7 +131,7 @@ func quicken(p *proto) []quick {
 // extraFuel is the price of an instruction beyond fuelInstruction.
 var extraFuel = [quickCount]uint8{
 	quickDiv: fuelDivide, quickFloorDiv: fuelDivide, quickMod: fuelDivide, quickWordMod: fuelDivide,
-	quickCompare: 1, quickJumpCompare: 1, quickNext: 1, quickIndex: 1, quickSetIndex: 1, quickAttr: 3, quickPeek: 3, quickSum: 2, quickAddAt: fuelProbe,
+	quickCompare: 1, quickJumpCompare: 1, quickNext: 1, quickIndex: 1, quickIndexText: fuelProbe, quickSetIndex: 1, quickAttr: 3, quickPeek: 3, quickSum: 2, quickAddAt: fuelProbe,
 }
 
 // within repeats a check of the validator, so that a bug there cannot corrupt memory.
@@ -223,7 +229,9 @@ func (f quickener) call(in instruction) quick {
 	switch b := site.builtin; {
 	case b == nil || b.fn == nil: // not of the library
 	case site.positional == 1 && b.name == "len" && !made(1) && !peeked(1):
-		q.op, q.b = quickLen, operand(1)
+		if q.op, q.b = quickLen, operand(1); f.program.rules.HasShortCuts() {
+			q.op = quickLenOfAny
+		}
 	case site.positional == 2 && b.wordOp != 0:
 		q.op, q.b, q.c, q.k = quickWordOp, operand(1), operand(2), uint64(b.wordOp)
 		switch b.wordOp {

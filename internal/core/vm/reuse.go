@@ -31,6 +31,7 @@ type Scratch struct {
 	slots    []Value                 // those of a function, which a builtin may start
 	copies   []Value
 	buffer   []byte
+	text     []byte // lent to a printer
 
 	spareStructs [maxSpareFields + 1][]*record
 	spareArrays  [][]unsafe.Pointer // by length

@@ -65,7 +65,7 @@ def main():
         d[str(i)] = kept
         d.pop(str(i - 11 - i % 3), None)
         note(i)
-`, 20_000)
+`, 21_000)
 	if r.err == nil || r.err.Code != CodeMemory || len(r.notes) < 100 {
 		t.Errorf("after %d rounds: %s", len(r.notes), outcome(r))
 	}
@@ -133,16 +133,30 @@ func TestSemanticsAreFixed(t *testing.T) {
 	for seed := range uint64(200) {
 		sources = append(sources, generateProgram(seed))
 	}
+	wantDigest(t, rules.Set{}, sources, "6156c6e699eb283a6760bf65c811c075c810acf696e5ca068809a4ca51649cc5")
+	wantDigest(t, must(rules.For(2)), slices.Concat(sources, laterPrograms(t), []string{algebraAtRandom}), "11d701a657c8e0d391773805c27961b0d780fe25571c4c0850587371d49a7d24")
+}
+
+const algebraAtRandom = `
+for n in range(2, 40):
+  x, y = [random.gauss() for _ in range(n)], [random.uniform(-9, 9) for _ in range(n)]
+  z, s = complex(x[0], y[0]), statistics
+  a = matrix([[z, x[1]], [y[1], z ** 0.3]])
+  note((s.mean(x, y), s.quantile(x, 0.3), s.stdev(x), s.correlation(x, y), s.linear_regression(x, y), x @ y, floats(y) ** 3, z ** z, cmath.polar(z / n)))
+  note((linalg.eigh(a @ a.H), linalg.eig(a), linalg.expm(a), linalg.lstsq(zip(x, y), y), f"{x[0]:.3%}"))
+`
+
+func wantDigest(t *testing.T, set rules.Set, sources []string, want string) {
 	digest := sha256.New()
 	for _, source := range sources {
-		r := newRunner(t, mustCompileUnder(t, rules.Set{}, source), 8000)
+		r := newRunner(t, mustCompileUnder(t, set, source), 8000)
 		digest.Write(r.m.Program().Encode())
 		for r.step(2000) {
 			digest.Write(r.save())
 		}
 		fmt.Fprintf(digest, "%v %v %v", r.notes, r.thread.Status(), r.save())
 	}
-	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != "6156c6e699eb283a6760bf65c811c075c810acf696e5ca068809a4ca51649cc5" {
-		t.Errorf("digest %s", got)
+	if got := fmt.Sprintf("%x", digest.Sum(nil)); got != want {
+		t.Errorf("version %d: digest %s", set.Version(), got)
 	}
 }

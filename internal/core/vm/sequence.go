@@ -228,6 +228,9 @@ func slicePositions(start, end, step Value, n int) span {
 		raise(CodeValue, "a slice step must be an int other than zero, not %s", step)
 	}
 	lo, hi := bounds(start, end, n)
+	if step.int() == 1 { // which spares a division
+		return span{int64(lo), 1, int64(hi - lo)}
+	}
 	if step.int() < 0 {
 		lo, hi = bound(start, n, n-1, -1, n-1), bound(end, n, -1, -1, n-1)
 	}

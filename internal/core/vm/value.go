@@ -319,6 +319,9 @@ func (v Value) or(fallback Value) Value {
 	return v
 }
 
+// shortText is text for a short string.
+func (v Value) shortText() string { return unsafe.String((*byte)(v.p), v.n&lengthMask) }
+
 // text returns the contents of a string or bytes value.
 func (v Value) text() string {
 	if v.n&(heapBit|constBit) != 0 {

@@ -74,6 +74,9 @@ func TestRecordPrograms(t *testing.T) {
 			text, err := fs.ReadFile(folder, file)
 			must(t, err)
 			source, spec, epochs, length := string(text), new(reprisev1.JobSpec), 100, 100*time.Millisecond
+			if model.Semantics >= 2 {
+				source = strings.ReplaceAll(source, "# since 2: ", "")
+			}
 			if strings.Contains(source, "def cases():") {
 				source += sweeper
 			}

@@ -40,6 +40,12 @@ def post(x): send(me(), x); return recv()
 	for i, source := range languagePrograms(t) {
 		write(fmt.Sprintf("language/manual%d", i), stepped(300)+passing, strings.ReplaceAll(source, "\n\n", "\n")+"\n")
 	}
+	later, _ := filepath.Glob("testdata/semantics*.star")
+	for _, file := range later {
+		for i, source := range strings.Split(string(must(os.ReadFile(file))), "---\n") {
+			write(fmt.Sprintf("language/%s-%d", strings.TrimSuffix(filepath.Base(file), ".star"), i), stepped(3000)+passing, sameSource+"\n"+source)
+		}
+	}
 	for seed := range uint64(150) {
 		write(fmt.Sprintf("language/generated%d", seed), stepped(2500)+blocking, generateProgram(seed))
 	}

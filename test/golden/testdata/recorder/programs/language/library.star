@@ -4,11 +4,14 @@
 def values():
     return [None, True, -5, 0, 1, 3, 70, -9223372036854775808, 1.5, -0.0, 1e308, math.nan, "", "a", "a b,é" * 20, "12", "{}%s", b"\xff", b"12345678",
             range(3), range(9, 1, -2), (1, ()), ("a", "b"), [], [3, 1, 2], ["b", "a"], [("k", 1)], [0.5, 2], {"b": [], 1: 2}, {}, set([3, 1]),
-            struct(b = 1, a = {}), ints([-1, 4]), floats([0.25, 9]), words([1, -1]), len, values, math, [].append]
+            struct(b = 1, a = {}), ints([-1, 4]), floats([0.25, 9]), words([1, -1]), len, values, math, [].append,
+            # since 2: 1 - 2j, matrix([[1, 2], [3, 4j]]), matrix([[2, 1], [1, 3]]), [[0, 1], [-1, 0]],
+    ]
 
 FUNCTIONS = [abs, all, any, bool, bytes, chr, dict, dir, enumerate, fail, float, floats, getattr, hasattr, hash, int, ints, len, list, max, min,
              mix, ord, range, repr, reversed, round, set, sorted, str, struct, sum, tuple, type, words, zip]
 FUNCTIONS += [getattr(module, name) for module in (json, math, random, word) for name in dir(module)]
+# since 2: FUNCTIONS += [complex, matrix, pow] + [getattr(module, name) for module in (cmath, linalg, statistics) for name in dir(module)]
 COUNT = len(values())
 
 def choices(pairs, triples):

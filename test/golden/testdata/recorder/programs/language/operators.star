@@ -4,7 +4,9 @@
 def values():
     return [0, 1, -3, 64, -9223372036854775808, 9223372036854775807, 9007199254740993, 0.0, -2.5, 9007199254740992.0, math.inf, math.nan, None, True,
             "", "ab", "%s" + "a" * 70, b"a", [], [1, 2, 3], (1, 2.0), {1: 2}, set([1, 0]), range(1, 9, 2), words([1, -1, 3]), ints([4, 5, -6]),
-            floats([0.5, 1.5, 0]), struct(f = 1), len]
+            floats([0.5, 1.5, 0]), struct(f = 1), len,
+            # since 2: 1 - 2j, matrix([[1, 2], [3, 4j]]), matrix([[1, 2, 3]]),
+    ]
 
 def store(a, b):
     a[b] = 7
@@ -35,6 +37,7 @@ BINARY = [
     lambda a, b: [1 if a < b else 0, 1 if a <= b else 0, 1 if not a > b else 0, 1 if a >= b else 0],
     lambda a, b: a[b], lambda a, b: (a[b:], a[:b], a[::b]), store, store_value,
     lambda a, b: in_place(a, b, 0), lambda a, b: in_place(a, b, 1), lambda a, b: in_place(a, b, 2),
+    # since 2: lambda a, b: a ** b, lambda a, b: a @ b,
 ]
 UNARY = [
     lambda a, b: -a, lambda a, b: +a, lambda a, b: ~a, lambda a, b: (not a, 1 if a else 0), lambda a, b: [e for e in a], lambda a, b: a.f, lambda a, b: a.sum(),

@@ -12,6 +12,9 @@ WORDS = ["", " a  b\tc\n", "a,b,,c", "Title Case", "aaa", "l1\r\nl2\n\nl3"]
 def cases():
     each = range(len(values()))
     found = [(0, f, v) for f in PERCENT for v in each] + [(1, f, v) for f in FORMAT for v in each] + [(2, n, base) for n in NUMBERS for base in (0, 2, 10, 16, 36, 37)]
+    scrambled = lambda: "".join([random.choice("<>^+ 00179..-dfsxé\n,%".codepoints() + ["é"[:1]]) for _ in range(random.randint(1, 5))])
+    for _ in range(1500):
+        found += [(0, "%" + scrambled() + "f", 3), (1, "{:" + scrambled() + "}", random.choice([1, 3, 8])), (7, scrambled() + scrambled(), scrambled())]
     return found + [(3, n, 0) for n in NUMBERS] + [(4, t, 0) for t in JSON] + [(5, w, n) for w in WORDS for n in (-1, 0, 1)] + [(6, "", v) for v in each]
 
 def case(c):
@@ -28,4 +31,6 @@ def case(c):
         return json.decode(text)
     if kind == 5:
         return text.split(None, n), text.rsplit(None, n), text.split(",", n), text.rsplit("a", n), text.replace("", "-", n), text.splitlines(n), text.istitle()
+    if kind == 7:
+        return text.strip(n), text.lstrip(n), text.rstrip(), text.split(n[:1]), text.upper()
     return json.encode({values()[n]: values()[n]})

@@ -1,0 +1,177 @@
+package vm
+
+import "strconv"
+
+// Between the inner loop, which calls nothing, and the general cases lie the short cuts: the
+// commonest work on dicts, strings and lists, done straight from the quick form of an instruction.
+
+// shortCut is the kind of work that an instruction may turn out to be. Linking chooses it.
+type shortCut uint8
+
+const (
+	noCut shortCut = iota
+	cutIndex
+	cutSetIndex
+	cutPutNew
+	cutIn
+	cutAdd
+	cutAppend
+	cutGet
+	cutStr
+
+	// One of these may be added.
+	cutHashed shortCut = 1 << 6 // quick.k is the hash of the key
+	cutLent   shortCut = 1 << 7 // some operand is lent to the call, so an array must go the general way; see endLoans
+)
+
+func (c shortCut) work() shortCut { return c & (cutHashed - 1) }
+
+// fuelShortCut takes the place of fuelSlowPath, and of fuelCall too.
+const fuelShortCut = 4
+
+var plainCuts = [opCount]shortCut{
+	opIndex: cutIndex, opSetIndex: cutSetIndex, opPutNew: cutPutNew, opIn: cutIn, opAdd: cutAdd, opAddInPlace: cutAdd, opAppend: cutAppend,
+}
+
+// addShortCut notes an instruction's short cut in its quick form, with the operands and the hash of a constant key.
+func (f quickener) addShortCut(q *quick, in instruction) {
+	if in.op.isCall() {
+		f.addCallShortCut(q, in)
+		return
+	}
+	if q.cut = plainCuts[in.op]; q.cut == noCut {
+		return
+	}
+	kinds := opTable[in.op]
+	q.a, q.b, q.c = f.operand(kinds[0], in.a), f.operand(kinds[1], in.b), f.operand(kinds[2], in.c)
+	key := in.b
+	if q.cut == cutIndex {
+		key = in.c
+	}
+	if q.cut < cutAdd && key < 0 && f.program.constants[^key].isShortString() {
+		q.k, _ = simpleHash(f.program.constants[^key])
+		q.cut |= cutHashed
+		if in.op == opIndex {
+			q.op = quickIndexText
+		}
+	}
+}
+
+func (f quickener) addCallShortCut(q *quick, in instruction) {
+	site := &f.program.sites[in.c]
+	if len(site.operands) == 0 || in.op == opCall || q.op != quickNever {
+		return
+	}
+	name, operands := "", site.operands
+	if in.op == opCallMethod {
+		name = "." + f.program.names[site.target]
+	} else if site.builtin != nil && site.builtin.fn != nil {
+		name, operands = site.builtin.name, operands[1:]
+	}
+	switch n := len(operands); {
+	case name == ".append" && n == 2:
+		q.cut = cutAppend
+	case name == ".get" && (n == 2 || n == 3):
+		q.cut = cutGet
+	case name == "str" && n == 1:
+		q.cut = cutStr
+	default:
+		return
+	}
+	if q.a, q.k = f.register(in.a), uint64(len(operands)); site.fresh|site.peeked != 0 {
+		q.cut |= cutLent
+	}
+	for i, to := range []*int32{&q.b, &q.c, &q.d}[:len(operands)] {
+		*to = f.value(operands[i])
+	}
+}
+
+// locateIn is locate, which spares the hashing of a constant.
+func (m *Machine) locateIn(q *quick, d *dict, key Value) (position int, hash uint32) {
+	if q.cut&cutHashed != 0 {
+		return m.findSimple(d, key, uint32(q.k), fuelInstruction), uint32(q.k)
+	}
+	return m.locate(d, key)
+}
+
+// takeShortCut executes an instruction if it is the work that its short cut is for, and cannot fail but for a limit or a bad key.
+func (m *Machine) takeShortCut(q *quick, w window) (done bool) {
+	var result Value
+	switch q.cut.work() {
+	case cutIndex:
+		x, key := w.value(q.b), w.value(q.c)
+		if x.is(KindDict) {
+			i, _ := m.locateIn(q, x.dict(), key)
+			if i < 0 {
+				return false
+			}
+			result = x.dict().entries[i].value
+		} else if x.is(KindString) && key.isInt() && key.n < x.n&lengthMask {
+			result = textValue(KindString, everyByte[x.text()[key.n]:][:1])
+		} else {
+			return false
+		}
+	case cutSetIndex, cutPutNew:
+		x, key := w.value(q.a), w.value(q.b)
+		if !x.is(KindDict) || x.dict().frozen() {
+			return false
+		}
+		i, hash := m.locateIn(q, x.dict(), key)
+		if i < 0 {
+			m.insert(x.dict(), entry{key, w.value(q.c), hash})
+		} else if q.cut.work() == cutSetIndex {
+			x.dict().entries[i].value.set(w.value(q.c))
+		}
+		return i < 0 || q.cut.work() == cutSetIndex
+	case cutIn:
+		x := w.value(q.c)
+		if !x.is(KindDict) && !x.is(KindSet) {
+			return false
+		}
+		i, _ := m.locateIn(q, x.dict(), w.value(q.b))
+		result = Bool(i >= 0)
+	case cutAdd:
+		x, y := w.value(q.b), w.value(q.c)
+		if !x.isShortString() || !y.isShortString() {
+			return false
+		}
+		m.allocText(int64(x.n&lengthMask + y.n&lengthMask))
+		result = textValue(KindString, x.shortText()+y.shortText())
+	case cutAppend:
+		if q.k == 0 { // in a comprehension, and no call
+			return m.appendOne(*w.register(q.a), w.value(q.b))
+		}
+		if x := w.value(q.c); q.cut&cutLent != 0 && x.isArray() || !m.appendOne(w.value(q.b), x) {
+			return false
+		}
+		result = None
+	case cutGet:
+		x := w.value(q.b)
+		if result = None; q.k == 3 {
+			result = w.value(q.d)
+		}
+		if !x.is(KindDict) || q.cut&cutLent != 0 && result.isArray() {
+			return false
+		}
+		if i, _ := m.locate(x.dict(), w.value(q.c)); i >= 0 {
+			result = x.dict().entries[i].value
+		}
+	case cutStr:
+		x := w.value(q.b)
+		if !x.isInt() {
+			return false
+		}
+		var digits [20]byte
+		m.charge(fuelVisit)
+		result = copyText(m, KindString, strconv.AppendInt(digits[:0], x.int(), 10))
+	}
+	w.register(q.a).set(result)
+	return true
+}
+
+func (m *Machine) appendOne(list, x Value) (done bool) {
+	if done = list.is(KindList) && !list.seq().frozen(); done {
+		m.appendTo(list.seq(), x)
+	}
+	return done
+}

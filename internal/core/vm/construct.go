@@ -98,7 +98,7 @@ func (m *Machine) newSequence(kind Kind, n int) Value {
 func (m *Machine) sequenceOf(kind Kind, elems ...Value) Value {
 	v := m.newSequence(kind, len(elems))
 	if to := v.seq().elems; len(elems) <= 4 {
-		for i, e := range elems {
+		for i, e := range elems { //nolint:staticcheck // copy would call the runtime
 			to[i] = e
 		}
 	} else {

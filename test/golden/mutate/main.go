@@ -10,6 +10,7 @@ package main
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -29,7 +30,7 @@ import (
 )
 
 const (
-	corpusPath = "test/golden/testdata/corpus/semantics1.tar.zst"
+	corpora = "test/golden/testdata/corpus/*.tar.zst"
 	// playLimit ends a mutant that loops. It counts as caught, as the tests would hang too.
 	playLimit = 5 * time.Minute
 )
@@ -57,15 +58,25 @@ func main() {
 	}
 }
 
+// playCorpus takes the oldest version first, and in each, the light tapes.
 func playCorpus() error {
-	tapes, err := tape.ReadCorpus(corpusPath)
-	light := slices.DeleteFunc(slices.Clone(tapes), tape.Tape.Heavy)
-	for _, t := range append(light, slices.DeleteFunc(tapes, func(t tape.Tape) bool { return !t.Heavy() })...) {
-		if err := t.Check(tape.Manner{Restored: !t.Heavy()}); err != nil {
+	files, err := filepath.Glob(corpora)
+	if len(files) == 0 {
+		return errors.Join(errors.New("no corpus was found; run this from the project's root"), err)
+	}
+	for _, file := range files {
+		tapes, err := tape.ReadCorpus(file)
+		if err != nil {
 			return err
 		}
+		light := slices.DeleteFunc(slices.Clone(tapes), tape.Tape.Heavy)
+		for _, t := range append(light, slices.DeleteFunc(tapes, func(t tape.Tape) bool { return !t.Heavy() })...) {
+			if err := t.Check(tape.Manner{Restored: !t.Heavy()}); err != nil {
+				return fmt.Errorf("%s/%w", strings.TrimSuffix(filepath.Base(file), ".tar.zst"), err)
+			}
+		}
 	}
-	return err
+	return nil
 }
 
 func tryAll(only *regexp.Regexp, jobs int) error {

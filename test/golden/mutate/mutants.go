@@ -28,8 +28,8 @@ func (m mutant) with(change string) []byte {
 var (
 	packages = []string{"internal/core/vm", "internal/core/cell", "internal/core/grid"}
 	// pricing matches the functions that take a price or a size, and pricesIn the declarations that hold only those.
-	pricing  = regexp.MustCompile(`^(charge|chargeEach|Charge|spend|alloc|Alloc|allocText|wordFuel|mapFloats|mapArray|unary)$`)
-	pricesIn = regexp.MustCompile(`^(extraFuel|missCost|searchCost|fieldCost)$`)
+	pricing  = regexp.MustCompile(`^(charge|chargeEach|Charge|spend|alloc|Alloc|allocText|wordFuel|mapFloats|mapArray|unary|price|allocMatrix)$`)
+	pricesIn = regexp.MustCompile(`^(extraFuel|missCost|searchCost|fieldCost|lookupFuel)$`)
 )
 
 // findMutants lists every named numeric constant that is not in an enumeration, and every number written in a price.

@@ -33,7 +33,7 @@ const (
 	tickEvery = 25 * time.Millisecond
 	// After suspectAfter without an answer, the replicas are asked who leads.
 	suspectAfter = 50 * time.Millisecond
-	// Offers are sent again to the same leader after a wait that doubles between these.
+	// A silent leader is probed after a wait that doubles between these.
 	minResend = 150 * time.Millisecond
 	maxResend = 600 * time.Millisecond
 	// refreshAfter without an answer, the lane may have moved to other nodes.
@@ -67,10 +67,14 @@ type stream struct {
 	open     []byte
 	target   reign
 
+	// probes are the ids of the empty offers sent since the others were last repeated, and refused says that those must be.
+	probes  []uint64
+	refused bool
+
 	added, saved uint64
 	epoch        model.Epoch
 
-	closedAt, progressAt, resendAt, backoff time.Duration
+	closedAt, progressAt, probeAt, backoff time.Duration
 }
 
 type offer struct {
@@ -225,7 +229,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 		s.target, s.inFlight, s.backoff = reign, 0, minResend
 	}
 	if s.inFlight == 0 {
-		s.resendAt = p.env.Uptime() + s.backoff
+		s.probeAt, s.probes, s.refused = p.env.Uptime()+s.backoff, s.probes[:0], false
 	}
 	for ; s.inFlight < len(s.offers); s.inFlight++ {
 		switch o := &s.offers[s.inFlight]; {
@@ -239,6 +243,11 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 }
 
 func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
+	if slices.Contains(s.probes, reply.Id) {
+		// A leader answers in order, so what is older than the probe and still open never reached it.
+		s.refused = s.refused || reply.Status != meshpb.OfferReply_STATUS_BUSY && len(s.offers) > 0 && s.offers[0].msg.Id < reply.Id
+		return
+	}
 	at, found := slices.BinarySearchFunc(s.offers, reply.Id, func(o offer, id uint64) int { return cmp.Compare(o.msg.Id, id) })
 	if !found || s.offers[at].over {
 		return
@@ -248,14 +257,14 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 		s.epoch, s.progressAt = max(s.epoch, model.Epoch(reply.Epoch)), p.env.Uptime()
 		if at == 0 {
 			// Offers behind one that the lane has just saved are not lost, and repeats would lengthen its queue.
-			s.backoff, s.resendAt = minResend, s.progressAt+minResend
+			s.backoff, s.probeAt = minResend, s.progressAt+minResend
 		}
 		p.end(o, model.Epoch(reply.Epoch), nil)
 	case o.request != nil && reply.Status != meshpb.OfferReply_STATUS_NOT_LEADER:
 		p.end(o, 0, o.request.refusal(reply))
 	case reply.Status == meshpb.OfferReply_STATUS_NOT_LEADER, reply.Status == meshpb.OfferReply_STATUS_GAP:
 		// The next tick is soon enough, and keeps two confused nodes from spinning.
-		s.resendAt = 0
+		s.refused = true
 	case reply.Status == meshpb.OfferReply_STATUS_INVALID:
 		p.env.Fail(fmt.Errorf("the journal refused this node's inputs: %s", reply.Detail))
 	}
@@ -295,8 +304,23 @@ func (p *Producer) checkStalls() {
 		if now-s.progressAt >= refreshAfter {
 			p.Refresh()
 		}
-		if now >= s.resendAt {
-			s.inFlight, s.backoff = 0, min(2*s.backoff, maxResend)
+		if s.refused {
+			s.inFlight = 0
+		} else if now >= s.probeAt {
+			s.backoff = min(2*s.backoff, maxResend)
+			p.probe(model.LaneID(lane), s)
 		}
 	}
+}
+
+// probe asks whether a stream's offers were lost. If they are only slow, repeating them would overload the link further.
+func (p *Producer) probe(lane model.LaneID, s *stream) {
+	if s.offers[0].request != nil {
+		s.inFlight = 0 // requests are not answered in order, so a probe would show nothing
+		return
+	}
+	p.lastID++
+	s.probes = append(s.probes[max(0, len(s.probes)-maxOffers):], p.lastID)
+	s.probeAt = p.env.Uptime() + s.backoff
+	p.transmit(lane, s, &offer{msg: &meshpb.Offer{Id: p.lastID}, basis: p.basis.index})
 }

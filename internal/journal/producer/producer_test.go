@@ -219,3 +219,21 @@ func TestAWaitingInputLeavesThoughNothingElseHappens(t *testing.T) {
 		t.Errorf("%d offers left within a gap of the second input", offers)
 	}
 }
+
+func TestOffersOnASlowLinkAreNotRepeated(t *testing.T) {
+	w := newWorld(1)
+	w.Node(agent).SendDelay = 2 * time.Second
+	sent := 0
+	w.Filter = func(_, _ actor.Addr, msg any) bool {
+		offer, _ := msg.(*meshpb.Offer)
+		sent += len(offer.GetInputs())
+		return true
+	}
+	w.add(500)
+	w.Run(time.Millisecond)
+	once := sent
+	if w.Run(1900 * time.Millisecond); sent != once || once < 500*2000 {
+		t.Errorf("%d bytes were offered at first, and %d before any could be answered", once, sent)
+	}
+	w.drain(t, 500)
+}

@@ -49,6 +49,12 @@ func (c *Client) Job(ctx context.Context, job uint64) (*reprisev1.Job, error) {
 	return response.GetJob(), err
 }
 
+// JobWithPace is Job, and also asks the workers whether the job is Behind.
+func (c *Client) JobWithPace(ctx context.Context, job uint64) (*reprisev1.Job, error) {
+	response, err := Call(ctx, c, API.GetJob, &reprisev1.GetJobRequest{Job: job, CheckPace: true})
+	return response.GetJob(), err
+}
+
 // Wait returns the job once its state is final.
 func (c *Client) Wait(ctx context.Context, job uint64) (*reprisev1.Job, error) {
 	req := &reprisev1.GetJobRequest{Job: job, WaitMs: uint32(waitPoll.Milliseconds())}

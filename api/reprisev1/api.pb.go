@@ -139,7 +139,9 @@ type GetJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Wait up to this long for a final state.
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Ask the workers whether the job keeps up, and set its behind.
+	CheckPace     bool `protobuf:"varint,3,opt,name=check_pace,json=checkPace,proto3" json:"check_pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *GetJobRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *GetJobRequest) GetCheckPace() bool {
+	if x != nil {
+		return x.CheckPace
+	}
+	return false
 }
 
 type GetJobResponse struct {
@@ -3778,10 +3787,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12'\n" +
 	"\x04spec\x18\x04 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\"3\n" +
 	"\x0eSubmitResponse\x12!\n" +
-	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\":\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"Y\n" +
 	"\rGetJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"3\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x1d\n" +
+	"\n" +
+	"check_pace\x18\x03 \x01(\bR\tcheckPace\"3\n" +
 	"\x0eGetJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"r\n" +
 	"\x0fListJobsRequest\x12\x14\n" +

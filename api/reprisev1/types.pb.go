@@ -667,6 +667,8 @@ type Job struct {
 	// Arguments over 1 KiB, or a result over 16 KiB, are left out here. GetJob has them.
 	ArgsOmitted   bool `protobuf:"varint,17,opt,name=args_omitted,json=argsOmitted,proto3" json:"args_omitted,omitempty"`
 	ResultOmitted bool `protobuf:"varint,18,opt,name=result_omitted,json=resultOmitted,proto3" json:"result_omitted,omitempty"`
+	// What has held a part back for a second or more, and what would help. Only GetJob sets it, if asked to check_pace.
+	Behind        string `protobuf:"bytes,19,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,6 +827,13 @@ func (x *Job) GetResultOmitted() bool {
 		return x.ResultOmitted
 	}
 	return false
+}
+
+func (x *Job) GetBehind() string {
+	if x != nil {
+		return x.Behind
+	}
+	return ""
 }
 
 type Device struct {
@@ -1271,7 +1280,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"millicores\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
-	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\"\xfe\x04\n" +
+	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\"\x96\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1294,7 +1303,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x10 \x01(\tR\n" +
 	"waitingFor\x12!\n" +
 	"\fargs_omitted\x18\x11 \x01(\bR\vargsOmitted\x12%\n" +
-	"\x0eresult_omitted\x18\x12 \x01(\bR\rresultOmitted\"\xaa\x02\n" +
+	"\x0eresult_omitted\x18\x12 \x01(\bR\rresultOmitted\x12\x16\n" +
+	"\x06behind\x18\x13 \x01(\tR\x06behind\"\xaa\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12*\n" +

@@ -40,7 +40,9 @@ type Source interface {
 // Head is the end of the verified history.
 type Head struct {
 	// Chained is the latest epoch whose hash is saved.
-	Chained     model.Epoch
+	Chained model.Epoch
+	// Sealed is the latest epoch of a running cluster, and otherwise 0.
+	Sealed      model.Epoch
 	Topology    *journalpb.Topology
 	Divergences []*journalpb.Divergence
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,6 +48,8 @@ type testCluster struct {
 	gateways  []*Gateway
 	// isolated is a node that hears nobody, and that nobody hears.
 	isolated atomic.Uint32
+	// errands, while it is locked, keeps busy cells from coming back to their shards.
+	errands  sync.RWMutex
 	operator *client.Client
 }
 
@@ -71,7 +74,11 @@ func startCluster(t testing.TB) *testCluster {
 			return witness.New(env, disk.NewMem(1), func() *journalpb.Topology { return c.topology })
 		})
 		mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
-			return worker.New(env, worker.Config{Topology: c.topology, Disk: disk.NewMem(1)})
+			return worker.New(env, worker.Config{Topology: c.topology, Disk: disk.NewMem(1), Post: func(to actor.Addr, msg any) {
+				c.errands.RLock()
+				defer c.errands.RUnlock()
+				mesh.Post(to, msg)
+			}})
 		})
 	}
 	driver := must(simulated.New(simulated.Config{Provider: "alpha", Quantum: 1}))

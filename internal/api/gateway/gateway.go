@@ -24,7 +24,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/history/ahead"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -36,7 +36,7 @@ type Config struct {
 	Topology *journalpb.Topology
 	// Bootstrap is the hash of the first operator's token, or zero for none.
 	Bootstrap pki.TokenHash
-	History   records.Source
+	History   ahead.Saved
 	// SigningKey returns the key that signs exported evidence. Without it, exports are refused.
 	SigningKey func() ed25519.PrivateKey
 	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
@@ -56,7 +56,7 @@ type Config struct {
 // Gateway implements reprisev1connect.RepriseServiceHandler.
 type Gateway struct {
 	node     *live.Node
-	history  records.Source
+	history  ahead.Saved
 	problems func() []string
 	stuck    func() string
 	removed  func(model.NodeID) bool

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
@@ -66,6 +67,10 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 		}
 	}
 	job, err = g.withArgs(ctx, job, err)
+	if err == nil && r.Msg.CheckPace && !final(job) {
+		job = proto.CloneOf(job)
+		job.Behind = g.behind(ctx, job)
+	}
 	return respond(&reprisev1.GetJobResponse{Job: job}, err)
 }
 

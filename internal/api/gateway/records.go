@@ -53,8 +53,8 @@ func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*
 	var err error
 	if query.Request.Job == 0 {
 		err = operatorOnly(ctx, "read the whole grid's logs")
-	} else {
-		query.Job, err = g.job(ctx, query.Request.Job)
+	} else if query.Job, err = g.job(ctx, query.Request.Job); err == nil {
+		query.Source = g.historyOf(query.Job)
 	}
 	if err != nil {
 		return err
@@ -83,7 +83,7 @@ func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.Re
 	var progress atomic.Pointer[reprisev1.ReplayJobResponse]
 	progress.Store(&reprisev1.ReplayJobResponse{})
 	return runReplay(ctx, g, g.records.replays, stream, progress.Load, func(ctx context.Context) (*reprisev1.ReplayJobResponse, error) {
-		report, err := replay.Job(ctx, g.history, job, replay.JobOptions{Progress: func(verified, total uint64) {
+		report, err := replay.Job(ctx, g.historyOf(job), job, replay.JobOptions{Progress: func(verified, total uint64) {
 			progress.Store(&reprisev1.ReplayJobResponse{EpochsVerified: verified, EpochsTotal: total})
 		}})
 		if err != nil {

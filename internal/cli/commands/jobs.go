@@ -22,11 +22,11 @@ func newStatusCommand() *cobra.Command {
 	var wait bool
 	command := connected(&cobra.Command{
 		Use:     "status JOB",
-		Short:   "Show a job's state and result",
+		Short:   "Show a job's state and result, and whether it keeps up",
 		Example: "  reprise status 7\n  reprise status 7 --wait --json",
 		Args:    cobra.ExactArgs(1),
 	}, forJob(func(ctx context.Context, r remote, id uint64, _ []string) error {
-		look, show := r.api.Job, r.showJob
+		look, show := r.api.JobWithPace, r.showJob
 		if wait {
 			look, show = r.await, r.showOutcome
 		}
@@ -184,6 +184,7 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("shared with", job.Spec.GetSharedWith())
 	t.detail("state", format.Name(job.State))
 	t.detail("waiting for", job.WaitingFor)
+	t.detail("behind", job.Behind)
 	t.detail("submitted", job.SubmittedAt)
 	t.detail("took", took(job))
 	t.detail("faults", job.Faults)

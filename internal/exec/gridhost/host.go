@@ -76,6 +76,11 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		if from.Node.Role() == model.Agent && h.follower.Restored() {
 			h.watchSchedule(from, model.Epoch(m.Epoch))
 		}
+	case *meshpb.GridQuery:
+		// A worker asks whose a job is.
+		if role := from.Node.Role(); h.follower.Restored() && (role == model.Journal || role == model.Worker && m.Query.GetJob() != 0) {
+			h.queries.add(h.env, from, m.Query)
+		}
 	}
 	if from.Node.Role() != model.Journal || !h.follower.Restored() {
 		return
@@ -89,8 +94,6 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 		h.tellHeard(from.Node, m.Agent)
 	case *meshpb.AgentHeard:
 		h.heardElsewhere(m)
-	case *meshpb.GridQuery:
-		h.queries.add(h.env, from, m.Query)
 	}
 }
 

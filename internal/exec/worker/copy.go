@@ -94,6 +94,8 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		if c.governor.retrying = false; c.follower.Restored() {
 			c.cells.Retry()
 		}
+	case *meshpb.GetProgress:
+		c.tellProgress(from, msg)
 	case throttle:
 		c.governor.unstamped = msg
 		c.throttle()

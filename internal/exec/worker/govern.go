@@ -37,6 +37,7 @@ type governor struct {
 	keep func(epoch model.Epoch) int
 
 	retrying bool
+	loadsAt  time.Duration
 	// errands counts the cells that are away.
 	errands int
 	// bytes is about what the cells would take in memory, were all there.
@@ -92,6 +93,7 @@ func (c *shardCopy) restartIfLost() {
 // govern follows each run of the cells.
 func (c *shardCopy) govern() {
 	g := &c.governor
+	c.sendLoads()
 	if evicted := c.cells.Evict(g.pool.Leaving(g)); (evicted || c.cells.Held()) && !g.retrying {
 		g.retrying = true
 		c.env.After(retryEvery, retryHeld{})

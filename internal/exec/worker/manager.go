@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/exec/worker/shares"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -53,6 +54,7 @@ type Manager struct {
 	programs  *cell.Programs
 	telemetry *cache.Store
 	means     means
+	overload  overload
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
@@ -95,6 +97,7 @@ func New(env actor.Env, cfg Config) *Manager {
 		producer:  producer.New(env, cfg.Topology),
 		programs:  new(cell.Programs),
 		telemetry: cache.Start(env, cfg.Disk, cfg.TelemetryBytes),
+		overload:  overload{planner: shares.New(max(1, cfg.Cores))},
 		means: means{
 			pool: budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap), errands: newErrands(cfg.Post, max(1, cfg.Cores)),
 			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve), env.Log()),
@@ -104,7 +107,7 @@ func New(env actor.Env, cfg Config) *Manager {
 
 // Receive implements actor.Actor.
 func (m *Manager) Receive(from actor.Addr, msg any) {
-	if m.producer.Receive(from, msg) {
+	if m.producer.Receive(from, msg) || m.overload.receive(m.env, from, msg) {
 		return
 	}
 	switch msg := msg.(type) {
@@ -150,6 +153,7 @@ func (m *Manager) Flush() {
 			}
 		}
 	}
+	m.planShares()
 	m.producer.Flush()
 }
 
@@ -177,12 +181,13 @@ func (m *Manager) copies() (n int) {
 }
 
 func (m *Manager) tick() {
+	m.overload.due = true
 	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted {
 		if !m.enlisted && m.enlistAt > 0 {
 			m.producer.Suspect(model.ControlLane)
 			m.producer.Refresh()
 		}
-		enlist := &meshpb.Enlist{ShareBytes: uint64(m.means.pool.Share())}
+		enlist := &meshpb.Enlist{ShareBytes: uint64(m.means.pool.Share()), Crowding: m.overload.planner.Crowding()}
 		for _, lane := range m.lanes {
 			if !lane.leaving {
 				enlist.Lanes = append(enlist.Lanes, uint32(lane.id))

@@ -678,7 +678,9 @@ type Enlist struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lanes []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	// What the cells on this worker may hold; 0 if that is unknown.
-	ShareBytes    uint64 `protobuf:"varint,2,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`
+	ShareBytes uint64 `protobuf:"varint,2,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`
+	// The owners whose busy jobs already get too little of this worker's cores.
+	Crowding      []string `protobuf:"bytes,3,rep,name=crowding,proto3" json:"crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +727,13 @@ func (x *Enlist) GetShareBytes() uint64 {
 		return x.ShareBytes
 	}
 	return 0
+}
+
+func (x *Enlist) GetCrowding() []string {
+	if x != nil {
+		return x.Crowding
+	}
+	return nil
 }
 
 type Roster struct {
@@ -1390,11 +1399,12 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
-	"\x03gap\x18\x03 \x01(\bR\x03gap\"?\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\"[\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
-	"shareBytes\"I\n" +
+	"shareBytes\x12\x1a\n" +
+	"\bcrowding\x18\x03 \x03(\tR\bcrowding\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\x9c\x01\n" +

@@ -71,7 +71,7 @@ func (s *Source) learn(status *historypb.Status) history.Head {
 		s.control = status
 	}
 	return history.Head{
-		Chained:  model.Epoch(s.control.GetPosition().GetChainedEpoch()),
+		Chained: model.Epoch(s.control.GetPosition().GetChainedEpoch()), Sealed: model.Epoch(s.control.GetPosition().GetEpoch()),
 		Topology: s.control.GetTopology(), Divergences: s.control.GetDivergences(),
 	}
 }

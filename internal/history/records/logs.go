@@ -81,6 +81,8 @@ type Query struct {
 	Request *reprisev1.LogsRequest
 	// Job is the job that the request names, or nil for the whole grid.
 	Job *reprisev1.Job
+	// Source, if set, is read in place of the service's.
+	Source Source
 	// Binary leaves records encoded, as unknown fields of their blocks. That is
 	// much cheaper, and the same to a client, if the responses are sent as protobuf.
 	Binary bool
@@ -106,7 +108,10 @@ func (s *Service) Stream(ctx context.Context, query Query, send func(*reprisev1.
 	if last != 0 && last < from {
 		return fmt.Errorf("%w: from_epoch %d is after through_epoch %d", ErrBadQuery, from, last)
 	}
-	head, err := s.src.Head(ctx)
+	if query.Source == nil {
+		query.Source = s.src
+	}
+	head, err := query.Source.Head(ctx)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ var errWindowFull = errors.New("the window is full")
 // reader is one query in progress. It works through windows of epochs.
 type reader struct {
 	*Service
+	src Source
 	ctx context.Context
 	// cells are those asked for, unless everything is.
 	cells      []model.CellID
@@ -46,9 +47,9 @@ type reader struct {
 }
 
 func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter, send func(*reprisev1.LogsResponse) error) *reader {
-	r := &reader{Service: s, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), shards: map[shardID]*cursor{}}
+	r := &reader{Service: s, src: query.Source, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), shards: map[shardID]*cursor{}}
 	r.derivations, r.cancelDerivations = context.WithCancel(ctx)
-	r.out = &responder{src: s.src, kinds: kinds, binary: query.Binary, whole: query.Whole, raw: query.Raw, send: func(response *reprisev1.LogsResponse) error {
+	r.out = &responder{src: r.src, kinds: kinds, binary: query.Binary, whole: query.Whole, raw: query.Raw, send: func(response *reprisev1.LogsResponse) error {
 		// A derivation holds a whole shard in memory, which a stalled reader must not keep.
 		stalled := time.AfterFunc(stalledAfter, r.cancelDerivations)
 		err := send(response)
@@ -63,12 +64,20 @@ func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter
 		r.cells = []model.CellID{model.Grid}
 	case job == nil:
 		r.everything = true
-	case job.Lanes > 0 && job.State != reprisev1.JobState_JOB_STATE_REFUSED:
-		for part := range max(int(job.GetSpec().GetParts()), 1) {
-			r.cells = append(r.cells, model.CellOf(model.JobID(job.Id), part, int(job.Lanes)))
-		}
+	default:
+		r.cells = CellsOf(job)
 	}
 	return r
+}
+
+// CellsOf lists a job's cells, by part. One that was refused has none.
+func CellsOf(job *reprisev1.Job) (cells []model.CellID) {
+	if job.Lanes > 0 && job.State != reprisev1.JobState_JOB_STATE_REFUSED {
+		for part := range max(int(job.GetSpec().GetParts()), 1) {
+			cells = append(cells, model.CellOf(model.JobID(job.Id), part, int(job.Lanes)))
+		}
+	}
+	return cells
 }
 
 func (r *reader) stopDeriving() {

@@ -60,7 +60,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space")
 	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes:
 		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", l.ID))
-	case l.congested && startsJob(offer.Inputs):
+	case l.congested && submissionIn(offer.Inputs) != nil:
 		refuse(meshpb.OfferReply_STATUS_BUSY, "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing")
 	case shortage != "":
 		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: shortage})
@@ -69,14 +69,14 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 	}
 }
 
-func startsJob(inputs []byte) bool {
+func submissionIn(inputs []byte) *journalpb.Submit {
 	for in := range model.Inputs(inputs) {
 		var control journalpb.Control
 		if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetSubmit() != nil {
-			return true
+			return control.GetSubmit()
 		}
 	}
-	return false
+	return nil
 }
 
 func (l *leader) admitOrHold(h heldOffer) {

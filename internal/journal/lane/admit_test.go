@@ -14,7 +14,7 @@ func TestOnlyASubmissionStartsAJob(t *testing.T) {
 	}
 	submit := offer(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{}}})
 	cancel := offer(&journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: 1}})
-	if !startsJob(submit) || startsJob(cancel) {
-		t.Errorf("a submission starts a job: %v; a cancellation does: %v", startsJob(submit), startsJob(cancel))
+	if submissionIn(submit) == nil || submissionIn(cancel) != nil {
+		t.Errorf("a submission holds %v, and a cancellation %v", submissionIn(submit), submissionIn(cancel))
 	}
 }

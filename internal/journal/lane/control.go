@@ -46,7 +46,8 @@ type controlDuties struct {
 	rosterWait int
 	unbalanced bool
 	// room is the roster's, as of the last tick; 0 before the first.
-	room int64
+	room     int64
+	crowding []string
 }
 
 func newControlDuties(l *leader) *controlDuties {
@@ -163,7 +164,7 @@ func (c *controlDuties) enlist(node model.NodeID, m *meshpb.Enlist) {
 		c.rosterWait = rosterTicks
 	}
 	w, isNew := c.roster.Enlist(node, m.Lanes)
-	c.unbalanced, w.Share = c.unbalanced || isNew, int64(m.ShareBytes)
+	c.unbalanced, w.Share, w.Crowding = c.unbalanced || isNew, int64(m.ShareBytes), m.Crowding
 	c.sendRoster(w)
 }
 
@@ -174,7 +175,7 @@ func (c *controlDuties) sendRoster(w *placement.Enlisted) {
 func (c *controlDuties) tick() {
 	c.advise(0, func(model.NodeID) bool { return false })
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
-	c.room = c.roster.Room(c.topology.Drained)
+	c.room, c.crowding = c.roster.Room(c.topology.Drained), c.roster.Crowding()
 	if c.rosterWait > 0 {
 		c.rosterWait--
 	} else if c.unbalanced {

@@ -39,6 +39,7 @@ type dataDuties struct {
 	// first is the worker whose copy of each shard the leader feeds.
 	first      [model.ShardsPerLane]model.NodeID
 	roundTrips map[model.NodeID]roundTrips
+	inquiries  inquiries
 
 	wakeSoon bool
 	reported progress
@@ -66,6 +67,10 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 		d.gotMarkers(from, m)
 	case *meshpb.GridAnswer:
 		d.forgetEnded(from, m.Answer.GetEnded())
+	case *meshpb.GetProgress:
+		d.inquire(from, m)
+	case *meshpb.Progress:
+		d.progressed(from, m)
 	case *meshpb.Hello:
 		if from.Node.Role() == model.Worker {
 			d.hello(from, m)
@@ -75,6 +80,7 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 
 func (d *dataDuties) tick() {
 	d.watchMarkers()
+	d.expireInquiries()
 	d.advise(d.markers.better, d.markers.cutOff)
 	d.wakeSoon = false
 	var shards [model.ShardsPerLane]placement.Shard

@@ -1,6 +1,9 @@
 package lane
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // shortage says why new jobs must wait, or is empty. Nothing of this is journaled: a submission that waits has not reached the lane.
 func (c *controlDuties) shortage() string {
@@ -17,10 +20,19 @@ func (c *controlDuties) shortage() string {
 
 // noRoomFor says why an offer must wait for the workers, or is empty.
 func (l *leader) noRoomFor(inputs []byte) string {
-	if c, isControl := l.duties.(*controlDuties); isControl {
-		if shortage := c.shortage(); shortage != "" && startsJob(inputs) {
-			return shortage
-		}
+	c, isControl := l.duties.(*controlDuties)
+	if !isControl {
+		return ""
 	}
-	return ""
+	shortage := c.shortage()
+	if shortage == "" && len(c.crowding) == 0 {
+		return ""
+	}
+	switch submit := submissionIn(inputs); {
+	case submit == nil:
+		return ""
+	case slices.Contains(c.crowding, submit.Owner):
+		return fmt.Sprintf("the busy jobs of %s already get under a hundredth of a core each; more start when some of them end, or with more workers", submit.Owner)
+	}
+	return shortage
 }

@@ -156,6 +156,7 @@ func (w *world) start() {
 			n.Spawn(actor.PortMonitor, w.operator.start)
 		}
 	})
+	w.overloadWorkers()
 	w.watch()
 }
 

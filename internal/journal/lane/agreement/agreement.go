@@ -62,6 +62,11 @@ func (s *Shard) Find(node model.NodeID) *Run {
 	return nil
 }
 
+// Lost reports whether a session has been outvoted.
+func (s *Shard) Lost(session uint64) bool {
+	return slices.ContainsFunc(s.runs, func(r *Run) bool { return r.Session == session && r.lost })
+}
+
 // Run returns the run of that session, which replaces any other on its node.
 // The run has no digests at or before oldest.
 func (s *Shard) Run(node model.NodeID, session uint64, oldest model.Epoch) *Run {

@@ -28,6 +28,19 @@ func (r *Roster) Room(drained []uint32) int64 {
 	return (sum - largest) / min(2, workers-1)
 }
 
+// Crowding lists the owners whose busy jobs get too little of the cores of at least half of the workers. One slow worker does not count.
+func (r *Roster) Crowding() (owners []string) {
+	workers := map[string]int{}
+	for _, w := range r.workers {
+		for _, owner := range w.Crowding {
+			if workers[owner]++; workers[owner] == (len(r.workers)+1)/2 {
+				owners = append(owners, owner)
+			}
+		}
+	}
+	return owners
+}
+
 // Bytes returns about how much memory one copy of every shard takes.
 func (l *Lane) Bytes() (bytes int64) {
 	for _, shard := range l.bytes {

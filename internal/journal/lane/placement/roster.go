@@ -22,8 +22,10 @@ type Enlisted struct {
 	// Lanes is replaced, and never changed in place.
 	Lanes []uint32
 	// Share is what its cells may hold, or 0 if that is unknown.
-	Share  int64
-	silent int
+	Share int64
+	// Crowding are the owners who get too little of its cores.
+	Crowding []string
+	silent   int
 }
 
 // Len returns the number of workers.

@@ -1,0 +1,95 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/exec/worker/shares"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// askOwnersEvery is how often the grid is asked again whose a job is.
+const askOwnersEvery = 500 * time.Millisecond
+
+// loads goes from a copy to the manager while it has busy cells.
+type loads []shard.Standing
+
+func (c *shardCopy) sendLoads() {
+	if now := c.env.Uptime(); now >= c.governor.loadsAt {
+		c.governor.loadsAt = now - now%shares.Every + shares.Every
+		if busy := c.cells.Loads(); len(busy) > 0 {
+			c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, loads(busy))
+		}
+	}
+}
+
+// overload is the part of the manager that has busy cells slowed when its cores cannot keep up.
+type overload struct {
+	planner *shares.Planner
+	// due says that there is news since the last plan. The next may be made at planAt.
+	due    bool
+	planAt time.Duration
+	// ticket is that of the last ceilings. No others pile up behind them.
+	ticket uint64
+	// asked are the jobs whose owners have been asked for since askedAt.
+	asked   []model.JobID
+	askedAt time.Duration
+}
+
+// receive handles msg and returns true if it is the overload's.
+func (o *overload) receive(env actor.Env, from actor.Addr, msg any) bool {
+	switch msg := msg.(type) {
+	case loads:
+		for _, load := range msg {
+			o.planner.Note(env.Uptime(), load)
+		}
+	case *meshpb.GridAnswer:
+		for _, job := range msg.Answer.GetJobs() {
+			if from.Node.Role() == model.Journal {
+				o.planner.Own(model.JobID(job.Id), job.Owner)
+			}
+		}
+	default:
+		return false
+	}
+	o.due = true
+	return true
+}
+
+func (m *Manager) planShares() {
+	o, now := &m.overload, m.env.Uptime()
+	if saved, _ := m.producer.Saved(model.ControlLane); !o.due || now < o.planAt || saved < o.ticket {
+		return
+	}
+	o.due, o.planAt = false, now+shares.Every/2
+	m.askOwners()
+	var input journalpb.Overload
+	for _, c := range o.planner.Plan(now) {
+		input.Ceilings = append(input.Ceilings, &journalpb.Overload_Ceiling{Cell: uint64(c.Cell), Millicores: uint32(c.Millicores)})
+	}
+	if len(input.Ceilings) > 0 {
+		// A repeat is put right by the next renewal, so the input belongs to no stream.
+		o.ticket = m.producer.Add(&model.Input{
+			Kind: model.KindControl, Cell: model.Grid, Source: model.SourceOf(m.env.Self().Node, 0),
+			Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Overload{Overload: &input}}),
+		})
+	}
+}
+
+func (m *Manager) askOwners() {
+	o := &m.overload
+	if now := m.env.Uptime(); now >= o.askedAt+askOwnersEvery {
+		o.asked, o.askedAt = nil, now
+	}
+	for _, job := range o.planner.Unowned() {
+		if !slices.Contains(o.asked, job) {
+			o.asked = append(o.asked, job)
+			m.env.Send(actor.Addr{Node: m.producer.Leader(model.ControlLane), Port: actor.PortGrid},
+				&meshpb.GridQuery{Query: &journalpb.Query{Kind: &journalpb.Query_Job{Job: uint64(job)}}})
+		}
+	}
+}

@@ -1,0 +1,226 @@
+// Package shares divides a worker's cores among the owners of its busy cells.
+//
+// A cell's fuel is fixed by the journal, so a worker cannot just run it less: it would fall behind, and the
+// epochs' hashes with it. The worker asks for a ceiling on the cell's pace instead, which is journaled and holds from a later
+// marker. Nothing is asked until some cell is losing ground. Each worker plans alone, and a cell keeps to its lowest ceiling.
+package shares
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
+)
+
+const (
+	// Every is how often the loads of busy cells should be noted.
+	Every = 25 * time.Millisecond
+	// The ceilings aim to keep the cores this busy, which leaves some for catching up.
+	busyShare = 0.85
+	// A cell is losing ground once it has been over toleratedLag behind, and slower than the clock, at losingNotes in a row.
+	// One is not enough: a worker that was paused is behind, but catches up by itself.
+	toleratedLag = 20 * time.Millisecond
+	losingNotes  = 2
+	// Ceilings are lowered so as to make up for the lag within catchUpWithin, but to no less than leastCut of a share.
+	catchUpWithin = time.Second
+	leastCut      = 1.0 / 3
+	// A ceiling is sent again when it is off by worthChanging, and well before it lapses.
+	worthChanging = 0.15
+	renewAfter    = cell.CeilingLife / 3
+	// It is lifted when the cell has not needed it for liftAfter.
+	liftAfter = time.Second
+	// An owner whose cells get less than crowded cores each may start no more. Epochs would soon cost more than they do.
+	crowded = 0.01
+	// memory is the time over which the cost of a cell's fuel is averaged.
+	memory = 500 * time.Millisecond
+)
+
+// Ceiling is the pace that a cell should keep to. 0 lifts the one before.
+type Ceiling struct {
+	Cell       model.CellID
+	Millicores int
+}
+
+// Planner belongs to one goroutine.
+type Planner struct {
+	cores    float64
+	cells    map[model.CellID]*busyCell
+	owners   map[model.JobID]string
+	crowding []string
+}
+
+type busyCell struct {
+	shard.Standing
+	notedAt time.Duration
+	// cores is what it has used of late. Its fuel has taken that many nanoseconds.
+	cores, fuel, nanoseconds float64
+	losing                   int
+	// share is the cores that it is due.
+	share float64
+
+	sent             int
+	sentAt, neededAt time.Duration
+}
+
+// New returns the planner of that many cores.
+func New(cores int) *Planner {
+	return &Planner{cores: float64(cores), cells: map[model.CellID]*busyCell{}, owners: map[model.JobID]string{}}
+}
+
+// Note takes the load of a cell since it was last noted.
+func (p *Planner) Note(now time.Duration, load shard.Standing) {
+	c := p.cells[load.Cell]
+	if c == nil {
+		c = &busyCell{Standing: load, notedAt: now - Every}
+		p.cells[load.Cell] = c
+	}
+	elapsed := max(now-c.notedAt, time.Millisecond)
+	if c.losing++; load.Lag <= toleratedLag || time.Duration(load.At-c.At) >= elapsed {
+		c.losing = 0
+	}
+	kept := math.Exp(-float64(elapsed) / float64(memory))
+	c.fuel, c.nanoseconds = kept*c.fuel+float64(load.AwayFuel), kept*c.nanoseconds+float64(load.AwayTime)
+	c.Standing, c.notedAt, c.cores = load, now, (c.cores+min(1, float64(load.AwayTime)/float64(elapsed)))/2
+}
+
+// Own says whose a job is. Until then, it counts as an owner of its own.
+func (p *Planner) Own(job model.JobID, owner string) { p.owners[job] = owner }
+
+// Unowned lists the jobs whose owners Plan needs to know.
+func (p *Planner) Unowned() (jobs []model.JobID) {
+	if !p.short() {
+		return nil
+	}
+	for id := range p.cells {
+		if _, known := p.owners[id.Job()]; !known {
+			jobs = append(jobs, id.Job())
+		}
+	}
+	slices.Sort(jobs)
+	return slices.Compact(jobs)
+}
+
+// Crowding lists the owners who should start no more jobs.
+func (p *Planner) Crowding() []string { return p.crowding }
+
+func (p *Planner) short() bool {
+	for _, c := range p.cells {
+		if c.sent > 0 || c.losing >= losingNotes {
+			return true
+		}
+	}
+	return false
+}
+
+// demand is the cores that a cell would use.
+func (c *busyCell) demand() float64 {
+	if c.losing >= losingNotes || c.Hindered || c.sent > 0 && c.Lag > toleratedLag {
+		return 1
+	}
+	return min(c.cores, busyShare)
+}
+
+// Plan returns the ceilings to journal now.
+func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
+	p.forget(now)
+	if p.crowding = nil; !p.short() {
+		return nil
+	}
+	cells := slices.SortedFunc(maps.Values(p.cells), func(a, b *busyCell) int { return cmp.Compare(a.Cell, b.Cell) })
+	p.divide(cells)
+	var shares, owed float64
+	for _, c := range cells {
+		if c.share < c.demand() {
+			shares, owed = shares+c.share, owed+min(1, c.cores*c.Lag.Seconds()/catchUpWithin.Seconds())
+		}
+	}
+	for _, c := range cells {
+		wanted := c.sent
+		if c.share < c.demand() {
+			wanted, c.neededAt = c.millicores(c.share*max(leastCut, 1-owed/shares)), now
+		} else if now-c.neededAt > liftAfter {
+			wanted = 0
+		}
+		if math.Abs(float64(wanted-c.sent)) > worthChanging*float64(c.sent) || wanted > 0 && now-c.sentAt > renewAfter {
+			c.sent, c.sentAt = wanted, now
+			changes = append(changes, Ceiling{c.Cell, wanted})
+		}
+	}
+	return changes
+}
+
+// millicores returns the pace at which the cell would use that many cores. Fuel is only roughly a nanosecond.
+func (c *busyCell) millicores(cores float64) int {
+	if c.fuel > 0 && c.nanoseconds > 0 {
+		cores *= c.fuel / c.nanoseconds
+	}
+	return int(max(1, min(1000*cores, cell.FullPace)))
+}
+
+// forget lets the cells that have gone quiet count for nothing, and drops them once their ceilings are lifted.
+func (p *Planner) forget(now time.Duration) {
+	jobs := map[model.JobID]bool{}
+	for id, c := range p.cells {
+		if quiet := now - c.notedAt; quiet > liftAfter && c.sent == 0 {
+			delete(p.cells, id)
+			continue
+		} else if quiet > 10*Every {
+			c.cores, c.losing, c.Hindered, c.Lag = 0, 0, false, 0
+		}
+		jobs[id.Job()] = true
+	}
+	maps.DeleteFunc(p.owners, func(job model.JobID, _ string) bool { return !jobs[job] })
+}
+
+// divide gives each owner an equal share of the cores, and each of its cells an equal share of that. What one does not want goes to the others.
+func (p *Planner) divide(cells []*busyCell) {
+	type owner struct {
+		name string
+		job  model.JobID // while the name is unknown
+	}
+	var owners []owner
+	owned := map[owner][]*busyCell{}
+	for _, c := range cells {
+		o := owner{name: p.owners[c.Cell.Job()]}
+		if o.name == "" {
+			o.job = c.Cell.Job()
+		}
+		if owned[o] == nil {
+			owners = append(owners, o)
+		}
+		owned[o] = append(owned[o], c)
+	}
+	demands, totals := make([][]float64, len(owners)), make([]float64, len(owners))
+	for i, o := range owners {
+		for _, c := range owned[o] {
+			demand := min(c.demand(), busyShare)
+			demands[i], totals[i] = append(demands[i], demand), totals[i]+demand
+		}
+	}
+	each := level(totals, busyShare*p.cores)
+	for i, o := range owners {
+		share := min(level(demands[i], each), busyShare)
+		for _, c := range owned[o] {
+			c.share = share
+		}
+		if share < crowded && o.name != "" {
+			p.crowding = append(p.crowding, o.name)
+		}
+	}
+}
+
+// level returns the most that any one may have, if the demands must fit in a total. It is infinite if they all do.
+func level(demands []float64, total float64) float64 {
+	for i, demand := range slices.Sorted(slices.Values(demands)) {
+		if even := total / float64(len(demands)-i); demand > even {
+			return even
+		}
+		total -= demand
+	}
+	return math.Inf(1)
+}

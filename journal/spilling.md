@@ -46,6 +46,8 @@ One run each, on a busy machine of 32 cores.
 
 ## Still open
 
+- A journal node does not spill. With 1 GiB and 400 MiB of jobs, deriving the *whole grid's* records for the audit was refused for lack of room, so
+  the `memory` scenario shrinks only the workers. One job's logs and replay load only its own parts.
 - A full cluster holds back everyone's submissions, and not only those of the owner who filled it.
 - Parts that are all busy and do not fit together take turns at the disk's speed, and fall behind if their inputs come faster.
 - Pieces of a checkpoint are written on the shard's thread, so a stalled disk stalls that copy. Its twin answers meanwhile.

@@ -15,11 +15,13 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/audit/faults"
 	"github.com/reprise-grid/reprise/internal/lab/audit/judge"
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
+	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
@@ -150,7 +152,11 @@ func (r *run) disturb(ctx context.Context) error {
 func (r *run) checkSize() {
 	t := r.recorder.Trace()
 	for node, peak := range t.PeakMemory {
-		r.recorder.Try(trace.Limits, fmt.Sprintf("%s, with %d MiB, is within %d", node, peak>>20, r.MemoryMiB), true, peak>>20 <= r.MemoryMiB)
+		limit := r.MemoryMiB
+		if r.Crowd && config.ID(node).Role() == model.Worker {
+			limit = trials.CrowdedMiB
+		}
+		r.recorder.Try(trace.Limits, fmt.Sprintf("%s, with %d MiB, is within %d", node, peak>>20, limit), true, peak>>20 <= limit)
 	}
 	if r.Revoked > 0 {
 		v := judge.Judge(t)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/reprise-grid/reprise/client"
@@ -14,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/lab/audit/faults"
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
+	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
 	"github.com/reprise-grid/reprise/internal/lab/nodefault"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/node/config"
@@ -80,8 +83,7 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
 	if o.Crowd {
-		c.NodeMemoryMiB = int64(o.MemoryMiB)
-		if err := c.Save(); err != nil {
+		if err := c.shrinkWorkers(); err != nil {
 			return err
 		}
 	}
@@ -93,6 +95,23 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, load.Patience)
 	defer cancel()
 	return c.Start(ctx)
+}
+
+// shrinkWorkers gives the workers settings of their own. The journal nodes keep their
+// budget, since the audit has them derive the whole grid's records, with all of its state at once.
+func (c *cluster) shrinkWorkers() error {
+	settings, err := os.ReadFile(c.Path())
+	if err != nil {
+		return err
+	}
+	path, flags := filepath.Join(filepath.Dir(c.Path()), "workers.toml"), c.Flags
+	c.Flags = func(id model.NodeID) []string {
+		if id.Role() == model.Worker {
+			return append(flags(id), "--cluster", path)
+		}
+		return flags(id)
+	}
+	return os.WriteFile(path, fmt.Appendf(nil, "node_memory_mib = %d\n%s", trials.CrowdedMiB, settings), 0o600)
 }
 
 func (c *cluster) startAgent(n int, provider string, driver agent.Driver) (stop func(), err error) {

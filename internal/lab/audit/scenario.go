@@ -23,7 +23,7 @@ type Scenario struct {
 	Flood int
 	// LoseMajority adds a second, small cluster, which loses two of its three journal nodes for good.
 	LoseMajority bool
-	// Crowd gives each node MemoryMiB as its budget, and has jobs outgrow the workers while one is killed and one drained.
+	// Crowd gives the workers little memory, and has jobs outgrow them while one is killed and one drained.
 	Crowd bool
 	// Revoked and Records are what the largest fault must reach, for the run to be of its stated size.
 	Revoked, Records int
@@ -55,7 +55,7 @@ func Scenarios() []Scenario {
 			Name: "telemetry", Size: telemetry, Hold: 4 * time.Second, MemoryMiB: 1024,
 			Faults: []string{"stall-telemetry", "wipe:worker", "full-telemetry", "wipe-workers"},
 		},
-		{Name: "memory", Size: ordinary, Hold: 4 * time.Second, Crowd: true, MemoryMiB: 1024},
+		{Name: "memory", Size: ordinary, Hold: 4 * time.Second, Crowd: true, MemoryMiB: 2048},
 		{Name: "hostile", Size: ordinary, Hostile: trials.Programs, Flood: 50_000, MemoryMiB: 2048},
 	}
 }

@@ -21,8 +21,9 @@ def main(args):
     recv(kind = "finish")
     return len([i for i in range(len(kept)) if kept[i] == word.stream(131072, i)])
 `
-	// Together, the growers hold growerJobs/largestParts times the most that one part may, which is more than the workers have room for.
-	growerJobs, largestParts = 16, 10
+	// CrowdedMiB is the budget of the workers, which have room for half of what the growers hold.
+	CrowdedMiB            = 1024
+	growerJobs, growerMiB = 16, 25
 )
 
 // Crowd has one researcher's jobs outgrow the workers, each within its limit. Submissions must then
@@ -35,19 +36,15 @@ func Crowd(ctx context.Context, recorder *trace.Recorder, operator *client.Clien
 
 func crowd(ctx context.Context, recorder *trace.Recorder, operator *client.Client, loseWorker func() error) error {
 	user := operator.As(newName("crowd"))
-	status, err := clusterStatus(ctx, operator)
-	if err != nil {
-		return err
-	}
-	mib := status.LargestPartMib / largestParts
 	var jobs []uint64
 	for range growerJobs {
-		job, err := user.Submit(ctx, &reprisev1.SubmitRequest{Source: grower, Spec: &reprisev1.JobSpec{ArgsJson: fmt.Sprintf(`{"mib": %d}`, mib), MemoryMib: 2 * mib}})
+		job, err := user.Submit(ctx, &reprisev1.SubmitRequest{Source: grower, Spec: &reprisev1.JobSpec{ArgsJson: fmt.Sprintf(`{"mib": %d}`, growerMiB)}})
 		if err != nil {
 			return err
 		}
 		jobs = append(jobs, job.Id)
 	}
+	status, err := clusterStatus(ctx, operator)
 	for began := time.Now(); err == nil && status.Shortage == "" && time.Since(began) < load.Patience/4; load.Sleep(ctx, 100*time.Millisecond) {
 		status, err = clusterStatus(ctx, operator)
 	}
@@ -71,7 +68,7 @@ func crowd(ctx context.Context, recorder *trace.Recorder, operator *client.Clien
 		if err != nil {
 			return err
 		}
-		recorder.Try(trace.Limits, fmt.Sprintf("the result of a job that was within its limits (%.200s)", job.Error), mib, job.Result.GetJson())
+		recorder.Try(trace.Limits, fmt.Sprintf("the result of a job that was within its limits (%.200s)", job.Error), growerMiB, job.Result.GetJson())
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (g *Group) learnAbsence(a *journalpb.Absence) {
 	}
 	g.absence.known, g.absence.movedAt, g.absence.askAt, g.writes.state.Absence = a, g.now, 0, a
 	g.write(new(wal.Write), nil)
-	if a.Stage == journalpb.Absence_STAGE_SETTLED {
+	if a.Stage == journalpb.Absence_STAGE_SETTLED && !g.shunsAbsent(g.self) {
 		g.logger.Warn("the other replicas can now restart without these", "absent", names(convert(a.Absent, nodeID)))
 	}
 }

@@ -61,7 +61,9 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.env.Send(from, s.Topology())
 	case *journalpb.Topology:
 		if from.Node.Role() == model.Journal && m.Version > s.Topology().Version {
-			s.adopt(m)
+			if s.adopt(m); from.Node == s.cfg.ID {
+				s.spread(m)
+			}
 			if err := SaveTopology(s.cfg.Disk, m); err != nil {
 				s.env.Log().Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
 			}
@@ -117,6 +119,13 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.topology, s.lanes = topology, running
+}
+
+// spread passes on what a lane here has learnt, since epochs wait for the founders of a new lane to hear of it.
+func (s *supervisor) spread(topology *journalpb.Topology) {
+	for _, node := range topology.Nodes {
+		s.env.Send(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, topology)
+	}
 }
 
 func (s *supervisor) wanted(config *journalpb.LaneConfig) bool {

@@ -23,7 +23,7 @@ var mayImport = map[string][]string{
 	"device":   {"core", "platform", "journal/producer"},
 	"api":      {"core", "platform", "history", "journal", "replay", "cli/format"},
 	"node":     {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "cli/operator"},
-	"lab":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node"},
+	"lab":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "cli/operator"},
 	"cli":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "lab"},
 }
 

@@ -78,6 +78,9 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	shape := o.Shape
 	shape.Providers, shape.Lanes = []string{simulated}, cmp.Or(shape.Lanes, 2)
+	if slices.ContainsFunc(o.Faults, faults.Reshapes) {
+		shape.Journals = 5
+	}
 	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {
 		return err
 	}

@@ -41,7 +41,11 @@ func Scenarios() []Scenario {
 	return []Scenario{
 		{
 			Name: "nodes", Size: ordinary, LoseMajority: true, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,
-			Faults: slices.DeleteFunc(faults.All(), faults.NeedsMounts),
+			Faults: slices.DeleteFunc(faults.All(), func(name string) bool { return faults.NeedsMounts(name) || faults.Reshapes(name) }),
+		},
+		{
+			Name: "members", Size: ordinary, Shuffle: true, Hold: 2 * time.Second, MemoryMiB: 1024,
+			Faults: slices.Repeat(slices.DeleteFunc(faults.All(), func(name string) bool { return !faults.Reshapes(name) }), 2),
 		},
 		{
 			Name: "disks", Size: ordinary, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,

@@ -74,6 +74,13 @@ var ofSeveral = map[string]script{
 	"clocks-ahead":          allSkewed(year),
 	"clocks-behind":         allSkewed(-time.Hour),
 	"clock-behind-and-down": (*Stage).behindAndDown,
+	"gone-then-restart":     (*Stage).goneThenRestart,
+	"gone-in-power-cut":     (*Stage).goneInPowerCut,
+	"during-add-lane":       reshaping((*Stage).addLane),
+	"during-move":           reshaping((*Stage).move),
+	"during-grow":           reshaping((*Stage).grow),
+	"during-drain":          reshaping((*Stage).drain),
+	"during-replace":        reshaping((*Stage).replace),
 	"wipe-workers":          (*Stage).wipeWorkers,
 	"stall-telemetry":       (*Stage).stallTelemetry,
 	"full-telemetry":        (*Stage).fullTelemetry,
@@ -103,7 +110,7 @@ func Check(name string) error {
 func NeedsMounts(name string) bool { return strings.HasPrefix(name, "full") }
 
 func restartsSeveral(name string) bool {
-	return name == "restart-all" || strings.HasPrefix(name, "forget")
+	return name == "restart-all" || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone")
 }
 
 func parse(name string) (script, error) {

@@ -111,7 +111,35 @@ false alarm above, and is undone.
 Random faults seldom line up a stale disk with a dead leader, so the directed tests carry the weight. No test yet
 exercises a vote that outlives 2.5 s.
 
-## Limits
+## Members that the disks misremember
 
-A lane that grew from one replica has a founder which, once wiped, looks like a new lane of one. It asks the other
-configured replicas first, but waits only 2.5 s for them, as they may never have started.
+The census assumes that a minority of the voters are stale, and took the voters from those same disks. After growing from 1 to 3, the wiped
+founder is a minority, yet all of the lane that it knows. It founded the lane again. From 3 to 5, two rolled-back disks and one that had been down
+did the same, and told the two sound nodes that they had diverged. Asking the wanted replicas for 2.5 s was no cure, since that list came from the disk too.
+
+No rule among the old voters can help, so someone else must remember.
+
+| Option | Verdict |
+|---|---|
+| A token that `init` writes and the first start uses up | It would travel with the credentials, which are copied again to a rebuilt machine. It does nothing for a rolled-back disk. |
+| Grow only when every old voter knows | Useless from 1, and blocks growth when a node has just failed |
+| A majority of witnesses that remember, at every cold start | Provable, but workers' folders are disposable by contract. Emptying them would stop the cluster. |
+| **Believe any witness; demand answers where they must help** | Chosen |
+
+A record at a witness was once true, so heeding it is always safe; the question is only whom to wait for.
+
+- If more than half of the voters are proven, nobody: every majority then has a member that has been running, and any later change of members is in the floor.
+- Otherwise a fork needs more stale disks than the old lane tolerates, which takes two more replicas. Each was promoted with the log on its disk, and
+  the stale minority is spent on the old voters. So it is enough to hear all but one of the other journal nodes, if the two are known.
+- They are known from the latest topology that any reporting voter has, or from `reprise.toml`, which is not on the data disk.
+- If neither names them, only workers can tell. A lane of one or two always waits for one. A larger lane waits 2 s, since it must also start for
+  an operator who has no worker yet. [The manual](../docs/journal.md#witnesses) lists what is left.
+
+Witnesses hold a committed position, not only the members. That makes founding a one-time act with no further rule, and catches the rollback of
+a sole replica or of all replicas, down to the last second or so.
+
+Two mistakes were found by `TestGrownLaneIsNotForkedByItsFounders`. A node of the release has no witness, so one that keeps sending other messages
+counts as having nothing to say. At first one old message and one new counted, and the second came just ahead of the warning. And a newcomer's
+witness knew only what leaders had told it, though the log lay on the same disk; it now reads that too.
+
+[Lost machines](lost-machines.md) says how replicas start when a voter never answers.

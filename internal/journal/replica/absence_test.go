@@ -94,6 +94,12 @@ func TestAbsentReplicaStandsInAndIsThenWaitedFor(t *testing.T) {
 		c.start(absent)
 		c.settle(3*time.Second, c.founders...)
 	})
+	t.Run("one witness is not enough", func(t *testing.T) {
+		c, absent, other := run(t, 1, worker(1))
+		c.sim.Isolate(worker(2), worker(3))
+		c.sim.Run(time.Second)
+		c.refuses(other, "waiting to hear from "+absent.String())
+	})
 	t.Run("entries are lost if every witness forgets too", func(t *testing.T) {
 		c, _, _ := run(t, 1, worker(1), worker(2), worker(3))
 		if c.sim.Run(5 * time.Second); len(c.violations) == 0 {

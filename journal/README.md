@@ -19,7 +19,8 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
-| [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back |
+| [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
+| [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
 | [reach](reach.md) | Leaders that their peers reach, and workers or agents do not |
 | [clocks](clocks.md) | Keeping logical time going through clocks that jump or step back |

@@ -154,8 +154,10 @@ func TestSessionSavesEachMessageOnceAndInOrder(t *testing.T) {
 			switch last := uint64(len(saved[m.Job])); {
 			case m.Job == refusedJob:
 				return failure(connect.CodePermissionDenied)
-			case m.Seq > last+1 || m.Acknowledged > last:
+			case m.Acknowledged > last:
 				t.Errorf("message %v came after %d", m, last)
+			case m.Seq > last+1:
+				return failure(connect.CodeAborted)
 			case m.Seq == last+1:
 				saved[m.Job] = append(saved[m.Job], m.Tag)
 			}

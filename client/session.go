@@ -1,16 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
-
-	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -19,9 +17,15 @@ const (
 	// MaxPayload is the largest payload of a message.
 	MaxPayload = 4 << 20
 
-	maxRequests     = 16
-	maxRequestBytes = 1 << 20
-	maxQueuedBytes  = 64 << 20
+	// Requests start requestGap apart for each that is under way, so however long they take, their number grows
+	// only as its square root, and a message waits for company but never for an answer. The first few need no gap.
+	requestGap                = 50 * time.Microsecond
+	freeRequests, maxRequests = 2, 256
+	// A request of maxRequestBytes enters the journal in one piece.
+	maxRequestBytes = 512 << 10
+	// Behind so many unacknowledged bytes of one part, the next wait.
+	maxAheadBytes  = 2 << 20
+	maxQueuedBytes = 64 << 20
 	// messageOverhead is charged on top of a payload, so that empty messages are bounded too.
 	messageOverhead = 128
 )
@@ -48,8 +52,8 @@ func (m *Message) size() int {
 // Session sends messages to jobs and receives their replies. Messages to one
 // part are saved exactly once and in order. It is safe for concurrent use.
 //
-// Messages are batched by load. Several requests travel at once, but only one for
-// each part, so that none can overtake its predecessor and be sent back.
+// Messages are batched by load, and several requests travel at once. A node puts those
+// that overtake each other back in order.
 type Session struct {
 	client *Client
 	name   string
@@ -66,14 +70,22 @@ type Session struct {
 	ready    []*partStream
 	queued   int
 	requests int
+	// starting says that one of those requests has yet to take its messages.
+	starting  bool
+	startedAt time.Time
+	// overtakers counts the requests that came too early. While there are any, no part sends ahead.
+	overtakers int
 }
 
 // partStream holds the unacknowledged messages for one part.
 type partStream struct {
-	waiting      []queuedMessage
-	acknowledged uint64
-	// active is set while the stream is in the ready list or in a request.
-	active bool
+	waiting []queuedMessage
+	// underWay are the runs in requests, which hold that many bytes. numbered counts every message that has left waiting.
+	underWay               []*run
+	bytes                  int
+	numbered, acknowledged uint64
+	// listed is set while the stream is in the ready list.
+	listed bool
 	// failed is final: whether the failed messages were saved is unknown, so numbering cannot go on.
 	failed error
 }
@@ -144,14 +156,7 @@ func (s *Session) Post(m Message, saved func(error)) error {
 	}
 	stream.waiting = append(stream.waiting, queuedMessage{m, saved})
 	s.queued += m.size()
-	if !stream.active {
-		stream.active = true
-		s.ready = append(s.ready, stream)
-	}
-	if s.requests < maxRequests {
-		s.requests++
-		s.tasks.Go(s.drain)
-	}
+	s.offer(stream)
 	return nil
 }
 
@@ -177,96 +182,4 @@ func (s *Session) Close() {
 	s.close(ErrSessionClosed)
 	s.mu.Unlock()
 	s.tasks.Wait()
-}
-
-// run is some consecutive messages of one stream.
-type run struct {
-	stream       *partStream
-	acknowledged uint64
-	messages     []queuedMessage
-}
-
-// drain sends one request after another while any stream is ready.
-func (s *Session) drain() {
-	for runs := s.take(); len(runs) > 0; runs = s.take() {
-		// Every attempt states the same epoch, or a retry could pass for a new message.
-		now, err := s.client.recent(s.ctx)
-		if err != nil {
-			s.settle(runs, cmp.Or(s.Err(), err))
-			continue
-		}
-		epoch := max(now.passed(), s.epoch.Load())
-		err = s.save(runs, epoch)
-		if err == nil || len(runs) == 1 || !connect.IsWireError(err) || transient(err) {
-			s.settle(runs, err)
-			continue
-		}
-		// One refused job must not fail the messages to others.
-		for i := range runs {
-			s.settle(runs[i:i+1], s.save(runs[i:i+1], epoch))
-		}
-	}
-}
-
-func (s *Session) take() []run {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var runs []run
-	for size := 0; len(s.ready) > 0 && size < maxRequestBytes; s.ready = s.ready[1:] {
-		stream, n := s.ready[0], 0
-		for ; n < len(stream.waiting) && size < maxRequestBytes; n++ {
-			size += stream.waiting[n].size()
-		}
-		runs = append(runs, run{stream, stream.acknowledged, stream.waiting[:n:n]})
-		stream.waiting = stream.waiting[n:]
-	}
-	if len(runs) == 0 {
-		s.requests--
-	}
-	return runs
-}
-
-func (s *Session) save(runs []run, epoch uint64) error {
-	req := &reprisev1.SendRequest{Session: s.name, AfterEpoch: epoch}
-	for _, r := range runs {
-		for i, m := range r.messages {
-			req.Messages = append(req.Messages, &reprisev1.ClientMessage{
-				Job: m.Job, Part: m.Part, Seq: r.acknowledged + uint64(i) + 1, Acknowledged: r.acknowledged,
-				Key: m.Key, Tag: m.Tag, WantReply: m.WantReply, Payload: m.Payload,
-			})
-		}
-	}
-	response, err := callPlain(s.ctx, s.client, API.Send, req)
-	if err != nil && s.ctx.Err() != nil {
-		return s.Err()
-	}
-	raise(&s.epoch, response.GetEpoch())
-	return err
-}
-
-func (s *Session) settle(runs []run, err error) {
-	var settled []queuedMessage
-	s.mu.Lock()
-	for _, r := range runs {
-		stream := r.stream
-		settled = append(settled, r.messages...)
-		stream.acknowledged += uint64(len(r.messages))
-		if err != nil {
-			settled = append(settled, stream.waiting...)
-			stream.waiting, stream.failed = nil, err
-		}
-		if stream.active = len(stream.waiting) > 0; stream.active {
-			s.ready = append(s.ready, stream)
-		} else {
-			stream.waiting = nil
-		}
-	}
-	for i := range settled {
-		s.queued -= settled[i].size()
-	}
-	s.mu.Unlock()
-	s.room.Broadcast()
-	for i := range settled {
-		settled[i].saved(err)
-	}
 }

@@ -57,7 +57,7 @@ var rates = [flows]struct {
 }{
 	controls:   {"submissions and changes to jobs", 2_000, 30_000},
 	cancels:    {"cancellations", 2_000, 60_000},
-	messages:   {"messages", 100_000, 200_000},
+	messages:   {"messages", 250_000, 250_000},
 	inputBytes: {"bytes of input", 64 << 20, 256 << 20},
 }
 

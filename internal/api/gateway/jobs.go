@@ -58,6 +58,7 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 	defer stop()
 	job, err := g.job(ctx, r.Msg.Job)
 	for err == nil && !final(job) && time.Now().Before(deadline) {
+		endTurn(ctx)
 		select {
 		case job = <-pushed:
 		case <-time.After(min(time.Until(deadline), recheckEvery)):

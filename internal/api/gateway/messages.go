@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -61,11 +62,16 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	}
 	var inputs pieces
 	var body []byte
+	var questions []uplink.Question
 	for i, m := range req.Messages {
 		job := jobs[m.Job]
 		item, err := itemOf(m, job)
 		if err != nil {
 			return nil, invalid("message %d of the request, to job %d: %w", i+1, m.Job, err)
+		}
+		if m.WantReply && req.WaitMs > 0 {
+			item.Reservation = model.OwnAddress(source, int(m.Part), m.Seq)
+			questions = append(questions, uplink.Question{Job: m.Job, Address: item.Reservation})
 		}
 		body = item.Append(body[:0])
 		in := model.Input{
@@ -74,8 +80,13 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 		}
 		inputs.add(&in)
 	}
-	epoch, err := g.save(ctx, inputs)
-	return respond(&reprisev1.SendResponse{Epoch: uint64(epoch)}, err)
+	if len(questions) > 0 {
+		return respond(g.saveAndAnswer(ctx, req, inputs, questions))
+	} else if req.WaitMs > 0 {
+		return nil, invalid("wait_ms is set, but no message has want_reply")
+	}
+	saved, err := g.save(ctx, inputs)
+	return respond(&reprisev1.SendResponse{Epoch: uint64(saved.Last)}, err)
 }
 
 // outlines returns the job of each message, if the caller may use them all.

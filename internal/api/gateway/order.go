@@ -10,7 +10,7 @@ import (
 )
 
 // orderWait is how long a request waits for one that it may have overtaken, which may also have gone to another node.
-const orderWait = 5 * time.Millisecond
+const orderWait = 10 * time.Millisecond
 
 // streamOrder puts back in order the requests of a client that does not wait for one before sending the
 // next. That only spares it retries: the lanes refuse whatever comes out of order.

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -17,7 +18,7 @@ const (
 	// pieceWeight closes a piece, which is about 2 ms of a lane's work.
 	pieceWeight = 4096
 	// paceWeight a second is more than a researcher's rates of messages and bytes together, so only bursts wait.
-	paceWeight = 400_000
+	paceWeight = 520_000
 )
 
 func newPace() *rate.Limiter { return rate.NewLimiter(paceWeight, 2*pieceWeight) }
@@ -41,22 +42,22 @@ func (p *pieces) add(in *model.Input) {
 	last.weight += 1 + len(in.Body)/bytesPerWeight
 }
 
-// save saves one piece after another, and returns an epoch that none is later than.
-func (g *Gateway) save(ctx context.Context, all pieces) (latest model.Epoch, err error) {
+// save saves one piece after another.
+func (g *Gateway) save(ctx context.Context, all pieces) (saved uplink.Saved, err error) {
 	for _, p := range all {
 		if err := g.door.awaitTurn(ctx, access.CallerOf(ctx), p.weight); err != nil {
-			return 0, err
+			return saved, err
 		}
 		g.door.order.await(ctx, p.spans)
 		saving := g.uplink.Offer(p.inputs)
 		g.door.order.note(p.spans)
-		epoch, err := saving.Wait(ctx)
+		more, err := saving.Wait(ctx)
 		if err != nil {
-			return 0, err
+			return saved, err
 		}
-		latest = max(latest, epoch)
+		saved.Add(more)
 	}
-	return latest, nil
+	return saved, nil
 }
 
 // awaitTurn returns when the caller's pace allows that weight. Operators have none.

@@ -109,9 +109,9 @@ func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.W
 	var result *Response
 	done := make(chan error, 1)
 	go func() {
-		err := turns.Acquire(ctx, 1)
+		end, err := g.door.takeReplayTurn(ctx, turns)
 		if err == nil {
-			defer turns.Release(1)
+			defer end()
 			result, err = work(replay.WithRoom(ctx, g.records.room))
 		}
 		done <- err

@@ -25,6 +25,8 @@ const (
 	workLease, followLease = 100 * time.Millisecond, 10 * time.Millisecond
 	// A stream takes another turn after a response of busyResponse bytes, as it probably has more to read.
 	busyResponse = 64 << 10
+	// Other calls have lightTurns. Until its answer is weighed, any may turn out to be large.
+	lightTurns = 32
 	// openControls of one researcher are half of what the grid takes in an epoch.
 	openControls = 128
 )
@@ -33,9 +35,9 @@ const (
 type cost int
 
 const (
-	// paced calls wait for the share's rate. It is the default.
+	// paced calls wait for the share's rate, and for one of many turns. It is the default.
 	paced cost = iota
-	// heavy ones take turns too.
+	// heavy ones have few turns.
 	heavy
 	// control calls wait for earlier ones, so that a burst does not lie ahead of everyone else's in the control lane.
 	control
@@ -53,13 +55,14 @@ var costs = map[string]cost{
 type share struct {
 	pace *rate.Limiter
 	// Only the call that holds the gate waits for the pace. The rest would otherwise book it far ahead at their least weight.
-	gate, turns, controls *semaphore.Weighted
+	gate, light, heavy, controls, replays *semaphore.Weighted
 }
 
 func newShare() *share {
 	return &share{
 		pace: rate.NewLimiter(readWeightPerSecond, readBurst),
-		gate: semaphore.NewWeighted(1), turns: semaphore.NewWeighted(min(max(2, spareCores()), 4)), controls: semaphore.NewWeighted(openControls),
+		gate: semaphore.NewWeighted(1), light: semaphore.NewWeighted(lightTurns), heavy: semaphore.NewWeighted(min(max(2, spareCores()), 4)),
+		controls: semaphore.NewWeighted(openControls), replays: semaphore.NewWeighted(max(1, spareCores()/2)),
 	}
 }
 
@@ -71,13 +74,37 @@ func (s *share) enter(ctx context.Context) error {
 	return awaitWeight(ctx, s.pace, callWeight)
 }
 
-func (s *share) takeTurn(ctx context.Context, lease time.Duration) (end func(), _ error) {
-	if err := s.turns.Acquire(ctx, 1); err != nil {
+func takeTurn(ctx context.Context, turns *semaphore.Weighted, lease time.Duration) (end func(), _ error) {
+	if err := turns.Acquire(ctx, 1); err != nil {
 		return func() {}, err
 	}
-	release := sync.OnceFunc(func() { s.turns.Release(1) })
+	release := sync.OnceFunc(func() { turns.Release(1) })
 	timer := time.AfterFunc(lease, release)
 	return func() { timer.Stop(); release() }, nil
+}
+
+type turnKey struct{}
+
+// endTurn is for a call that goes on to wait.
+func endTurn(ctx context.Context) {
+	if end, has := ctx.Value(turnKey{}).(func()); has {
+		end()
+	}
+}
+
+// takeReplayTurn waits for one of a node's turns, of which a researcher can hold half.
+func (d *door) takeReplayTurn(ctx context.Context, turns *semaphore.Weighted) (end func(), _ error) {
+	own := semaphore.NewWeighted(1)
+	if s, _ := d.shareOf(ctx, connect.Spec{}); s != nil {
+		own = s.replays
+	}
+	if err := own.Acquire(ctx, 1); err != nil {
+		return nil, err
+	} else if err := turns.Acquire(ctx, 1); err != nil {
+		own.Release(1)
+		return nil, err
+	}
+	return func() { turns.Release(1); own.Release(1) }, nil
 }
 
 // shareOf returns nil if a call needs none.
@@ -108,17 +135,19 @@ func (i shares) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, req)
 		case paced, heavy:
 		}
-		weight, err := 1, s.enter(ctx)
-		if cost == heavy && err == nil {
-			var end func()
-			end, err = s.takeTurn(ctx, workLease)
-			defer end()
-			weight = listWeight
+		turns, weight := s.light, 1
+		if cost == heavy {
+			turns, weight = s.heavy, listWeight
 		}
+		if err := s.enter(ctx); err != nil {
+			return nil, err
+		}
+		end, err := takeTurn(ctx, turns, workLease)
+		defer end()
 		if err != nil {
 			return nil, err
 		}
-		response, err := next(ctx, req)
+		response, err := next(context.WithValue(ctx, turnKey{}, end), req)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +190,7 @@ func (s *heavyStream) Receive(msg any) error {
 		if logs, ok := msg.(*reprisev1.LogsRequest); ok && logs.Follow {
 			lease = followLease
 		}
-		s.endTurn, err = s.share.takeTurn(s.ctx, lease)
+		s.endTurn, err = takeTurn(s.ctx, s.share.heavy, lease)
 	}
 	return err
 }
@@ -170,7 +199,7 @@ func (s *heavyStream) Send(msg any) error {
 	s.endTurn()
 	err := s.StreamingHandlerConn.Send(msg)
 	if err == nil && proto.Size(msg.(proto.Message)) >= busyResponse {
-		s.endTurn, err = s.share.takeTurn(s.ctx, workLease)
+		s.endTurn, err = takeTurn(s.ctx, s.share.heavy, workLease)
 	}
 	return err
 }

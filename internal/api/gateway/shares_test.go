@@ -47,7 +47,7 @@ func TestATurnThatOnlyWaitsRunsOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, began := newShare(), time.Now()
 		for time.Since(began) == 0 {
-			defer must(s.takeTurn(t.Context(), workLease))()
+			defer must(takeTurn(t.Context(), s.heavy, workLease))()
 		}
 		if waited := time.Since(began); waited != workLease {
 			t.Errorf("the first call past the turns waited %v", waited)

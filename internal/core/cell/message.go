@@ -253,6 +253,9 @@ func (c *Cell) takeClientMessage(session uint64, item *model.Item) {
 	m := c.newMessage(message{kind: kindClient, sender: session, tag: item.Tag, key: int64(item.Key)})
 	if item.Flags&model.FlagWantReply != 0 {
 		m.origin = int64(session)
+		if model.IsOwnAddress(item.Reservation) && c.rules.RepliesToOwnAddresses() {
+			m.origin = int64(item.Reservation)
+		}
 	}
 	c.arrive(pick(c.listeners, item.Key, c.mainPID()), m, item.Payload, encodingOf(item.Flags), c.refusal())
 }

@@ -148,7 +148,9 @@ type OfferReply struct {
 	Leader uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With STATUS_BUSY: the offer starts a job, and the workers have no room for one.
-	NoRoom        bool `protobuf:"varint,6,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	NoRoom bool `protobuf:"varint,6,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	// With STATUS_SAVED: the lane had some of the inputs already.
+	Repeated      bool `protobuf:"varint,9,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *OfferReply) GetDetail() string {
 func (x *OfferReply) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
+	}
+	return false
+}
+
+func (x *OfferReply) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
 	}
 	return false
 }
@@ -1580,7 +1589,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"/\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\fR\x06inputs\"\xb5\x02\n" +
+	"\x06inputs\x18\x02 \x01(\fR\x06inputs\"\xd1\x02\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
@@ -1588,7 +1597,8 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x17\n" +
-	"\ano_room\x18\x06 \x01(\bR\x06noRoom\"|\n" +
+	"\ano_room\x18\x06 \x01(\bR\x06noRoom\x12\x1a\n" +
+	"\brepeated\x18\t \x01(\bR\brepeated\"|\n" +
 	"\x06Status\x12\x10\n" +
 	"\fSTATUS_SAVED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x0e\n" +

@@ -103,10 +103,11 @@ func (l *leader) retryHeld() {
 }
 
 func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
-	active := false
+	active, repeated := false, false
 	for in, packed := range model.Inputs(offer.Inputs) {
 		switch l.streams.Judge(in) {
 		case ledger.Duplicate:
+			repeated = true
 			continue
 		case ledger.Gap:
 			l.env.Send(from, &meshpb.OfferReply{
@@ -135,7 +136,7 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 	if l.ID == model.ControlLane {
 		epoch++
 	}
-	l.answerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch)})
+	l.answerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated})
 }
 
 // inspect checks that a node may offer these inputs, and returns the epoch that they must wait for.

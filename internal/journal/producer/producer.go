@@ -259,6 +259,9 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 			// Offers behind one that the lane has just saved are not lost, and repeats would lengthen its queue.
 			s.backoff, s.probeAt = minResend, s.progressAt+minResend
 		}
+		if o.request != nil {
+			o.request.Repeated = reply.Repeated
+		}
 		p.end(o, model.Epoch(reply.Epoch), nil)
 	case o.request != nil && reply.Status != meshpb.OfferReply_STATUS_NOT_LEADER:
 		p.end(o, 0, o.request.refusal(reply))

@@ -46,6 +46,8 @@ type Request struct {
 	Wanted func() bool
 	// Done is called once: with an epoch that no input lies after, or with an error. It must not block, or use the producer.
 	Done func(model.Epoch, error)
+	// Repeated is set before Done if the lane had some of the inputs already.
+	Repeated bool
 
 	began time.Duration
 }

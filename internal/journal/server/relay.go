@@ -80,11 +80,12 @@ func (r *relay) expire(now time.Duration) {
 
 func (r *relay) forward(outputs *meshpb.Outputs) {
 	for _, output := range outputs.Outputs {
-		if r.early != nil && r.earlySize < earlyBytes && len(r.listeners[output.Address]) == 0 {
-			r.early[output.Address] = append(r.early[output.Address], output)
+		address := model.Mailbox(output.Address)
+		if r.early != nil && r.earlySize < earlyBytes && len(r.listeners[address]) == 0 {
+			r.early[address] = append(r.early[address], output)
 			r.earlySize += outputOverhead + payloadSize(output)
 		}
-		for _, l := range r.listeners[output.Address] {
+		for _, l := range r.listeners[address] {
 			at := slices.IndexFunc(r.outgoing, func(o outgoing) bool { return o.to == l.addr && o.bytes < outputsBytes })
 			if at < 0 {
 				at, r.outgoing = len(r.outgoing), append(r.outgoing, outgoing{to: l.addr, msg: &meshpb.Outputs{}})

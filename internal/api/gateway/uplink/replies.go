@@ -85,14 +85,15 @@ func (l *Listener) put(reply *reprisev1.Reply) {
 type replies struct {
 	env       actor.Env
 	router    *producer.Router
+	awaiting  *awaiting
 	listeners map[uint64][]*Listener
 	// unannounced holds the addresses to send to the relays at the next flush.
 	unannounced []uint64
 	seen        *Recent[[2]uint64, struct{}]
 }
 
-func newReplies(env actor.Env, router *producer.Router) *replies {
-	return &replies{env: env, router: router, listeners: map[uint64][]*Listener{}, seen: NewRecent[[2]uint64, struct{}](rememberedReplies)}
+func newReplies(env actor.Env, router *producer.Router, awaiting *awaiting) *replies {
+	return &replies{env: env, router: router, awaiting: awaiting, listeners: map[uint64][]*Listener{}, seen: NewRecent[[2]uint64, struct{}](rememberedReplies)}
 }
 
 func (r *replies) add(l *Listener) {
@@ -110,7 +111,7 @@ func (r *replies) renew() {
 			delete(r.listeners, address)
 		}
 	}
-	r.unannounced = slices.Collect(maps.Keys(r.listeners))
+	r.unannounced = r.awaiting.renew(slices.Collect(maps.Keys(r.listeners)))
 }
 
 func (r *replies) flush() {
@@ -139,17 +140,24 @@ func (r *replies) confirm(relay model.NodeID, msg *meshpb.Listening) {
 
 func (r *replies) pass(msg *meshpb.Outputs) {
 	for _, out := range msg.Outputs {
+		if model.IsOwnAddress(out.Address) {
+			reply := replyOf(out)
+			r.awaiting.replied(Question{reply.Job, out.Address}, reply)
+			continue
+		}
 		listeners, key := r.listeners[out.Address], [2]uint64{out.Cell, out.Number}
 		if _, repeated := r.seen.Get(key); repeated || len(listeners) == 0 || out.Reservation != 0 {
 			continue
 		}
 		r.seen.Put(key, struct{}{})
-		cell := model.CellID(out.Cell)
-		reply := &reprisev1.Reply{
-			Job: uint64(cell.Job()), Part: uint32(cell.Part()), Number: out.Number, Epoch: out.Epoch, Tag: out.Tag, Payload: out.Payload,
-		}
+		reply := replyOf(out)
 		for _, l := range listeners {
 			l.put(reply)
 		}
 	}
+}
+
+func replyOf(out *meshpb.Output) *reprisev1.Reply {
+	cell := model.CellID(out.Cell)
+	return &reprisev1.Reply{Job: uint64(cell.Job()), Part: uint32(cell.Part()), Number: out.Number, Epoch: out.Epoch, Tag: out.Tag, Payload: out.Payload}
 }

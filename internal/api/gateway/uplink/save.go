@@ -18,45 +18,59 @@ type Saving struct {
 }
 
 type result struct {
-	epoch model.Epoch
+	saved Saved
 	err   error
+}
+
+// Saved says where inputs lie.
+type Saved struct {
+	// None lies after Last. Unless Repeated says that some had been saved before, none lies before First.
+	First, Last model.Epoch
+	Repeated    bool
+}
+
+// Add covers more inputs.
+func (s *Saved) Add(more Saved) {
+	*s = Saved{min(cmp.Or(s.First, more.First), more.First), max(s.Last, more.Last), s.Repeated || more.Repeated}
 }
 
 // Offer sends packed inputs to their lanes, behind those of every earlier call. Wait must follow.
 func (u *Uplink) Offer(inputs map[model.LaneID][]byte) *Saving {
 	s := &Saving{node: u.node, results: make(chan result, len(inputs))}
 	wanted := func() bool { return !s.unwanted.Load() }
-	done := func(epoch model.Epoch, err error) { s.results <- result{epoch, err} }
 	for lane, packed := range inputs {
-		u.node.Post(u.self, &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Done: done})
+		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted}
+		request.Done = func(epoch model.Epoch, err error) { s.results <- result{Saved{epoch, epoch, request.Repeated}, err} }
+		u.node.Post(u.self, request)
 	}
 	return s
 }
 
-// Wait returns an epoch that no input is later than. After an error, any of them may yet
+// Wait returns once all are saved. After an error, any of them may yet
 // be saved; but nothing is sent again once Wait has returned.
-func (s *Saving) Wait(ctx context.Context) (latest model.Epoch, _ error) {
+func (s *Saving) Wait(ctx context.Context) (all Saved, _ error) {
 	defer s.unwanted.Store(true)
 	for range cap(s.results) {
 		select {
 		case r := <-s.results:
 			if r.err != nil {
-				return 0, cmp.Or(ctx.Err(), r.err)
+				return all, cmp.Or(ctx.Err(), r.err)
 			}
-			latest = max(latest, r.epoch)
+			all.Add(r.saved)
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return all, ctx.Err()
 		case <-s.node.Done():
-			return 0, live.ErrClosed
+			return all, live.ErrClosed
 		}
 	}
-	return latest, nil
+	return all, nil
 }
 
-// Save is Offer and Wait.
+// Save is Offer and Wait. It returns an epoch that no input is later than.
 func (u *Uplink) Save(ctx context.Context, inputs map[model.LaneID][]byte) (model.Epoch, error) {
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
-	return u.Offer(inputs).Wait(ctx)
+	saved, err := u.Offer(inputs).Wait(ctx)
+	return saved.Last, err
 }

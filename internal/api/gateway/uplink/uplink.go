@@ -30,6 +30,7 @@ type Uplink struct {
 	host     atomic.Uint32
 	answered atomic.Int64
 	began    time.Time
+	awaiting awaiting
 }
 
 // Start spawns the actor at PortGateway. tokensChanged must not block.
@@ -40,7 +41,7 @@ func Start(node *live.Node, topology *journalpb.Topology, tokensChanged func()) 
 	node.Spawn(actor.PortGateway, func(env actor.Env) actor.Actor {
 		offers := producer.New(env, topology)
 		env.After(0, renew{})
-		return &carrier{uplink: u, env: env, router: offers.Router, offers: offers, replies: newReplies(env, offers.Router)}
+		return &carrier{uplink: u, env: env, router: offers.Router, offers: offers, replies: newReplies(env, offers.Router, &u.awaiting)}
 	})
 	return u
 }
@@ -100,6 +101,8 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 		c.adoptChild(from)
 	case *Listener:
 		c.replies.add(m)
+	case newMailbox:
+		c.replies.unannounced = append(c.replies.unannounced, uint64(m))
 	case *meshpb.Listening:
 		c.replies.confirm(from.Node, m)
 	case *meshpb.Outputs:
@@ -108,8 +111,8 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 }
 
 func (c *carrier) Flush() {
-	c.offers.Flush()
 	c.replies.flush()
+	c.offers.Flush()
 }
 
 func (c *carrier) renew() {

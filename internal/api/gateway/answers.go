@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/history/records"
+)
+
+// lookAfter without a pushed reply, the job's log is read too. That finds one whose push was lost, and the job's end.
+const lookAfter = 250 * time.Millisecond
+
+// saveAndAnswer saves messages, and waits for the reply to each question.
+func (g *Gateway) saveAndAnswer(ctx context.Context, req *reprisev1.SendRequest, inputs pieces, questions []uplink.Question) (*reprisev1.SendResponse, error) {
+	if inForce, err := rules.For(g.uplink.Topology().Semantics); err != nil || !inForce.RepliesToOwnAddresses() {
+		return nil, refuse(connect.CodeFailedPrecondition, "wait_ms needs semantics 2; ask an operator to finish the upgrade, or use Replies")
+	}
+	awaited := g.uplink.Await(questions)
+	saved, err := g.save(ctx, inputs)
+	if err == nil {
+		err = g.awaitReplies(ctx, req, questions, awaited.Done, saved)
+	}
+	response := &reprisev1.SendResponse{Epoch: uint64(saved.Last), Replies: awaited.Close()}
+	return response, err
+}
+
+func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, done <-chan struct{}, saved uplink.Saved) error {
+	wait, from := min(time.Duration(req.WaitMs)*time.Millisecond, maxJobWait), uint64(saved.First)
+	deadline, quiet := time.Now().Add(wait), min(wait, lookAfter)
+	if saved.Repeated {
+		// The reply may have been sent long ago.
+		from, quiet = req.AfterEpoch, 0
+	}
+	timer := time.NewTimer(quiet)
+	defer timer.Stop()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-timer.C:
+	}
+
+	looking, stop := context.WithDeadline(ctx, deadline)
+	ended := make(chan error, 1)
+	var looker sync.WaitGroup
+	looker.Go(func() { ended <- g.findReplies(looking, questions, from) })
+	defer looker.Wait()
+	defer stop()
+	for failure := error(nil); ; {
+		select {
+		case <-done:
+			return nil
+		case <-looking.Done():
+			failure = refuse(connect.CodeDeadlineExceeded, "the messages are saved, but no reply came within %v; repeat the request to go on waiting", wait)
+		case err := <-ended:
+			// Pushes go on although the log cannot be read.
+			if errors.Is(err, errUnanswered) {
+				failure = connect.NewError(connect.CodeFailedPrecondition, err)
+			}
+		}
+		select {
+		case <-done:
+			return nil
+		default:
+			if failure != nil {
+				return failure
+			}
+		}
+	}
+}
+
+var errUnanswered = errors.New("the messages are saved, but a job has ended without replying; `reprise logs JOB` shows what became of them")
+
+// findReplies follows the logs of the questions' jobs until each question has its reply there.
+func (g *Gateway) findReplies(ctx context.Context, questions []uplink.Question, from uint64) error {
+	open := map[uint64]map[uplink.Question]bool{}
+	for _, q := range questions {
+		if open[q.Job] == nil {
+			open[q.Job] = map[uplink.Question]bool{}
+		}
+		open[q.Job][q] = true
+	}
+	readers, ctx := errgroup.WithContext(ctx)
+	for id, unanswered := range open {
+		readers.Go(func() error { return g.findRepliesOf(ctx, id, unanswered, from) })
+	}
+	return readers.Wait()
+}
+
+var errAnswered = errors.New("answered")
+
+func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[uplink.Question]bool, from uint64) error {
+	request := &reprisev1.LogsRequest{Job: id, FromEpoch: from, Kinds: []string{"sent"}, Follow: true}
+	err := g.readLogs(ctx, records.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
+		for _, block := range response.Blocks {
+			for _, record := range block.Records {
+				sent := record.GetSent()
+				q := uplink.Question{Job: id, Address: sent.GetAddress()}
+				if unanswered[q] {
+					delete(unanswered, q)
+					g.uplink.Replied(q, &reprisev1.Reply{Job: id, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload})
+				}
+			}
+		}
+		if len(unanswered) == 0 {
+			return errAnswered
+		}
+		return nil
+	})
+	switch {
+	case len(unanswered) == 0:
+		return nil
+	case err == nil:
+		return errUnanswered
+	}
+	return err
+}

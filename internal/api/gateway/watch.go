@@ -70,19 +70,21 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 // resync sends the present state of each job that may have changed after an epoch,
 // and returns the epoch through which the watcher is then current.
 func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (through uint64, _ error) {
-	for before := uint64(0); ; {
+	for before, changed := uint64(0), false; ; {
 		answer, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: before, Limit: resyncPage}}})
 		if err != nil {
 			return 0, err
 		}
 		through = cmp.Or(through, answer.Epoch)
-		if len(answer.Jobs) == 0 {
+		if len(answer.Jobs) == 0 && !changed {
+			return through, nil
+		} else if len(answer.Jobs) == 0 {
 			return through, stream.Send(&reprisev1.WatchJobsResponse{Epoch: through})
 		}
 		var jobs []*reprisev1.Job
 		for _, job := range answer.Jobs {
 			if before = job.Id; !final(job) || job.EndEpoch > after {
-				jobs = append(jobs, job)
+				jobs, changed = append(jobs, job), true
 			}
 		}
 		if err := sendJobs(stream, jobs, after, after); err != nil {

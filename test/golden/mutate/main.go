@@ -4,7 +4,7 @@
 //	go run ./test/golden/mutate [-only PATTERN] [-jobs N]
 //
 // Each number is raised by 1, doubled and halved, until the corpus notices. The command fails
-// if one survives all three and is not explained in survivors.txt.
+// if one survives all three. It skips those in survivors.txt, which says why no tape can notice them.
 package main
 
 import (
@@ -116,17 +116,17 @@ func tryAll(only *regexp.Regexp, jobs int) error {
 }
 
 func judge(work string, m mutant) (verdict, detail string) {
+	for line := range strings.Lines(survivors) {
+		if names, reason, _ := strings.Cut(line, ":"); slices.Contains(strings.Fields(names), m.name) {
+			return "explained", strings.TrimSpace(reason)
+		}
+	}
 	verdict = "cannot build"
 	for _, change := range changes {
 		if caughtBy, err := try(work, m, change); caughtBy != "" {
 			return "caught " + change, caughtBy
 		} else if err == nil {
 			verdict = "SURVIVED"
-		}
-	}
-	for line := range strings.Lines(survivors) {
-		if names, reason, _ := strings.Cut(line, ":"); slices.Contains(strings.Fields(names), m.name) {
-			return "explained", strings.TrimSpace(reason)
 		}
 	}
 	return verdict, fmt.Sprintf("%s:%d", m.file, 1+strings.Count(string(m.source[:m.start]), "\n"))

@@ -60,16 +60,37 @@ func appendBulk[T any](m *Machine, s []T, more ...T) []T {
 // bytesIn returns the bytes of s, which must only be read.
 func bytesIn(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
 
-// ownedText returns b as a string. Nothing may change b afterwards.
+// ownedText returns b as a string. Nothing may change b while the string is in use.
 func ownedText(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
+// textChunk is the size of the blocks that the shortest strings share. It is so small because one of them keeps all its block alive.
+const textChunk = 32
+
+// blankText returns memory for a string of n bytes, which the caller must all set.
+func (s *Scratch) blankText(n int) []byte {
+	if n > len(s.chunk) {
+		if n > textChunk/2 {
+			return make([]byte, n)
+		}
+		s.chunk = new([textChunk]byte)[:]
+	}
+	text := s.chunk[:n:n]
+	s.chunk = s.chunk[n:]
+	return text
+}
+
 // concatText returns the bytes of a and then b, as a string of its own.
-func concatText(a, b []byte) string {
-	joined := make([]byte, len(a)+len(b))
-	if len(joined) <= strideBytes {
-		copy(joined[copy(joined, a):], b)
-	} else {
+func (s *Scratch) concatText(a, b []byte) string {
+	joined := s.blankText(len(a) + len(b))
+	if len(joined) > textChunk/2 {
 		copyBulk(joined[copyBulk(joined, a):], b)
+		return ownedText(joined)
+	}
+	for i, c := range a { //nolint:staticcheck // copy would take longer to call
+		joined[i] = c
+	}
+	for i, c := range b {
+		joined[len(a)+i] = c
 	}
 	return ownedText(joined)
 }

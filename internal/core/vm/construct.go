@@ -166,19 +166,15 @@ func (m *Machine) newRange(s span) Value {
 func (m *Machine) allocText(n int64) { m.alloc(textBytes(n)) }
 
 // copyText copies s, so that a small piece never keeps a large string alive.
-func copyText[T string | []byte](m *Machine, kind Kind, s T) Value {
+func copyText(m *Machine, kind Kind, s string) Value {
 	m.allocText(int64(len(s)))
-	if len(s) == 1 {
-		return textValue(kind, everyByte[s[0]:][:1])
-	}
-	text := make([]byte, len(s))
-	for done := 0; done < len(s); {
-		done += copyTextStride(text[done:min(done+strideBytes, len(s))], s[done:])
-	}
-	return textValue(kind, ownedText(text))
+	return m.textOf(kind, bytesIn(s))
 }
 
-// copyTextStride is copyStride for text.
-//
-//go:noinline
-func copyTextStride[T string | []byte](dst []byte, src T) int { return copy(dst, src) }
+// textOf copies bytes that have been paid for.
+func (m *Machine) textOf(kind Kind, b []byte) Value {
+	if len(b) == 1 {
+		return textValue(kind, everyByte[b[0]:][:1])
+	}
+	return textValue(kind, m.concatText(b, nil))
+}

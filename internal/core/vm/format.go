@@ -162,13 +162,18 @@ func cutAt(s string, b byte) (before, after string, found bool) {
 	return s, "", false
 }
 
-// interpolate is format % operand.
-func (m *Machine) interpolate(format string, operand Value) Value {
-	p, args := m.newPrinter(), []Value{operand}
-	if operand.Kind() == KindTuple {
-		args = operand.seq().elems
+// percent is format % operand.
+func (m *Machine) percent(format string, operand Value) Value {
+	if operand.is(KindTuple) {
+		return m.interpolate(format, operand, operand.seq().elems)
 	}
-	for {
+	return m.interpolate(format, operand, []Value{operand})
+}
+
+// interpolate fills a format with the arguments, or with the entries of an operand that is a dict.
+func (m *Machine) interpolate(format string, operand Value, args []Value) Value {
+	p := m.newPrinter()
+	for format != "" || !m.rules.HasShortCuts() {
 		plain, rest, found := cutAt(format, '%')
 		if p.put(plain); !found {
 			break

@@ -30,7 +30,11 @@ func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instru
 		if last, f.pc, m.fuel = fetched, fetched.next, end-left; !stopped {
 			break
 		}
-		if m.opStart = m.fuel; fetched.cut != noCut && m.takeShortCut(fetched, w) {
+		if m.opStart = m.fuel; fetched.cut == cutFormatTuple {
+			m.formatTuple(f, regs)
+			last = &p.quick[f.pc]
+			continue
+		} else if fetched.cut != noCut && m.takeShortCut(fetched, w) {
 			m.fuel += fuelShortCut
 			continue
 		}

@@ -188,7 +188,7 @@ func (r *jsonReader) string() Value {
 	}
 	token := r.take(end + 1)
 	if !escaped {
-		return copyText(r.m, KindString, token[1:end])
+		return copyText(r.m, KindString, ownedText(token[1:end]))
 	}
 	r.m.charge(2*fuelFloatText + product(len(token), 8))
 	var s string

@@ -114,7 +114,7 @@ func changeAll(first byte) func(*Machine, *Call) Value {
 		s := c.text()
 		m.allocText(int64(len(s)))
 		m.chargeEach(len(s), m.price(3, 1))
-		changed := make([]byte, len(s))
+		changed := m.blankText(len(s))
 		for i := range changed {
 			changed[i] = s[i] ^ byte(count(s[i]-first < 26))*' '
 		}

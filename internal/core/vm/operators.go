@@ -157,7 +157,7 @@ func (m *Machine) binary(op opcode, x, y Value) Value {
 		}
 		return Float(m.floatOp(op, a, b))
 	case op == opMod && x.Kind() == KindString:
-		return m.interpolate(x.text(), y)
+		return m.percent(x.text(), y)
 	case x.isAlgebraic() || y.isAlgebraic():
 		return m.algebraOp(op, x, y)
 	case x.isArray() || y.isArray():
@@ -177,7 +177,7 @@ func (m *Machine) combine(op opcode, x, y Value) Value {
 	switch kind := x.Kind(); {
 	case op == opAdd && x.isText():
 		m.allocText(int64(x.Len() + y.Len()))
-		return textValue(kind, concatText(bytesIn(x.text()), bytesIn(y.text())))
+		return textValue(kind, m.concatText(bytesIn(x.text()), bytesIn(y.text())))
 	case op == opAdd && (kind == KindList || kind == KindTuple):
 		v := m.newSequence(kind, x.Len()+y.Len())
 		copyBulk(v.seq().elems[copyBulk(v.seq().elems, x.seq().elems):], y.seq().elems)

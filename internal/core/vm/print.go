@@ -61,10 +61,7 @@ func (p *printer) result() Value {
 	if cap(p.buf) <= maxScratchBytes {
 		p.m.text = p.buf
 	}
-	if len(p.buf) == 1 {
-		return String(everyByte[p.buf[0]:][:1])
-	}
-	return String(concatText(p.buf, nil))
+	return p.m.textOf(KindString, p.buf)
 }
 
 // briefBytes is the length of the longest Value.String.

@@ -31,6 +31,7 @@ type Scratch struct {
 	slots    []Value                 // those of a function, which a builtin may start
 	copies   []Value
 	buffer   []byte
+	chunk    []byte // what is left of the latest; see blankText
 	text     []byte // lent to a printer
 
 	spareStructs [maxSpareFields + 1][]*record

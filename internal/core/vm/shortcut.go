@@ -15,6 +15,8 @@ const (
 	cutPutNew
 	cutIn
 	cutAdd
+	cutFormat
+	cutFormatTuple // two instructions; see formatTuple
 	cutAppend
 	cutGet
 	cutStr
@@ -31,12 +33,18 @@ const fuelShortCut = 4
 
 var plainCuts = [opCount]shortCut{
 	opIndex: cutIndex, opSetIndex: cutSetIndex, opPutNew: cutPutNew, opIn: cutIn, opAdd: cutAdd, opAddInPlace: cutAdd, opAppend: cutAppend,
+	opMod: cutFormat,
 }
 
 // addShortCut notes an instruction's short cut in its quick form, with the operands and the hash of a constant key.
 func (f quickener) addShortCut(q *quick, in instruction) {
 	if in.op.isCall() {
 		f.addCallShortCut(q, in)
+		return
+	}
+	if next := f.code[min(int(f.pc)+1, len(f.code)-1)]; in.op == opTuple && next.op == opMod && next.c == in.a && int(in.a) >= len(f.locals) &&
+		next.b < 0 && f.program.constants[^next.b].is(KindString) {
+		q.cut = cutFormatTuple
 		return
 	}
 	if q.cut = plainCuts[in.op]; q.cut == noCut {
@@ -136,7 +144,13 @@ func (m *Machine) takeShortCut(q *quick, w window) (done bool) {
 			return false
 		}
 		m.allocText(int64(x.n&lengthMask + y.n&lengthMask))
-		result = textValue(KindString, x.shortText()+y.shortText())
+		result = textValue(KindString, m.concatText(bytesIn(x.shortText()), bytesIn(y.shortText())))
+	case cutFormat:
+		format := w.value(q.b)
+		if !format.is(KindString) {
+			return false
+		}
+		result = m.percent(format.text(), w.value(q.c))
 	case cutAppend:
 		if q.k == 0 { // in a comprehension, and no call
 			return m.appendOne(*w.register(q.a), w.value(q.b))
@@ -163,10 +177,19 @@ func (m *Machine) takeShortCut(q *quick, w window) (done bool) {
 		}
 		var digits [20]byte
 		m.charge(fuelVisit)
-		result = copyText(m, KindString, strconv.AppendInt(digits[:0], x.int(), 10))
+		result = copyText(m, KindString, ownedText(strconv.AppendInt(digits[:0], x.int(), 10)))
 	}
 	w.register(q.a).set(result)
 	return true
+}
+
+// formatTuple executes "text" % (a, b), from the instruction that would make the tuple, and makes none.
+func (m *Machine) formatTuple(f *frame, regs []Value) {
+	p := f.fn.proto
+	tuple, format := &p.code[f.pc-1], &p.code[f.pc]
+	f.pc++
+	m.fuel += fuelSlowPath
+	regs[format.a] = m.interpolate(p.constants[^format.b].text(), None, regs[tuple.b:tuple.b+tuple.c])
 }
 
 func (m *Machine) appendOne(list, x Value) (done bool) {

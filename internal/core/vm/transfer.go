@@ -308,7 +308,7 @@ func (m *Machine) decode(r *reader, depth int) Value {
 		m.alloc(objectBytes)
 		return r.scalar(kind)
 	case KindString, KindBytes:
-		return copyText(m, kind, r.take(r.Count()))
+		return copyText(m, kind, ownedText(r.take(r.Count())))
 	case KindInts, KindFloats, KindWords:
 		return arrayFromBytes(m, kind, r.take(8*r.Count()))
 	case KindDict, KindSet:

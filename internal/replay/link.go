@@ -46,10 +46,16 @@ func (o *outbox) put(m proto.Message, urgent bool) {
 	signal(o.filled)
 }
 
-func (o *outbox) take() proto.Message {
+func (o *outbox) take() (first proto.Message) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return takeFirst(&o.urgent, &o.ordinary)
+	for _, queue := range []*[]proto.Message{&o.urgent, &o.ordinary} {
+		if len(*queue) > 0 {
+			first, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+			break
+		}
+	}
+	return first
 }
 
 // drain returns when a write fails or the context ends.
@@ -114,7 +120,7 @@ func ServeWorker(in io.Reader, out io.Writer, open Opener) error {
 // startLocal runs a worker on a station, and returns the way to send it orders.
 func startLocal(s *scheduler, w *worker) func(*journalpb.ReplayOrder) {
 	st := s.add(w.step)
-	return func(order *journalpb.ReplayOrder) { st.enqueue(func() { w.take(order) }, len(order.Crossings) > 0) }
+	return func(order *journalpb.ReplayOrder) { st.post(func() { w.take(order) }) }
 }
 
 // link leads to the workers of another process. It ends with the scheduler.

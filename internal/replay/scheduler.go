@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // scheduler runs stations, on a pool or all on the caller's goroutine. It counts
@@ -35,6 +36,9 @@ type station struct {
 	active bool
 
 	spare []func()
+	// worked is how long it has run, in nanoseconds, and rank what that was when it became ready.
+	worked atomic.Int64
+	rank   int64
 }
 
 func newScheduler(ctx context.Context, pool *pool) *scheduler {
@@ -58,10 +62,7 @@ func (s *scheduler) add(step func() bool) *station {
 	return st
 }
 
-// post adds a task that others are likely to be waiting for.
-func (st *station) post(task func()) { st.enqueue(task, true) }
-
-func (st *station) enqueue(task func(), urgent bool) {
+func (st *station) post(task func()) {
 	st.mutex.Lock()
 	st.inbox = append(st.inbox, task)
 	idle := !st.active
@@ -72,15 +73,17 @@ func (st *station) enqueue(task func(), urgent bool) {
 	st.mutex.Unlock()
 	if idle && !st.scheduler.serial() {
 		st.scheduler.running.Add(1)
-		st.scheduler.pool.put(st, urgent)
+		st.scheduler.pool.put(st)
 	}
 }
 
 // run takes turns until the station has nothing to do.
 func (st *station) run() {
 	defer st.scheduler.running.Done()
+	began := time.Now()
 	for st.turn() {
 	}
+	st.worked.Add(int64(time.Since(began)))
 }
 
 func (st *station) turn() (more bool) {

@@ -19,8 +19,6 @@ const (
 	// listenerBytes bounds the replies that wait for one client.
 	listenerBytes = 32 << 20
 	replyOverhead = 128
-	// rememberedReplies is enough to drop what the second copy of a cell sends soon after the first.
-	rememberedReplies = 1 << 15
 	// relayPatience is how long a relay that is down can delay a new listener.
 	relayPatience = 200 * time.Millisecond
 )
@@ -89,11 +87,11 @@ type replies struct {
 	listeners map[uint64][]*Listener
 	// unannounced holds the addresses to send to the relays at the next flush.
 	unannounced []uint64
-	seen        *Recent[[2]uint64, struct{}]
+	seen        *Recent[uint64, *seenReplies]
 }
 
 func newReplies(env actor.Env, router *producer.Router, awaiting *awaiting) *replies {
-	return &replies{env: env, router: router, awaiting: awaiting, listeners: map[uint64][]*Listener{}, seen: NewRecent[[2]uint64, struct{}](rememberedReplies)}
+	return &replies{env: env, router: router, awaiting: awaiting, listeners: map[uint64][]*Listener{}, seen: NewRecent[uint64, *seenReplies](seenCells)}
 }
 
 func (r *replies) add(l *Listener) {
@@ -145,11 +143,18 @@ func (r *replies) pass(msg *meshpb.Outputs) {
 			r.awaiting.replied(Question{reply.Job, out.Address}, reply)
 			continue
 		}
-		listeners, key := r.listeners[out.Address], [2]uint64{out.Cell, out.Number}
-		if _, repeated := r.seen.Get(key); repeated || len(listeners) == 0 || out.Reservation != 0 {
+		listeners := r.listeners[out.Address]
+		if len(listeners) == 0 || out.Reservation != 0 {
 			continue
 		}
-		r.seen.Put(key, struct{}{})
+		seen, known := r.seen.Get(out.Cell)
+		if !known {
+			seen = new(seenReplies)
+			r.seen.Put(out.Cell, seen)
+		}
+		if seen.repeated(out.Number) {
+			continue
+		}
 		reply := replyOf(out)
 		for _, l := range listeners {
 			l.put(reply)

@@ -41,7 +41,7 @@ const (
 
 	// An outage revokes so many of a provider's windows at once, and then revokes or gives back so many in
 	// each epoch, which leaves the grid most of that epoch for other jobs. Those that start within unpaced never wait.
-	windowsAtOnce, windowsPerEpoch = 4096, 512
+	windowsAtOnce, windowsPerEpoch = 8192, 512
 	unpaced                        = model.Time(time.Minute)
 	// announceAhead is about how long before its start an agent hears of a window.
 	announceAhead = model.Time(15 * time.Minute)

@@ -20,6 +20,7 @@ func (w *world) check() {
 	w.checkOutputs(past)
 	w.checkDelivery(past)
 	w.checkWindows(past)
+	w.checkCalendar(past)
 	w.checkResults(past)
 	w.checkSilences(past)
 	w.checkReplay(past)

@@ -33,13 +33,17 @@ const (
 //go:embed job.star
 var jobSource []byte
 
-var jobProgram = sync.OnceValue(func() *journalpb.Submit {
-	program, hash, err := cell.Compile("job.star", jobSource)
-	if err != nil {
-		panic(err)
-	}
-	return &journalpb.Submit{Program: program, ProgramHash: hash}
-})
+var jobProgram = compiled("job.star", jobSource)
+
+func compiled(filename string, source []byte) func() *journalpb.Submit {
+	return sync.OnceValue(func() *journalpb.Submit {
+		program, hash, err := cell.Compile(filename, source)
+		if err != nil {
+			panic(err)
+		}
+		return &journalpb.Submit{Program: program, ProgramHash: hash}
+	})
+}
 
 // client is the researchers. It remembers what it sent and what it was told.
 type client struct {
@@ -135,16 +139,21 @@ func (c *client) control(control *journalpb.Control) *sentInput {
 	return c.send(model.Input{Kind: model.KindControl, Source: model.SourceOf(clientNode, 0), Body: model.Marshal(control)}, 0)
 }
 
-func (c *client) submit(spec *reprisev1.JobSpec) {
+func (c *client) submit(spec *reprisev1.JobSpec) { c.submitProgram(jobProgram(), spec) }
+
+func (c *client) submitProgram(program *journalpb.Submit, spec *reprisev1.JobSpec) {
 	j := &clientJob{id: fmt.Sprint("request-", len(c.jobs)), seqs: map[int]uint64{}}
 	j.submit = c.control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
 		Owner: pick(c.env.Rand(), "owner-a", "owner-b"), RequestId: j.id, Spec: spec,
-		Program: jobProgram().Program, ProgramHash: jobProgram().ProgramHash,
+		Program: program.Program, ProgramHash: program.ProgramHash,
 	}}})
 	c.jobs = append(c.jobs, j)
 }
 
 func (c *client) submitRandom() {
+	if c.world.plans() {
+		c.submitPlanner()
+	}
 	r := c.env.Rand()
 	provider, linked := r.IntN(providers), r.IntN(2) == 0
 	args, _ := json.Marshal(map[string]any{

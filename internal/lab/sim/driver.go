@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -54,7 +55,7 @@ func newDriver(w *world, provider int, r *rand.Rand) *driver {
 }
 
 func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
-	for i := range devicesPerProvider {
+	for i := range d.world.devicesEach() {
 		devices = append(devices, &reprisev1.Device{Name: deviceName(d.provider, i), Domain: reprisev1.Domain_DOMAIN_QUANTUM, Size: 1})
 	}
 	return fmt.Sprintf("p%d", d.provider), devices
@@ -104,13 +105,32 @@ func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 		d.produce(now, report)
 		if d.rand.IntN(outageOdds) == 0 {
 			d.down, d.upAt = pick(d.rand, []int{0}, []int{1}, []int{0, 1}), now+pollEvery*model.Time(1+d.rand.IntN(60))
-			report.Down(now, d.down, reprisev1.Reason_REASON_PROVIDER_OUTAGE, "by the seed")
+			if d.world.plans() && slices.Contains(d.down, 1) {
+				d.down = append(d.down, longDevice)
+			}
+			report.Outage(d.outage(now))
 		}
 	}
 	return agent.Progress{Through: now, Next: d.nextPoll}
 }
 
-// produce runs each provider's first device freely. The second only answers commands.
+// outage describes a failure: with no word of its end, with an end that may be far too late, or as one for good.
+func (d *driver) outage(now model.Time) agent.Outage {
+	o := agent.Outage{At: now, Devices: d.down, Reason: reprisev1.Reason_REASON_PROVIDER_OUTAGE, Detail: "by the seed"}
+	if !d.world.plans() {
+		return o
+	}
+	switch d.rand.IntN(4) {
+	case 0:
+		o.Until = now + (d.upAt-now)*pick[model.Time](d.rand, 1, 20)
+		o.Detail = fmt.Sprintf(statedDetail, o.Until)
+	case 1:
+		o.ForGood, o.Detail = true, forGoodDetail
+	}
+	return o
+}
+
+// produce runs each provider's first device freely. The others only answer commands.
 func (d *driver) produce(now model.Time, report agent.Reporter) {
 	log := &d.world.devices
 	for range d.rand.IntN(4) {

@@ -62,6 +62,9 @@ type Coverage struct {
 	Spilled      int `json:"files_spilled"`
 	Waited       int `json:"submissions_held"`
 	Moves        int `json:"windows_moved"`
+	Kept         int `json:"windows_kept"`
+	Offers       int `json:"windows_offered"`
+	Gains        int `json:"windows_in_freed_time"`
 	Spread       int `json:"results_spread"`
 	Revoked      int `json:"spread_results_revoked"`
 }
@@ -81,6 +84,9 @@ func (c *Coverage) Add(other Coverage) {
 	c.Spilled += other.Spilled
 	c.Waited += other.Waited
 	c.Moves += other.Moves
+	c.Kept += other.Kept
+	c.Offers += other.Offers
+	c.Gains += other.Gains
 	c.Spread += other.Spread
 	c.Revoked += other.Revoked
 }

@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
+	"github.com/reprise-grid/reprise/internal/lab/heirs"
 )
 
 // scopes is what the grid has logged about faults.
@@ -49,6 +51,7 @@ func (j *judge) checkScopes() {
 	for _, e := range j.Log {
 		j.checkEffect(&s, &e)
 	}
+	j.checkHeirs()
 	for _, devices := range j.Outages {
 		s.outages[devicesKey(devices)]--
 		j.expect(trace.Containment, s.outages[devicesKey(devices)] >= 0, "no fault was logged when %s went down", devicesKey(devices))
@@ -73,6 +76,16 @@ func (j *judge) checkEndings() {
 			if a.Action == terminate && a.ThroughJob == 0 && j.jobs[a.Job] != nil {
 				j.expect(trace.Containment, a.Revoked > 0 || failed[a.Job], "job %d was terminated for no failure of its own: %v", a.Job, e.Record)
 			}
+		}
+	}
+}
+
+func (j *judge) checkHeirs() {
+	watch := heirs.New()
+	for _, e := range j.Log {
+		if e.Job == 0 && e.Record.GetReservation() != nil || e.Record.GetFault() != nil || e.Record.GetScope() != nil {
+			err := watch.Observe(model.Time(e.Time), e.Record.Record)
+			j.expect(trace.Containment, err == nil, "in epoch %d, %v", e.Epoch, err)
 		}
 	}
 }

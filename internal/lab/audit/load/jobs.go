@@ -104,7 +104,7 @@ func (l *Load) kind(slot int) (*reprisev1.JobSpec, args) {
 		return &reprisev1.JobSpec{Parts: 3}, args{Service: l.name}
 	case 1:
 		using.Service, using.Movable, using.Spread = l.name, true, true
-		return &reprisev1.JobSpec{Parts: 2, SpareTime: slot > 6}, using
+		return &reprisev1.JobSpec{Parts: 2, NoFreedTime: slot <= 6}, using
 	case 2:
 		using.Spread = slot < 6
 		return &reprisev1.JobSpec{Parts: 3, OnFault: reprisev1.OnFault_ON_FAULT_ABORT}, using

@@ -15,7 +15,7 @@ def idler():
 
 def commander(device):
     while True:
-        r = book(device, 0.1)
+        r = book(device, 0.1, movable = False)
         while r.ok and run(r, CIRCUIT, shots = 1).ok:
             sleep(0.03)
         if r.error == "job_ended":

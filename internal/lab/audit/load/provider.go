@@ -186,7 +186,10 @@ func (d *driver) reportChanges(now model.Time, report agent.Reporter) {
 		}
 	}
 	if d.down = want; len(failed) > 0 {
-		report.Down(now, failed, reprisev1.Reason_REASON_PROVIDER_OUTAGE, "injected by the audit")
+		// Devices that all fail at once lose all their windows. Otherwise holders get back what is left.
+		report.Outage(agent.Outage{
+			At: now, Devices: failed, Reason: reprisev1.Reason_REASON_PROVIDER_OUTAGE, Detail: "injected by the audit", ForGood: len(failed) == deviceCount,
+		})
 		d.load.Recorder.Edit(func(t *trace.Trace) { t.Outages = append(t.Outages, names) })
 	}
 	report.Up(restored)

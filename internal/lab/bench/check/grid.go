@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/internal/lab/heirs"
 )
 
 // standing is what the grid's log says about a job. Epochs are 0 until they have come.
@@ -50,8 +51,8 @@ type gridLog struct {
 	// faults holds the devices of each.
 	faults map[uint64]map[int]bool
 	// owed are the holders of far windows that a fault has yet to reach.
-	owed map[member]bool
-	heirs
+	owed  map[member]bool
+	heirs *heirs.Watch
 }
 
 type member struct{ fault, job uint64 }
@@ -60,7 +61,7 @@ func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
 		windows: make([][]window, len(c.Plan.Devices)), unlogged: map[string]int{},
-		faults: map[uint64]map[int]bool{}, owed: map[member]bool{}, heirs: newHeirs(len(c.Plan.Devices)),
+		faults: map[uint64]map[int]bool{}, owed: map[member]bool{}, heirs: heirs.New(),
 	}
 	for device := range c.Plan.Devices {
 		g.numbers[c.Plan.DeviceName(device)] = device
@@ -89,8 +90,10 @@ func (c *checker) checkGrid(ctx context.Context) {
 			c.violation(Containment, "fault %d leaves out job %d", m.fault, m.job)
 		}
 	}
-	for m := range g.unexplained {
-		c.violation(Containment, "job %d is an heir of fault %d, but replaces no job and got none of its time", m.job, m.fault)
+	for _, m := range g.heirs.Unexplained() {
+		if c.byID[m.Job] != nil {
+			c.violation(Containment, "job %d is an heir of fault %d, but got none of its time", m.Job, m.Fault)
+		}
 	}
 	for _, j := range c.jobs {
 		if j.terminated() && j.terminatedAt == 0 {
@@ -107,6 +110,9 @@ func failureKey(devices []string) string {
 }
 
 func (g *gridLog) visit(block *reprisev1.Block, record *reprisev1.Record) error {
+	if err := g.heirs.Observe(model.Time(block.Time.AsTime().UnixNano()), record); err != nil {
+		g.violation(Containment, "%v", err)
+	}
 	switch r := record.Kind.(type) {
 	case *reprisev1.Record_Job:
 		g.jobEvent(block.Epoch, r.Job)
@@ -150,8 +156,8 @@ func (g *gridLog) scopeChange(block *reprisev1.Block, change *reprisev1.ScopeCha
 		_, named := g.named(g.faults[m.fault], listed, 0)[j.ID]
 		g.affect(block, m, change.Affected.Action, named)
 	default:
-		if j.enterScope(m.fault, false); change.Heir && (j.Replaces == 0 || change.Device != "") {
-			g.unexplained[m] = true
+		if j.enterScope(m.fault, false); change.Heir && change.Device == "" && j.Replaces == 0 {
+			g.violation(Containment, "job %d is an heir of fault %d, but replaces no job", j.ID, m.fault)
 		}
 	}
 }
@@ -163,7 +169,6 @@ func (g *gridLog) reservationEvent(block *reprisev1.Block, e *reprisev1.Reservat
 	}
 	now, j := block.Time.AsTime().UnixNano(), g.byID[e.Job]
 	w := window{e.Job, reservation{e.Part, e.Id}, e.Start, e.End}
-	g.followFreedTime(device, e, now)
 	switch e.Kind {
 	case reprisev1.ReservationEvent_KIND_GRANTED:
 		g.verdict.Windows++

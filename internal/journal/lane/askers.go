@@ -1,37 +1,26 @@
 package lane
 
 import (
-	"time"
+	"maps"
+	"slices"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// askerLife outlasts the wait between a producer's questions.
-const askerLife = 200 * time.Millisecond
+// askers are the nodes that have ever looked for the leader at this replica, with their ports.
+// A worker is among them from its first offer to the lane, through its roll calls.
+type askers map[model.NodeID]actor.Port
 
-// askers have lately looked for the leader at this replica. If it takes the lead, it tells them before they ask again.
-type askers []asker
-
-type asker struct {
-	addr actor.Addr
-	at   time.Duration
-}
-
-func (a *askers) note(addr actor.Addr, now time.Duration) {
-	for len(*a) > 0 && now-(*a)[0].at > askerLife {
-		*a = (*a)[1:]
+// announceLead tells producers of a new leader, even those with nothing to send. Otherwise
+// each step of a route would try the old leader, and wait for its silence in turn.
+func (l *Lane) announceLead() {
+	for _, node := range l.Topology.Nodes {
+		l.askers[model.NodeID(node.Id)] = actor.PortGateway
 	}
-	*a = append(*a, asker{addr, now})
-}
-
-func (l *Lane) tellAskers() {
-	news, told := &meshpb.Leader{Node: uint32(l.env.Self().Node), Term: l.raft.Term()}, map[actor.Addr]bool{}
-	for _, a := range l.askers {
-		if !told[a.addr] {
-			told[a.addr] = true
-			l.env.Send(a.addr, news)
-		}
+	news := &meshpb.Leader{Node: uint32(l.env.Self().Node), Term: l.raft.Term()}
+	for _, node := range slices.Sorted(maps.Keys(l.askers)) {
+		l.env.Send(actor.Addr{Node: node, Port: l.askers[node]}, news)
 	}
-	l.askers = nil
 }

@@ -87,7 +87,7 @@ const (
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
-	l := &Lane{Config: cfg, env: env, reach: reach{}, clocks: wallClocks{}}
+	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}}
 	l.ledger = l.loadLedger()
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
@@ -163,11 +163,11 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	}
 	switch m := msg.(type) {
 	case *meshpb.Offer:
-		l.askers.note(from, l.env.Uptime())
+		l.askers[from.Node] = from.Port
 		l.env.Send(from, l.notLeader(m.Id))
 	case *meshpb.WhoLeads, *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
 		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.GetTime, *meshpb.SetTopology:
-		l.askers.note(from, l.env.Uptime())
+		l.askers[from.Node] = from.Port
 		l.env.Send(from, &meshpb.Leader{Node: uint32(l.knownLeader), Term: l.raft.Term()})
 	}
 }
@@ -308,7 +308,7 @@ func (l *Lane) syncRole() {
 	}
 	if l.leader == nil && l.raft.Leading() {
 		l.leader = newLeader(l)
-		l.tellAskers()
+		l.announceLead()
 		l.env.Log().Info("leading", "lane", l.ID, "term", l.raft.Term())
 	}
 	if changed && l.ID == model.ControlLane {

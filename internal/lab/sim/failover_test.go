@@ -53,3 +53,37 @@ func TestProducersReachANewLeaderWithoutAskingAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeaderTellsProducersThatHaveNothingToSend(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, nil)
+	w.calm = true
+	var old model.NodeID
+	told := map[actor.Addr]bool{}
+	w.net.After(2*time.Second, func() {
+		old = model.NodeID(w.topology.Lanes[1].Replicas[0])
+		w.net.Isolate(old)
+		w.net.After(400*time.Millisecond, func() {
+			old = 0
+			w.net.Heal()
+		})
+	})
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.Leader); ok && old != 0 && from.Node != old && m.Node == uint32(from.Node) {
+			told[to] = true
+		}
+		_, asks := msg.(*meshpb.WhoLeads)
+		return !asks || old == 0
+	})
+	if violations := w.run().Violations; len(violations) > 0 {
+		t.Fatal(violations)
+	}
+	for _, worker := range w.workers {
+		if !told[actor.Addr{Node: worker.ID(), Port: actor.PortMain}] {
+			t.Errorf("%s was not told", worker.ID())
+		}
+	}
+	if first := model.NodeID(w.topology.Lanes[1].Replicas[0]); !told[actor.Addr{Node: first, Port: actor.PortGateway}] {
+		t.Error("a gateway was not told")
+	}
+}

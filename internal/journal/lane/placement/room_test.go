@@ -33,3 +33,14 @@ func TestRoomIsWhatFitsWithTheLargestWorkerLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerWaitsOnlyIfItCrowdsHalfOfTheWorkers(t *testing.T) {
+	var r Roster
+	for i, owners := range [][]string{{"ada", "bob"}, {"ada"}, nil} {
+		w, _ := r.Enlist(model.NodeOf(model.Worker, i+1), nil)
+		w.Crowding = owners
+	}
+	if got := r.Crowding(); len(got) != 1 || got[0] != "ada" {
+		t.Errorf("%v must wait", got)
+	}
+}

@@ -203,7 +203,7 @@ func (c *Cell) Wake() model.Time {
 		sooner(call.deadline)
 	}
 	if c.runnable() {
-		sooner(c.solventAt())
+		sooner(max(c.solventAt(), c.restsUntil()))
 	}
 	return wake
 }

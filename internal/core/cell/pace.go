@@ -18,7 +18,10 @@ const (
 	stride = model.Time(50 * time.Millisecond)
 	// fuelPerInput is added for each input while there is no ceiling, so that routes go on while logical time stands still.
 	fuelPerInput = 1_000_000
-	maxCeilings  = 8
+	// A cell that its ceiling has stopped waits until it has worthWaking fuel, or for longestRest. An epoch costs a worker some 50,000.
+	worthWaking = 1_000_000
+	longestRest = model.Time(100 * time.Millisecond)
+	maxCeilings = 8
 )
 
 // pacing spreads a computation over as many epochs as it takes a core, so that no epoch waits long for it.
@@ -71,6 +74,16 @@ func (c *Cell) refillPace() {
 	} else {
 		c.paceLimit = min(c.paceLimit+c.paced(elapsed), full)
 	}
+}
+
+// restsUntil returns when a runnable cell is next worth a marker, as far as its ceilings go.
+func (c *Cell) restsUntil() model.Time {
+	debt := c.spent() - c.paceLimit
+	if len(c.ceilings) == 0 || debt < 0 {
+		return 0
+	}
+	const early = model.Time(time.Millisecond) // or a marker that comes a little soon would be missed
+	return c.refilled + min(longestRest, model.Time((debt+worthWaking)/c.paceMillicores())*1000) - early
 }
 
 func (c *Cell) paceInput() {

@@ -55,7 +55,10 @@ func TestABusyCellKeepsToItsPaceAndItsLowestCeiling(t *testing.T) {
 	expect("in long epochs", 100, 20*epoch)
 	expect("with the lower one raised", 200, epoch, ceilingOf(1, 300))
 	expect("with one lifted", 300, epoch, ceilingOf(2, 0))
-	expect("under a new one", 10, epoch, ceilingOf(1, 10))
+	expect("under a new one", 10, 10*epoch, ceilingOf(1, 10))
+	if l.end(); l.set.Wake() <= l.now+model.Time(2*epoch) {
+		t.Errorf("at 10 millicores, the cell is woken again after %v", time.Duration(l.set.Wake()-l.now))
+	}
 	l.restore()
 	l.mark(cell.CeilingLife)
 	expect("after it lapsed, with its saved fuel gone", cell.DefaultMillicores, epoch)

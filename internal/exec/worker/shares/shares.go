@@ -34,7 +34,7 @@ const (
 	renewAfter    = cell.CeilingLife / 3
 	// It is lifted when the cell has not needed it for liftAfter.
 	liftAfter = time.Second
-	// An owner whose cells get less than crowded cores each may start no more. Epochs would soon cost more than they do.
+	// An owner whose cells get less than crowded cores each may start no more.
 	crowded = 0.01
 	// memory is the time over which the cost of a cell's fuel is averaged.
 	memory = 500 * time.Millisecond

@@ -48,6 +48,9 @@ shows no effect until it has caught up. It divides the cores outright, and takes
 Lag alone is no sign of a shortage. A copy after a takeover, or a worker that was paused, is far behind and gaining, and a ceiling would slow the job on its healthy twin too.
 So a cell must be slower than the clock twice in a row. In 30 s of `corvane` with node faults, on a machine at a load of 47, no ceiling was asked for.
 
+At first a slowed cell woke at every marker, and at a few millicores the epoch cost more than the work. It now rests for up to 100 ms. On two shared cores, one run each, 140 busy
+jobs settled at 1 millicore before and 3 after, but 64 jobs at 9 before and 5 after, so the gain is not established beyond the first case. Their start held the hash back for a minute, and for 25 s.
+
 Admission by the sum of `millicores` would allow 64 idle jobs on 32 cores. It holds back only an owner whose busy parts get under a hundredth of a core each.
 
 ## Reading ahead of the chain

@@ -115,7 +115,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	u.json("faults").is("faults.#", 0)
 	u.ok("export", elder, "--out", "elder.evidence")
 	u.ok("verify", "elder.evidence")
-	old.fails("upgrade", "verify", "elder.evidence")
+	old.fails("has format 2, and this release reads up to 1; use a newer reprise", "verify", "elder.evidence")
 }
 
 func TestUpTakesOverTheLastReleasesFolder(t *testing.T) {

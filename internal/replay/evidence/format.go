@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// Version is that of the layout. Every release reads all earlier ones.
-	Version = 1
+	// Version is that of the layout. Every release reads all earlier ones, and writes the earliest that will do.
+	Version = 2
 
 	// The trailer is this text, the version in four digits, a line end, and the signature.
 	trailerPrefix = "\nreprise-evidence "

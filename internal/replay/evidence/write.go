@@ -24,7 +24,7 @@ import (
 func Write(ctx context.Context, out io.Writer, src history.Source, job *reprisev1.Job, key ed25519.PrivateKey) error {
 	sum := sha512.New()
 	signed := io.MultiWriter(out, sum)
-	w := &writer{archive: zip.NewWriter(signed), src: src, job: job, through: model.Epoch(job.EndEpoch)}
+	w := &writer{archive: zip.NewWriter(signed), src: src, job: job, version: 1, through: model.Epoch(job.EndEpoch)}
 	if w.through == 0 {
 		head, err := src.Head(ctx)
 		if err != nil {
@@ -43,7 +43,7 @@ func Write(ctx context.Context, out io.Writer, src history.Source, job *reprisev
 	if err := w.archive.Close(); err != nil {
 		return err
 	}
-	if _, err := io.WriteString(signed, label(Version)); err != nil {
+	if _, err := io.WriteString(signed, label(w.version)); err != nil {
 		return err
 	}
 	signature, err := key.Sign(nil, sum.Sum(nil), signing)
@@ -66,6 +66,7 @@ type writer struct {
 	src     history.Source
 	job     *reprisev1.Job
 	through model.Epoch
+	version int
 	// program is taken from the first start on a tape.
 	program *journalpb.Program
 }
@@ -95,6 +96,9 @@ func (w *writer) writePart(ctx context.Context, part int, cell model.CellID) err
 	return w.writeRuns(digestsName(part), func(runs *runWriter) error {
 		return w.src.CellDigests(ctx, cell, from, w.through, func(digests []model.CellDigest) error {
 			for _, d := range digests {
+				if d.Contents != 0 {
+					w.version = Version
+				}
 				if err := runs.set(model.AppendDigests(runs.run, d)); err != nil {
 					return err
 				}

@@ -39,8 +39,9 @@ func TestALaggingCellThatIsToStopGoesFirst(t *testing.T) {
 		b.mark(false)
 	}
 	b.stop(2)
-	for range 20 {
+	for fuel := int64(0); fuel < 20e6; fuel = b.Inspect(cellOf(1)).Fuel {
 		b.Run(sliceFuel)
+		b.finishErrands()
 	}
 	for b.Set.Run(sliceFuel) {
 	}

@@ -53,7 +53,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	mesh.Spawn(actor.PortMain, journal.Start)
 
 	history, err := keeper.Start(keeper.Config{
-		Self: o.ID, Dir: filepath.Join(o.DataDir, historyFolder), Journal: journal, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
+		Self: o.ID, Dir: filepath.Join(o.DataDir, historyFolder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal), Term: journal.Log().Term,
 		Client: &http.Client{Transport: credentials.APITransport()},
 	})

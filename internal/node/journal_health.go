@@ -86,7 +86,7 @@ func (h *journalHealth) problems() []string {
 // scrub looks for damage on the disk until the context ends.
 func (h *journalHealth) scrub(ctx context.Context, every time.Duration, log *slog.Logger) {
 	for history.Sleep(ctx, min(every, firstScrubAfter)); ctx.Err() == nil; history.Sleep(ctx, every) {
-		repairs, err := h.journal.Scrub(ctx)
+		repairs, err := h.journal.Scrub(ctx, h.mesh.Post)
 		h.damage.Store(&err)
 		if repairs > 0 || err != nil {
 			log.Warn("the scrub found damage; check this disk", "repairs", repairs, "error", err)

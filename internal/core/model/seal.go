@@ -16,6 +16,8 @@ type Seal struct {
 	Semantics uint32
 	// Checkpoint asks for the state of every machine at the end of this epoch.
 	Checkpoint bool
+	// Lasting asks that every shard keep that checkpoint for good, whatever its size.
+	Lasting bool
 	// Settled says that every crossing sent through that epoch has been stamped.
 	Settled Epoch
 	// Chained says that epoch hashes are saved through that epoch.
@@ -29,6 +31,9 @@ func (s Seal) Input(kind Kind) Input {
 	if s.Checkpoint {
 		checkpoint = 1
 	}
+	if s.Checkpoint && s.Lasting {
+		checkpoint = 2
+	}
 	for _, v := range []uint64{uint64(s.Lanes), uint64(s.Semantics), checkpoint, uint64(s.Settled), uint64(s.Chained)} {
 		body = binary.AppendUvarint(body, v)
 	}
@@ -38,10 +43,10 @@ func (s Seal) Input(kind Kind) Input {
 // Seal reads the body of a seal or marker. It refuses one whose rules this release does not know.
 func (in *Input) Seal() (Seal, error) {
 	r := reader{buf: in.Body}
-	s := Seal{
-		Epoch: in.Epoch, Time: Time(r.fixed64()), Lanes: int(r.uvarint()), Semantics: uint32(r.uvarint()),
-		Checkpoint: r.uvarint() == 1, Settled: Epoch(r.uvarint()), Chained: Epoch(r.uvarint()),
-	}
+	s := Seal{Epoch: in.Epoch, Time: Time(r.fixed64()), Lanes: int(r.uvarint()), Semantics: uint32(r.uvarint())}
+	checkpoint := r.uvarint()
+	s.Checkpoint, s.Lasting = checkpoint == 1 || checkpoint == 2, checkpoint == 2
+	s.Settled, s.Chained = Epoch(r.uvarint()), Epoch(r.uvarint())
 	if r.failed || s.Lanes < 1 || s.Lanes > MaxLanes {
 		return Seal{}, ErrMalformed
 	}

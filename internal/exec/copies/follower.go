@@ -7,6 +7,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -112,6 +113,10 @@ func (f *Follower) SetReplica(replica model.NodeID) {
 
 // Receive handles msg and returns true if it is the follower's.
 func (f *Follower) Receive(from actor.Addr, msg any) bool {
+	if m, ok := msg.(packs.Uploaded); ok {
+		f.uploaded(m)
+		return true
+	}
 	if from.Node.Role() != model.Journal {
 		return false
 	}
@@ -120,9 +125,11 @@ func (f *Follower) Receive(from actor.Addr, msg any) bool {
 	case *meshpb.Feed:
 		err = f.feed(m)
 	case *meshpb.FoundCheckpoint:
-		err = f.found(m)
+		err = f.found(from, m)
 	case *meshpb.GotChunk:
 		err = f.gotChunk(m)
+	case *meshpb.GotPiece:
+		err = f.gotPiece(from.Node, m)
 	case *meshpb.ReportAck:
 		f.acknowledged(m)
 	case *meshpb.OfferReply:
@@ -196,6 +203,7 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 	f.next = m.Next
 	f.ahead.take(m)
 	f.received += uint64(len(m.Inputs))
+	f.uploads.worth.earned += float64(len(m.Inputs))
 	indexes, unread := m.SealIndexes, m.Inputs
 	for in, packed := range model.Inputs(m.Inputs) {
 		unread = unread[len(packed):]
@@ -233,11 +241,11 @@ func (f *Follower) advance(in *model.Input, index uint64) error {
 	if f.epoch == 0 {
 		f.reporter.start(seal.Epoch - 1)
 	}
-	switch {
-	case f.lane == model.ControlLane && seal.Checkpoint:
-		f.uploads.cut(seal.Epoch, index)
-	case f.lane != model.ControlLane && f.cutPending:
+	if f.lane != model.ControlLane && f.cutPending {
 		f.uploads.cut(f.epoch, index)
+	}
+	if f.uploads.worth.pass(f.lane, seal); f.lane == model.ControlLane && seal.Checkpoint {
+		f.uploads.cut(seal.Epoch, index)
 	}
 	f.epoch, f.cutPending = seal.Epoch, seal.Checkpoint
 	f.ahead.passMarker(index, seal.Epoch)

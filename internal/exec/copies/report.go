@@ -83,6 +83,7 @@ func (f *Follower) ReportDue(complete model.Epoch) bool {
 // draws an acknowledgement that shows what a new leader lacks.
 func (f *Follower) Report(status Status) {
 	r := &f.reporter
+	f.uploads.worth.millicores = status.Millicores
 	r.close(min(status.Complete, f.uploads.savedThrough()))
 	if done := min(r.acked, f.News.Verified, r.through); done > r.oldest {
 		r.digests, r.oldest = slices.Delete(r.digests, 0, model.DigestsThrough(r.digests, done)), done

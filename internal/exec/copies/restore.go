@@ -1,20 +1,25 @@
 package copies
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 const (
 	// chunksInFlight are asked for at a time.
 	chunksInFlight = 16
-	// After staleTicks without a chunk, the checkpoint may have been archived, so the copy asks for a newer one.
+	// After staleTicks without a chunk, the checkpoint may have been archived or deleted, so the copy asks for a newer one.
 	staleTicks = 20
+	// After silentTicks, another replica is asked for the pack.
+	silentTicks = 3
 )
 
 // Spiller is a Machine whose checkpoints need not fit in memory.
@@ -34,7 +39,7 @@ func (b *buffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// restore fetches a checkpoint from the lane, chunk by chunk.
+// restore fetches a checkpoint chunk by chunk, from the lane's entries or from its packs.
 type restore struct {
 	ref *journalpb.CheckpointRef
 	// bytes holds the first joined chunks. It is nil while the machine has no room for them.
@@ -43,6 +48,27 @@ type restore struct {
 	early         map[int][]byte
 	asked, joined int
 	idleTicks     int
+
+	// pieces are the chunks of a checkpoint that lies in packs. Those of a pack that the feeding replica lacks come from others.
+	pieces []packs.Range
+	others []uint32
+	turns  map[*journalpb.Pack]int
+	// failed is the checkpoint that could not be had last time. If it is still the latest, an earlier one must do.
+	failed *journalpb.CheckpointRef
+}
+
+func (r *restore) chunks() int {
+	if r.ref.Layout != nil {
+		return len(r.pieces)
+	}
+	return len(r.ref.Indexes)
+}
+
+func (r *restore) size() (size int64) {
+	for _, piece := range r.pieces {
+		size += int64(piece.Size)
+	}
+	return cmp.Or(size, int64(r.chunks())*chunkBytes)
 }
 
 func (f *Follower) askRestore() {
@@ -53,10 +79,10 @@ func (f *Follower) askRestore() {
 		return
 	}
 	if r.bytes == nil {
-		if r.bytes = f.stage(int64(len(r.ref.Indexes)) * chunkBytes); r.bytes == nil {
+		if r.bytes = f.stage(r.size()); r.bytes == nil {
 			return
 		}
-		r.early, r.idleTicks = map[int][]byte{}, 0
+		r.early, r.turns, r.idleTicks = map[int][]byte{}, map[*journalpb.Pack]int{}, 0
 	}
 	r.asked = r.joined
 	for range chunksInFlight {
@@ -78,7 +104,14 @@ func (f *Follower) stage(size int64) stored.File {
 func (f *Follower) retryRestore() {
 	r := f.restore
 	if r.idleTicks++; r.idleTicks > staleTicks {
-		*r = restore{}
+		failed := r.failed
+		if r.bytes != nil {
+			failed = r.ref
+		}
+		*r = restore{failed: failed}
+	}
+	if r.bytes != nil && r.idleTicks > 1 && r.idleTicks%silentTicks == 0 && r.pieces != nil {
+		r.turns[r.pieces[r.joined].Pack]++
 	}
 	if r.bytes == nil || r.idleTicks > 1 {
 		f.askRestore()
@@ -91,15 +124,66 @@ func (f *Follower) askChunk() {
 	for r.early[r.asked] != nil {
 		r.asked++
 	}
-	if r.asked < len(r.ref.Indexes) {
+	switch {
+	case r.asked >= r.chunks():
+		return
+	case r.pieces != nil:
+		f.askPiece(r.asked)
+	default:
 		f.env.Send(actor.Addr{Node: f.replica, Port: actor.ReaderPort(f.lane)},
 			&meshpb.GetChunk{Index: r.ref.Indexes[r.asked], Source: r.ref.Source, Seq: uint64(r.asked) + 1})
-		r.asked++
 	}
+	r.asked++
 }
 
-func (f *Follower) found(m *meshpb.FoundCheckpoint) error {
+// holder returns the replica whose turn it is to be asked for a pack.
+func (f *Follower) holder(p *journalpb.Pack) model.NodeID {
+	r := f.restore
+	if turn := r.turns[p] % (len(r.others) + 1); turn > 0 {
+		return model.NodeID(r.others[turn-1])
+	}
+	return f.replica
+}
+
+func (f *Follower) askPiece(number int) {
+	piece := f.restore.pieces[number]
+	f.env.Send(actor.Addr{Node: f.holder(piece.Pack), Port: actor.PacksPort(f.lane)},
+		&meshpb.GetPiece{Pack: piece.Pack, Offset: piece.Offset, Size: piece.Size, Tag: uint64(number)})
+}
+
+func (f *Follower) gotPiece(from model.NodeID, m *meshpb.GotPiece) error {
+	r, number := f.restore, m.Asked.GetTag()
+	if r == nil || r.bytes == nil || number >= uint64(len(r.pieces)) {
+		return nil
+	}
+	piece := r.pieces[number]
+	switch {
+	case packs.IDOf(m.Asked.GetPack()) != packs.IDOf(piece.Pack) || m.Asked.Offset != piece.Offset || m.Asked.Size != piece.Size:
+	case len(m.Data) > 0:
+		return f.take(int(number), m.Data)
+	default:
+		if from == f.replica {
+			r.others = m.Others
+		}
+		if from == f.holder(piece.Pack) {
+			r.turns[piece.Pack]++
+		}
+		// Once all have been asked, the next round waits for a tick.
+		if f.holder(piece.Pack) != f.replica {
+			f.askPiece(int(number))
+		}
+	}
+	return nil
+}
+
+func (f *Follower) found(from actor.Addr, m *meshpb.FoundCheckpoint) error {
 	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
+		return nil
+	}
+	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
+	if failed := f.restore.failed; failed.GetLayout() != nil && failed.Epoch == m.Checkpoint.GetEpoch() && from != store {
+		f.env.Log().Warn("no replica supplies the latest checkpoint; asking for an earlier one", "lane", f.lane, "shard", f.shard)
+		f.env.Send(store, &meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session})
 		return nil
 	}
 	verified := model.Epoch(m.VerifiedEpoch)
@@ -107,21 +191,25 @@ func (f *Follower) found(m *meshpb.FoundCheckpoint) error {
 	if m.Checkpoint == nil {
 		return f.resume(0, 1, new(buffer))
 	}
-	*f.restore = restore{ref: m.Checkpoint}
+	*f.restore = restore{ref: m.Checkpoint, pieces: slices.Collect(packs.Pieces(m.Checkpoint.Layout))}
 	f.askRestore()
 	return nil
 }
 
 func (f *Follower) gotChunk(m *meshpb.GotChunk) error {
 	r := f.restore
-	if r == nil || r.bytes == nil || m.Source != r.ref.Source || m.Seq-1 >= uint64(len(r.ref.Indexes)) {
+	if r == nil || r.bytes == nil || r.pieces != nil || m.Source != r.ref.Source || m.Seq-1 >= uint64(r.chunks()) {
 		return nil
 	}
-	number := int(m.Seq - 1)
+	return f.take(int(m.Seq-1), m.Data)
+}
+
+func (f *Follower) take(number int, data []byte) error {
+	r := f.restore
 	if number < r.joined || r.early[number] != nil {
 		return nil
 	}
-	r.early[number], r.idleTicks = append([]byte{}, m.Data...), 0
+	r.early[number], r.idleTicks = append([]byte{}, data...), 0
 	for ; r.early[r.joined] != nil; r.joined++ {
 		if _, err := r.bytes.Write(r.early[r.joined]); err != nil {
 			f.unstage(err)
@@ -129,7 +217,7 @@ func (f *Follower) gotChunk(m *meshpb.GotChunk) error {
 		}
 		delete(r.early, r.joined)
 	}
-	if r.joined < len(r.ref.Indexes) {
+	if r.joined < r.chunks() {
 		f.askChunk()
 		return nil
 	}

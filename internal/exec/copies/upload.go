@@ -2,6 +2,7 @@ package copies
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -13,9 +14,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 const (
+	// A checkpoint of up to inlineBytes goes into the lane whole, since a file of its own would take more.
+	inlineBytes = 2 << 10
 	// chunkBytes is small enough that an input behind a chunk in a lane barely waits.
 	chunkBytes = 64 << 10
 	// Chunks go out at uploadRate bytes a second, or faster where that would take longer than uploadWithin.
@@ -39,6 +44,10 @@ type uploads struct {
 	agreed []*journalpb.StateDigest
 	// lastCut is the epoch of the latest checkpoint that the feed has passed.
 	lastCut model.Epoch
+	worth   worth
+	// known is what the packs of this copy's last upload hold. afresh says that the upload after it failed.
+	known  packs.Contents
+	afresh bool
 }
 
 type checkpoint struct {
@@ -47,6 +56,9 @@ type checkpoint struct {
 	// previous is the epoch of the checkpoint before, if this copy saw it.
 	previous model.Epoch
 	digest   uint64
+	// worth is as in packs.Checkpoint, or 0 if the rules have the bytes go into the lane.
+	worth  int64
+	period time.Duration
 	encoding
 }
 
@@ -56,10 +68,13 @@ type upload struct {
 	total, sent, acked uint64
 	began, progressed  time.Duration
 	resendAt           time.Duration
+	// packing says that the bytes are on their way to the replicas. The lane is then offered only their layout.
+	packing bool
+	layout  *journalpb.Layout
 }
 
 func (u *uploads) cut(epoch model.Epoch, resumeIndex uint64) {
-	u.cuts = append(u.cuts, checkpoint{epoch: epoch, resumeIndex: resumeIndex, previous: u.lastCut})
+	u.cuts = append(u.cuts, checkpoint{epoch: epoch, resumeIndex: resumeIndex, previous: u.lastCut, worth: u.worth.ofCut, period: u.worth.period})
 	u.lastCut = epoch
 }
 
@@ -119,7 +134,7 @@ func (u *uploads) isAgreed(c checkpoint) bool {
 	return slices.ContainsFunc(u.agreed, func(s *journalpb.StateDigest) bool { return s.Epoch == uint64(c.epoch) && s.Digest == c.digest })
 }
 
-// Upload moves checkpoints into the lane, at a pace that spreads them out. Only
+// Upload moves checkpoints to the lane's replicas, at a pace that spreads them out. Only
 // the keeper of a shard sends, but any copy that has kept it can take over. A checkpoint
 // is sent once the lane has journaled its very digest, and if its epoch is at most safe.
 func (f *Follower) Upload(keeper bool, safe model.Epoch) {
@@ -134,10 +149,47 @@ func (f *Follower) Upload(keeper bool, safe model.Epoch) {
 			checkpoint: u.saved[at], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
 			total: u.saved[at].chunks(), began: now, progressed: now,
 		}
+		if a := u.active; a.worth > 0 && a.Size() > inlineBytes {
+			a.packing, a.total = true, 1
+			packs.StartUpload(f.env, a.source, packs.Checkpoint{
+				Lane: f.lane, Shard: f.shard, Epoch: a.epoch, Bytes: a.Bytes, Worth: a.worth, Period: a.period, Known: u.known, Afresh: u.afresh,
+			}, f.replica)
+		}
 	}
-	if u.active != nil {
-		f.sendChunks(u.active, now)
+	switch a := u.active; {
+	case a == nil:
+	case a.packing:
+		a.progressed = now
+		f.env.Send(actor.Addr{Node: f.env.Self().Node, Port: actor.UploadPort(f.lane, f.shard)}, packs.Wanted{Replica: f.replica})
+	case a.layout.GetBaseEpoch() != 0 && f.News.Checkpoint > model.Epoch(a.layout.BaseEpoch):
+		u.active = nil // Another copy's upload came between.
+	default:
+		f.sendChunks(a, now)
 	}
+}
+
+func (f *Follower) uploaded(m packs.Uploaded) {
+	u := &f.uploads
+	switch a := u.active; {
+	case a == nil || a.source != m.ID:
+	case m.Err != nil:
+		f.env.Log().Warn("a checkpoint could not be stored", "lane", f.lane, "shard", f.shard, "epoch", a.epoch, "error", m.Err)
+		if u.active, u.afresh = nil, u.afresh || errors.Is(m.Err, packs.ErrBaseLost); !errors.Is(m.Err, packs.ErrStalled) {
+			u.saved = nil
+		}
+	default:
+		a.packing, a.layout, u.known, u.afresh = false, m.Layout, m.Contents, false
+		f.sendChunks(a, f.env.Uptime())
+	}
+}
+
+// body returns the upload's input with that number, counting from 0.
+func (a *upload) body(shard int, number uint64) (_ []byte, err error) {
+	chunk := &journalpb.Chunk{Shard: uint32(shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex, Layout: a.layout}
+	if a.layout == nil {
+		chunk.Data, err = a.chunk(number)
+	}
+	return model.Marshal(chunk), err
 }
 
 func (f *Follower) sendChunks(a *upload, now time.Duration) {
@@ -147,7 +199,7 @@ func (f *Follower) sendChunks(a *upload, now time.Duration) {
 	rate := max(uploadRate, float64(a.total*chunkBytes)/uploadWithin.Seconds())
 	due := 1 + uint64((now-a.began).Seconds()*rate/chunkBytes)
 	for ; a.sent < min(a.total, due, a.acked+uploadWindow); a.sent++ {
-		data, err := a.chunk(a.sent)
+		body, err := a.body(f.shard, a.sent)
 		if err != nil {
 			f.env.Log().Warn("a checkpoint cannot be read back from the disk, and is skipped", "lane", f.lane, "shard", f.shard, "error", err)
 			f.uploads.saved, f.uploads.active = nil, nil
@@ -155,10 +207,7 @@ func (f *Follower) sendChunks(a *upload, now time.Duration) {
 		}
 		in := model.Input{
 			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
-			Body: model.Marshal(&journalpb.Chunk{
-				Shard: uint32(f.shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex,
-				Data: data,
-			}),
+			Body: body,
 		}
 		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil)})
 	}

@@ -470,8 +470,10 @@ type Chunk struct {
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Total uint32                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
 	// The index of the first entry after the checkpoint.
-	ResumeIndex   uint64 `protobuf:"varint,4,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	ResumeIndex uint64 `protobuf:"varint,4,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
+	Data        []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// From semantics 2, in place of data: where the bytes lie, outside the lane. The upload is then this one piece.
+	Layout        *Layout `protobuf:"bytes,6,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,156 @@ func (x *Chunk) GetData() []byte {
 	return nil
 }
 
+func (x *Chunk) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// A checkpoint as ranges of packs, which a majority of the lane's replicas held when it was offered.
+type Layout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Packs []*Pack                `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
+	// For each range in order, three numbers: its pack's place in that list, its offset there, and its size.
+	Ranges []uint32 `protobuf:"varint,2,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	// The checkpoint whose packs it uses again, or 0. It counts only if that is still the shard's latest.
+	BaseEpoch uint64 `protobuf:"varint,3,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
+	// It serves only to start copies, until a later one does. History does not list it, and it is not archived.
+	Passing       bool `protobuf:"varint,4,opt,name=passing,proto3" json:"passing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Layout) Reset() {
+	*x = Layout{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layout) ProtoMessage() {}
+
+func (x *Layout) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Layout) GetPacks() []*Pack {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *Layout) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Layout) GetBaseEpoch() uint64 {
+	if x != nil {
+		return x.BaseEpoch
+	}
+	return 0
+}
+
+func (x *Layout) GetPassing() bool {
+	if x != nil {
+		return x.Passing
+	}
+	return false
+}
+
+// Names a file of chunks, which never changes.
+type Pack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The checkpoint that it was made for.
+	Shard uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The SHA-256 of its head, which has the SHA-256 of each chunk.
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pack) Reset() {
+	*x = Pack{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pack) ProtoMessage() {}
+
+func (x *Pack) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
+func (*Pack) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Pack) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Pack) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Pack) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Pack) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type ShardCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From shard.Set, or for the control lane, from grid.Grid.
@@ -553,7 +705,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +717,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +730,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -605,13 +757,14 @@ type CheckpointRef struct {
 	ResumeIndex uint64                 `protobuf:"varint,5,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
 	// The entry that holds each chunk.
 	Indexes       []uint64 `protobuf:"varint,6,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Layout        *Layout  `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +776,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +789,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -681,6 +834,13 @@ func (x *CheckpointRef) GetIndexes() []uint64 {
 	return nil
 }
 
+func (x *CheckpointRef) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
 // What a replica derives from a lane's entries, through index.
 type LaneState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -708,14 +868,16 @@ type LaneState struct {
 	// The version of this message's layout. 0 means 1.
 	Format uint32 `protobuf:"varint,18,opt,name=format,proto3" json:"format,omitempty"`
 	// The checkpoints that are agreed and not yet uploaded.
-	States        []*StateDigest `protobuf:"bytes,19,rep,name=states,proto3" json:"states,omitempty"`
+	States []*StateDigest `protobuf:"bytes,19,rep,name=states,proto3" json:"states,omitempty"`
+	// For each shard whose latest checkpoint is a passing one, the latest that is not.
+	Lasting       []*CheckpointRef `protobuf:"bytes,30,rep,name=lasting,proto3" json:"lasting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +889,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +902,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -876,6 +1038,13 @@ func (x *LaneState) GetStates() []*StateDigest {
 	return nil
 }
 
+func (x *LaneState) GetLasting() []*CheckpointRef {
+	if x != nil {
+		return x.Lasting
+	}
+	return nil
+}
+
 // How far a producer's numbered inputs have come.
 type Stream struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -894,7 +1063,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1075,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1088,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1005,23 +1174,36 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x06Hashes\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"\x80\x01\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"\xb4\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x04 \x01(\x04R\vresumeIndex\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"?\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x122\n" +
+	"\x06layout\x18\x06 \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\x89\x01\n" +
+	"\x06Layout\x12.\n" +
+	"\x05packs\x18\x01 \x03(\v2\x18.reprise.journal.v1.PackR\x05packs\x12\x16\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12\x1d\n" +
+	"\n" +
+	"base_epoch\x18\x03 \x01(\x04R\tbaseEpoch\x12\x18\n" +
+	"\apassing\x18\x04 \x01(\bR\apassing\"Z\n" +
+	"\x04Pack\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"?\n" +
 	"\x0fShardCheckpoint\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
-	"\x06outbox\x18\x02 \x01(\fR\x06outbox\"\xa6\x01\n" +
+	"\x06outbox\x18\x02 \x01(\fR\x06outbox\"\xda\x01\n" +
 	"\rCheckpointRef\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\x04R\x06source\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
-	"\aindexes\x18\x06 \x03(\x04R\aindexes\"\xf3\x05\n" +
+	"\aindexes\x18\x06 \x03(\x04R\aindexes\x122\n" +
+	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\xb0\x06\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -1042,7 +1224,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x0fcheckpoint_time\x18\x10 \x01(\x03R\x0echeckpointTime\x12\x1a\n" +
 	"\bbalances\x18\x11 \x03(\x06R\bbalances\x12\x16\n" +
 	"\x06format\x18\x12 \x01(\rR\x06format\x127\n" +
-	"\x06states\x18\x13 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"\x8a\x01\n" +
+	"\x06states\x18\x13 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12;\n" +
+	"\alasting\x18\x1e \x03(\v2!.reprise.journal.v1.CheckpointRefR\alasting\"\x8a\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x12\n" +
@@ -1063,7 +1246,7 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
 	(*JournalNode)(nil),     // 1: reprise.journal.v1.JournalNode
@@ -1072,27 +1255,33 @@ var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*StateDigest)(nil),     // 4: reprise.journal.v1.StateDigest
 	(*Hashes)(nil),          // 5: reprise.journal.v1.Hashes
 	(*Chunk)(nil),           // 6: reprise.journal.v1.Chunk
-	(*ShardCheckpoint)(nil), // 7: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 8: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 9: reprise.journal.v1.LaneState
-	(*Stream)(nil),          // 10: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 11: reprise.journal.v1.Divergence
+	(*Layout)(nil),          // 7: reprise.journal.v1.Layout
+	(*Pack)(nil),            // 8: reprise.journal.v1.Pack
+	(*ShardCheckpoint)(nil), // 9: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 10: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 11: reprise.journal.v1.LaneState
+	(*Stream)(nil),          // 12: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 13: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
 	2,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
 	4,  // 2: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
-	10, // 3: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	8,  // 4: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	8,  // 5: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	11, // 6: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 7: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	4,  // 8: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 3: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
+	8,  // 4: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
+	7,  // 5: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
+	12, // 6: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	10, // 7: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	10, // 8: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	13, // 9: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 10: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	4,  // 11: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	10, // 12: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1107,7 +1296,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,8 @@ func (a *Archiver) compact(ctx context.Context) error {
 		a.checked, a.checkedAt = a.released, time.Now()
 	}
 	// All lanes go by the same age, since they share the log's files.
-	horizon, needed := lane.Status().Position.Time-keep.Nanoseconds(), lane.ResumeIndex()
+	lasting := lane.Lasting()
+	horizon, needed := lane.Status().Position.Time-keep.Nanoseconds(), index.ResumeIndex(lasting)
 	var (
 		last    *historypb.Summary
 		failure error
@@ -53,7 +54,7 @@ func (a *Archiver) compact(ctx context.Context) error {
 		}
 		last = segment
 	}
-	if last == nil {
+	if last == nil || !lane.Holds(lasting) {
 		return failure
 	}
 	state, err := a.Archive.State(ctx, lane.Lane, last.Number)
@@ -76,7 +77,10 @@ func (a *Archiver) secure(ctx context.Context, segment *historypb.Summary) error
 			err = a.Archive.compare(ctx, a.Index, segment, head.Divergences)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return a.securePacks(ctx, segment, true)
 }
 
 // compare reads every byte of an archived segment, and holds its index and its entries against the replica's own.
@@ -136,6 +140,9 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	}
 	if _, era := forkHolding(forks, segment.Number); a.eraAt(segment.End.Index) < era {
 		return errors.New("this node holds a history that the cluster gave up; keep a copy of its folder, and start it with an empty one")
+	}
+	if err := a.securePacks(ctx, segment, false); err != nil {
+		return err
 	}
 	mending := errors.Is(cause, errDamaged)
 	if mending {

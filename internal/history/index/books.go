@@ -121,7 +121,7 @@ func (l *Lane) Checkpoints() ([]uint64, error) {
 	}
 }
 
-// FindCheckpoint says where a shard's latest checkpoint at or before an epoch lies, or returns nil.
+// FindCheckpoint says where a shard's latest lasting checkpoint at or before an epoch lies, or returns nil.
 func (l *Lane) FindCheckpoint(ctx context.Context, shard int, at model.Epoch) (*journalpb.CheckpointRef, error) {
 	// Once every shard has a checkpoint at that epoch or later, no older one is added.
 	s, err := l.find((*historypb.Position).GetCheckpointEpoch, uint64(at))

@@ -145,7 +145,7 @@ func (b *builder) cell(id model.CellID) *cellIndex {
 
 func (b *builder) addBookkeeping(in *model.Input, packed []byte) error {
 	var before [model.ShardsPerLane]*journalpb.CheckpointRef
-	copy(before[:], b.books.Checkpoints)
+	copy(before[:], b.books.Lasting)
 	if err := b.books.Apply(b.books.Index, packed); err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (b *builder) addBookkeeping(in *model.Input, packed []byte) error {
 		}
 		t.Hashes = append(t.Hashes, hashes.Hashes...)
 	case model.KindChunk:
-		for shard, ref := range b.books.Checkpoints {
+		for shard, ref := range b.books.Lasting {
 			if ref != before[shard] {
 				b.addCheckpoint(ref)
 			}

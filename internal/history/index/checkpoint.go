@@ -11,21 +11,25 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
 // Checkpoint emits the pieces of a shard's latest checkpoint at or before an
 // epoch, each with the checkpoint's epoch. It emits nothing if there is none.
 func (l *Lane) Checkpoint(ctx context.Context, shard int, at model.Epoch, emit Emit) error {
-	ref, err := l.FindCheckpoint(ctx, shard, at)
+	ref, err := l.findUnlost(ctx, shard, at)
 	if err != nil {
 		return err
+	}
+	if ref.GetLayout() != nil {
+		return l.eachPiece(ctx, ref, func(data []byte) error { return emit(data, model.Epoch(ref.Epoch)) })
 	}
 	return l.eachChunk(ctx, ref, 0, len(ref.GetIndexes()), func(data []byte) error { return emit(data, model.Epoch(ref.Epoch)) })
 }
 
 // CellStates is Checkpoint with only some cells, and no outbox. It does not read the state of the others.
 func (l *Lane) CellStates(ctx context.Context, shard int, cells []uint64, at model.Epoch, emit Emit) error {
-	ref, err := l.FindCheckpoint(ctx, shard, at)
+	ref, err := l.findUnlost(ctx, shard, at)
 	if err != nil || ref == nil {
 		return err
 	}
@@ -93,7 +97,10 @@ type chunks struct {
 	number int
 }
 
-func (l *Lane) openChunks(ctx context.Context, ref *journalpb.CheckpointRef) (*chunks, error) {
+func (l *Lane) openChunks(ctx context.Context, ref *journalpb.CheckpointRef) (stored.Bytes, error) {
+	if ref.Layout != nil {
+		return packs.Open(ref.Layout, func(r packs.Range) ([]byte, error) { return l.readPack(ctx, ref, r) }), nil
+	}
 	c := &chunks{count: len(ref.Indexes), read: func(number int) (data []byte, err error) {
 		err = l.eachChunk(ctx, ref, number, number+1, func(found []byte) error {
 			data = found

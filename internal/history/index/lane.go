@@ -52,6 +52,8 @@ type Config struct {
 	Journal history.Journal
 	FS      disk.FS
 	Log     *slog.Logger
+	// Packs is needed once the lane has a checkpoint that lies in packs.
+	Packs Packs
 	// Archive is nil if the cluster has none.
 	Archive Archive
 	// NewCarrier starts deriving the bodies for one cell of a lane, or with
@@ -66,6 +68,8 @@ type Lane struct {
 	tables    *lru.Cache[uint64, []byte]
 	summaries *lru.Cache[uint64, *historypb.Summary]
 	presence  presence
+	// lost has the source of each checkpoint whose packs could not be found anywhere.
+	lost sync.Map
 
 	mu sync.RWMutex
 	// rows has a summary for each segment before the open one.

@@ -63,15 +63,7 @@ func (l *Lane) Evict(count uint64) error {
 }
 
 // ResumeIndex returns the oldest entry that a shard needs to recover from its latest checkpoint.
-func (l *Lane) ResumeIndex() uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	oldest := ^uint64(0)
-	for _, ref := range l.open.books.Checkpoints {
-		oldest = min(oldest, ref.GetResumeIndex())
-	}
-	return oldest
-}
+func (l *Lane) ResumeIndex() uint64 { return ResumeIndex(l.Lasting()) }
 
 func (l *Lane) segment(number uint64) (segment, error) {
 	l.mu.RLock()

@@ -39,6 +39,8 @@ type Config struct {
 	// Dir is a folder of the keeper's own. All in it can be built again.
 	Dir     string
 	Journal history.Journal
+	// Disk is the journal's, which has the packs of its checkpoints. Without it, they come from elsewhere.
+	Disk disk.FS
 	// Changes come from the node's grid. Without them, the catalog runs a grid of its own.
 	Changes *history.Changes
 	Mesh    Mesh
@@ -57,10 +59,11 @@ type Config struct {
 type Keeper struct {
 	config Config
 	// end is set for an archive that is read by itself: nothing is said to be verified beyond it.
-	end    model.Epoch
-	dir    *disk.Dir
-	source *cluster.Source
-	caches caches
+	end     model.Epoch
+	dir     *disk.Dir
+	source  *cluster.Source
+	caches  caches
+	fetched *fetchedPacks
 	// archive is nil if the cluster has none.
 	archive      *archive.Archive
 	carriers     *rederive.Carriers
@@ -112,7 +115,7 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 	k := &Keeper{
 		config: config, end: model.Epoch(at.GetEpoch()), dir: dir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
 		caches:   caches{mesh: config.Mesh, silent: map[actor.Addr]time.Time{}},
-		replicas: map[model.LaneID]*replica{},
+		replicas: map[model.LaneID]*replica{}, fetched: newFetchedPacks(),
 	}
 	k.source = cluster.OnNode(config.Self, config.Journal, k, config.Client)
 	k.carriers = rederive.NewCarriers(k.source)
@@ -220,7 +223,7 @@ func (k *Keeper) discard(r *replica) {
 
 func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	ctx, stop := context.WithCancel(ctx)
-	config := index.Config{Lane: id, Journal: k.config.Journal, FS: k.dir, Log: k.config.Log}
+	config := index.Config{Lane: id, Journal: k.config.Journal, FS: k.dir, Log: k.config.Log, Packs: lanePacks{k, id}}
 	if k.archive != nil {
 		config.Archive, config.NewCarrier = k.archive, k.carriers.For
 	}

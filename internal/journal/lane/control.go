@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
@@ -14,6 +15,8 @@ import (
 const (
 	// idleCheckpoints is how many periods pass between checkpoints while nothing happens.
 	idleCheckpoints = 120
+	// Every shard keeps the first checkpoint of each lastingEvery, about 73 minutes. As a power of two, it picks one that most keep anyway.
+	lastingEvery = model.Time(1 << 42)
 	// maxUnsealed entries may be uncommitted before seals pause.
 	maxUnsealed = 64
 	// Past maxUnchained epochs without a hash, about three hours, epochs are as long as idle ones: every replica keeps something of each.
@@ -147,6 +150,8 @@ func (c *controlDuties) trySeal() bool {
 	}
 	// Checkpoints are not piled on a cluster that has yet to verify the last one.
 	if len(c.wantCheckpoint) > 0 || next.Time >= c.checkpointTime+period && c.chain.epoch >= c.checkpointEpoch {
+		hourly := next.Time/lastingEvery != c.checkpointTime/lastingEvery
+		next.Lasting = rules.Of(next).PacksCheckpoints() && (hourly || len(c.wantCheckpoint) > 0)
 		next.Checkpoint, c.checkpointTime, c.checkpointEpoch, c.changed = true, next.Time, next.Epoch, false
 	}
 	c.seal = next

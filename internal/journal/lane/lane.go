@@ -55,6 +55,8 @@ type Lane struct {
 	tentatives tentatives
 	reach      reach
 	askers     askers
+	// told are the checkpoints that the store of packs last heard of.
+	told []*journalpb.CheckpointRef
 	// leader is set while this replica leads.
 	leader      *leader
 	knownLeader model.NodeID
@@ -98,6 +100,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	env.Spawn(actor.ReaderPort(cfg.ID), func(env actor.Env) actor.Actor {
 		return &reader{env: env, lane: cfg.ID, log: cfg.Log, disk: cfg.Disk}
 	})
+	l.startPacks()
 	env.Send(env.Self(), slowTick{})
 	return l
 }
@@ -182,6 +185,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case slowTick:
 		l.expireFeeds()
+		l.tellRoles()
 		l.View.setStuck(l.raft.Stuck())
 		l.reach.expire(l.env.Uptime())
 		if l.ID == model.ControlLane {
@@ -241,7 +245,7 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 			l.noteReport(m)
 		}
 	default:
-		return false
+		return l.receiveAboutPacks(from, msg)
 	}
 	return true
 }
@@ -324,6 +328,7 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		return
 	}
 	l.feedEntry(&l.feeds.committed, index, entry)
+	l.tellCheckpoints()
 	if l.ledger.Topology != topology {
 		l.announceTopology()
 	}
@@ -344,6 +349,7 @@ func (l *Lane) Restore(_ uint64, saved []byte) {
 		return
 	}
 	l.ledger, l.feeds = restored, feeds{}
+	l.tellLedger()
 	l.announceTopology()
 }
 

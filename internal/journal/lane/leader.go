@@ -54,6 +54,7 @@ type leader struct {
 	busyUntil time.Duration
 	verifier  verifier
 	duties    duties
+	fillings  map[model.NodeID]*filling
 	// strandedFor counts the ticks for which more workers and agents have reached another replica.
 	strandedFor int
 }
@@ -79,7 +80,7 @@ func newLeader(lane *Lane) *leader {
 	l := &leader{
 		Lane: lane, term: lane.raft.Term(), proposed: lane.ledger.Index,
 		epoch: lane.ledger.Seal.Epoch, streams: lane.ledger.Streams.Clone(),
-		busyUntil: lane.env.Uptime() + busyFor,
+		busyUntil: lane.env.Uptime() + busyFor, fillings: map[model.NodeID]*filling{},
 	}
 	l.verifier = newVerifier(lane.ID, max(lane.ledger.Verified, l.afterEpoch()))
 	if lane.ID == model.ControlLane {

@@ -90,11 +90,12 @@ type Group struct {
 	last         position // durable or not
 	lastTermFrom uint64   // where last's term begins; known for terms that began in this run
 
-	applied   uint64   // as Raft counts it
-	delivered uint64   // as the machine does, which may start further on
-	committed position // durable here and known to be committed
-	members   *journalpb.Members
-	wanted    []model.NodeID
+	applied    uint64   // as Raft counts it
+	delivered  uint64   // as the machine does, which may start further on
+	committed  position // durable here and known to be committed
+	members    *journalpb.Members
+	wanted     []model.NodeID
+	promotable func(model.NodeID) bool
 
 	now     time.Duration // read once for each call from the actor
 	alarm   time.Duration // the earliest timer that is set

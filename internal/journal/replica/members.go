@@ -19,6 +19,9 @@ const probation = 2 * time.Second
 // adds the missing ones as learners, promotes each once it has caught up, and only then removes others.
 func (g *Group) SetMembers(wanted []model.NodeID) { g.wanted = slices.Sorted(slices.Values(wanted)) }
 
+// PromoteOnly gives a leader one more test of a learner that has caught up.
+func (g *Group) PromoteOnly(ready func(model.NodeID) bool) { g.promotable = ready }
+
 // SetPreferred changes Config.Preferred.
 func (g *Group) SetPreferred(node model.NodeID) { g.config.Preferred = node }
 
@@ -171,7 +174,7 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 		if !isMember(g.members, node) {
 			return withLearner(g.members, node)
 		}
-		if !isVoter(g.members, node) && keepingUp[node] {
+		if !isVoter(g.members, node) && keepingUp[node] && (g.promotable == nil || g.promotable(node)) {
 			options = append(options, withVoter(g.members, node))
 		}
 	}

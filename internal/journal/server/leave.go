@@ -7,6 +7,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -60,6 +61,12 @@ func (s *supervisor) leave(id model.LaneID) {
 		s.hostGrid(false)
 	}
 	s.env.Spawn(actor.ReaderPort(id), vacate)
+	s.env.Spawn(actor.PacksPort(id), func(env actor.Env) actor.Actor {
+		if err := (packs.Files{FS: s.cfg.Disk, Lane: id}).Forget(); err != nil {
+			env.Log().Warn("cannot delete the checkpoints of a lane that has moved away", "lane", id, "error", err)
+		}
+		return vacate(env)
+	})
 	// An actor starts only once the one at its port has ended, so the drop follows the replica's last write.
 	s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor {
 		lane.ForgetLedger(s.cfg.Disk, id)

@@ -7,8 +7,12 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 const (
@@ -19,18 +23,20 @@ const (
 	repairPatience = 80
 )
 
-// Scrub reads every committed entry on the node's disk. A failed read makes the
+// Scrub reads every committed entry on the node's disk, and the packs that they name, whose store it tells of damage.
+// A failed read makes the
 // lane fetch the entry from a peer, so damage is mended while the peers' copies
 // are still sound. It returns how many repairs it waited for, and what is beyond repair.
-func (n *Node) Scrub(ctx context.Context) (repairs int, err error) {
+func (n *Node) Scrub(ctx context.Context, repair func(to actor.Addr, msg any)) (repairs int, err error) {
 	for _, id := range n.Lanes() {
-		mended, laneErr := n.scrubLane(ctx, id)
+		mended, laneErr := n.scrubLane(ctx, id, repair)
 		repairs, err = repairs+mended, errors.Join(err, laneErr)
 	}
 	return repairs, err
 }
 
-func (n *Node) scrubLane(ctx context.Context, id model.LaneID) (repairs int, beyondRepair error) {
+func (n *Node) scrubLane(ctx context.Context, id model.LaneID, repair func(actor.Addr, any)) (repairs int, beyondRepair error) {
+	var seen [model.ShardsPerLane]*journalpb.Layout
 	end, waited := n.View(id).Applied()+1, 0
 	for next := n.log.First(id); next < end && ctx.Err() == nil; history.Sleep(ctx, scrubRest) {
 		entries, err := n.log.Entries(id, next, end, scrubBytes)
@@ -38,6 +44,7 @@ func (n *Node) scrubLane(ctx context.Context, id model.LaneID) (repairs int, bey
 		case err == nil:
 			repairs, waited = repairs+min(waited, 1), 0
 			next += uint64(len(entries))
+			repairs += n.scrubPacks(ctx, id, entries, &seen, repair)
 		case errors.Is(err, wal.ErrCompacted):
 			next = n.log.First(id)
 		case !errors.Is(err, wal.ErrDamaged):
@@ -49,4 +56,28 @@ func (n *Node) scrubLane(ctx context.Context, id model.LaneID) (repairs int, bey
 		}
 	}
 	return repairs, nil
+}
+
+// scrubPacks reads the packs that are new in each lasting checkpoint, given each shard's last. It returns how many need repair.
+func (n *Node) scrubPacks(ctx context.Context, id model.LaneID, entries []wal.Entry, last *[model.ShardsPerLane]*journalpb.Layout, repair func(actor.Addr, any)) (repairs int) {
+	for _, entry := range entries {
+		for in := range model.Inputs(entry.Data) {
+			if in.Kind != model.KindChunk {
+				continue
+			}
+			chunk, err := ledger.ReadChunk(in.Body)
+			if err != nil || chunk.Layout == nil || chunk.Layout.Passing {
+				continue
+			}
+			for _, pack := range packs.Beyond(chunk.Layout, last[chunk.Shard]) {
+				if _, err := (packs.Files{FS: n.cfg.Disk, Lane: id}).Read(packs.Whole(pack)); err != nil && ctx.Err() == nil {
+					repair(actor.Addr{Node: n.cfg.ID, Port: actor.PacksPort(id)}, packs.Repair{Pack: pack})
+					repairs++
+				}
+				history.Sleep(ctx, scrubRest*time.Duration(pack.Size)/scrubBytes)
+			}
+			last[chunk.Shard] = chunk.Layout
+		}
+	}
+	return repairs
 }

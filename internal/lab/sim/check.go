@@ -12,7 +12,8 @@ import (
 
 func (w *world) check() {
 	// Repairing replicas takes time, in which an agent may have more results saved.
-	if w.journal.checkReplicas(); !w.drained() && !w.settle() {
+	w.journal.checkReplicas()
+	if w.journal.checkPacks(); !w.drained() && !w.settle() {
 		return
 	}
 	past := newPast(w)

@@ -19,12 +19,15 @@ type journal struct {
 	world   *world
 	entries [][][]byte // by lane, then index less 1
 	ledgers []*ledger.Ledger
+	// lasting are the lanes' checkpoints that lie in packs for good. unheld says, by source, whether an upload was offered too soon.
+	lasting []laneCheckpoint
+	unheld  map[uint64]bool
 	// lastActive is the latest epoch that holds an input for a machine.
 	lastActive model.Epoch
 }
 
 func newJournal(w *world) *journal {
-	j := &journal{world: w, entries: make([][][]byte, len(w.topology.Lanes))}
+	j := &journal{world: w, unheld: map[uint64]bool{}, entries: make([][][]byte, len(w.topology.Lanes))}
 	for lane := range w.topology.Lanes {
 		j.ledgers = append(j.ledgers, ledger.New(model.LaneID(lane)))
 	}
@@ -70,6 +73,7 @@ func (j *journal) note(node model.NodeID, lane model.LaneID, e wal.Entry) {
 	if err := j.ledgers[lane].Apply(e.Index, e.Data); err != nil {
 		j.world.violated(Saved, "%v", err)
 	}
+	j.noteCheckpoints(lane)
 	j.world.checkDivergences(j.ledgers[lane].Divergences)
 	for in := range model.Inputs(e.Data) {
 		if in.Kind == model.KindSeal {

@@ -116,7 +116,9 @@ func (p *past) read(lane model.LaneID, entries [][]byte) {
 				p.hashes = append(p.hashes, model.SplitHashes(must[journalpb.Hashes](in.Body).Hashes)...)
 			case model.KindChunk:
 				chunk := must[journalpb.Chunk](in.Body)
-				if uploads[in.Source] = append(uploads[in.Source], chunk.Data...); in.Seq == uint64(chunk.Total) {
+				if chunk.Layout != nil {
+					p.readPacked(lane, chunk)
+				} else if uploads[in.Source] = append(uploads[in.Source], chunk.Data...); in.Seq == uint64(chunk.Total) {
 					id := shardID{lane, int(chunk.Shard)}
 					p.checkpoints[id] = append(p.checkpoints[id], savedCheckpoint{model.Epoch(chunk.Epoch), uploads[in.Source]})
 				}

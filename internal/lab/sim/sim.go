@@ -59,6 +59,7 @@ type Coverage struct {
 	Outsiders    int `json:"outsiders_compared"`
 	Blocks       int `json:"blocks_queried"`
 	Divergences  int `json:"divergences_recorded"`
+	Packed       int `json:"checkpoints_packed"`
 	Spilled      int `json:"files_spilled"`
 	Waited       int `json:"submissions_held"`
 	Moves        int `json:"windows_moved"`
@@ -81,6 +82,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Outsiders += other.Outsiders
 	c.Blocks += other.Blocks
 	c.Divergences += other.Divergences
+	c.Packed += other.Packed
 	c.Spilled += other.Spilled
 	c.Waited += other.Waited
 	c.Moves += other.Moves

@@ -97,6 +97,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 				return false
 			}
 		}
+		w.journal.noteOffer(to, msg)
 		w.noteOutputs(to, msg)
 		return true
 	}

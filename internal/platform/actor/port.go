@@ -34,6 +34,8 @@ const (
 	lanePorts   Port = 1 << 16
 	readerPorts Port = 2 << 16
 	shardPorts  Port = 3 << 16
+	packsPorts  Port = 8 << 16
+	uploadPorts Port = 9 << 16
 )
 
 // LanePort is where a journal node runs its replica of a lane.
@@ -45,6 +47,14 @@ func ReaderPort(lane model.LaneID) Port { return readerPorts + Port(lane) }
 // ShardPort is where a worker runs its copy of a shard.
 func ShardPort(lane model.LaneID, shard int) Port {
 	return shardPorts + Port(lane)*model.ShardsPerLane + Port(shard)
+}
+
+// PacksPort is where a journal node keeps the bytes of a lane's checkpoints.
+func PacksPort(lane model.LaneID) Port { return packsPorts + Port(lane) }
+
+// UploadPort is where a node cuts up and serves a checkpoint of its copy of a shard.
+func UploadPort(lane model.LaneID, shard int) Port {
+	return uploadPorts + Port(lane)*model.ShardsPerLane + Port(shard)
 }
 
 // Lane returns the lane whose LanePort this is.

@@ -11,6 +11,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
@@ -24,6 +26,8 @@ type lanePlan struct {
 	// cut is the entry with the seal or marker after the last epoch. From there up to
 	// last, only what vouches for earlier epochs is kept.
 	cut, last uint64
+	// starts has the checkpoint that each shard starts from, or nil.
+	starts []*journalpb.CheckpointRef
 }
 
 func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan, error) {
@@ -39,10 +43,11 @@ func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan,
 	plan.last = max(plan.cut, vouching.End.Index)
 	resume := plan.cut
 	for shard := range lane.Lane.Shards() {
-		ref, err := lane.FindCheckpoint(ctx, shard, end)
+		ref, err := lane.WholeCheckpoint(ctx, shard, end)
 		if err != nil {
 			return plan, err
 		}
+		plan.starts = append(plan.starts, ref)
 		resume, plan.last = min(resume, ref.GetResumeIndex()), slices.Max(append([]uint64{plan.last}, ref.GetIndexes()...))
 	}
 	first, err := lane.Find((*historypb.Position).GetIndex, resume)
@@ -52,6 +57,9 @@ func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan,
 
 func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) error {
 	id := plan.index.Lane
+	if err := r.writePacks(ctx, plan); err != nil {
+		return err
+	}
 	batch, size, last := &wal.Write{Lane: id}, 0, plan.base
 	if plan.inherited > 0 {
 		state, err := r.old.Archive().State(ctx, id, plan.inherited-1)
@@ -79,7 +87,7 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 			if err != nil {
 				return err
 			}
-			if keep {
+			if keep && !plan.isUnbacked(in) {
 				entry = history.AppendWithBody(entry, in, body)
 			}
 		}
@@ -102,6 +110,31 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 	}
 	batch.State = &wal.State{Term: r.term, Commit: last}
 	return log.Seed(batch)
+}
+
+// isUnbacked reports whether an input names a later checkpoint than its shard starts from. The archive does not have its packs.
+func (p lanePlan) isUnbacked(in *model.Input) bool {
+	if in.Kind != model.KindChunk {
+		return false
+	}
+	chunk, err := ledger.ReadChunk(in.Body)
+	return err == nil && chunk.Layout != nil && chunk.Epoch > p.starts[chunk.Shard].GetEpoch()
+}
+
+// writePacks gives the node the checkpoints that copies start from.
+func (r *restorer) writePacks(ctx context.Context, plan lanePlan) error {
+	for _, ref := range plan.starts {
+		for _, pack := range ref.GetLayout().GetPacks() {
+			data, err := plan.index.Packs.Read(ctx, packs.Whole(pack))
+			if err == nil {
+				err = packs.Files{FS: r.disk, Lane: plan.index.Lane}.Write(pack, data)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // vouchingPart returns what an input says about the epochs through end, if anything.

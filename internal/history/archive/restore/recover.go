@@ -210,7 +210,7 @@ func (r *Recovery) rebuild(ctx context.Context, number uint64, at *historypb.Ori
 	}
 	defer old.Close()
 	builder := &restorer{
-		Options: Options{Node: r.Node}, term: recoveryTerm(number), old: old, carriers: rederive.NewCarriers(old.Source()), topology: at.Topology,
+		Options: Options{Node: r.Node}, disk: r.FS, term: recoveryTerm(number), old: old, carriers: rederive.NewCarriers(old.Source()), topology: at.Topology,
 	}
 	if err := builder.planLanes(ctx); err != nil {
 		return err

@@ -88,7 +88,7 @@ func Node(ctx context.Context, o Options) (End, error) {
 	}
 	defer old.Close()
 
-	r := &restorer{Options: o, term: 1, old: old, carriers: rederive.NewCarriers(old.Source())}
+	r := &restorer{Options: o, disk: dir, term: 1, old: old, carriers: rederive.NewCarriers(old.Source())}
 	if err := r.plan(ctx, own); err != nil {
 		return End{}, err
 	}
@@ -113,6 +113,8 @@ func Lanes(ctx context.Context, location string) (int, error) {
 
 type restorer struct {
 	Options
+	// disk is the node's folder.
+	disk disk.FS
 	// term is that of every restored entry. The first leader has a later one.
 	term     uint64
 	old      *keeper.Archived

@@ -32,7 +32,9 @@ type Ledger struct {
 	balances []uint64
 	// Checkpoints holds each shard's latest complete checkpoint, or nil.
 	Checkpoints []*journalpb.CheckpointRef
-	uploads     []*journalpb.CheckpointRef
+	// Lasting holds each shard's latest checkpoint that is not a passing one, or nil.
+	Lasting []*journalpb.CheckpointRef
+	uploads []*journalpb.CheckpointRef
 	// States holds the digests of each shard's later checkpoints that are agreed. A list is never changed in place.
 	States [][]*journalpb.StateDigest
 	// Divergences are a data lane's own, until the control lane has them. That keeps all, as every replay of their epochs needs them.
@@ -53,6 +55,7 @@ func New(lane model.LaneID) *Ledger {
 		Lane:        lane,
 		Streams:     loadStreams(nil, model.Seal{}),
 		Checkpoints: make([]*journalpb.CheckpointRef, lane.Shards()),
+		Lasting:     make([]*journalpb.CheckpointRef, lane.Shards()),
 		States:      make([][]*journalpb.StateDigest, lane.Shards()),
 	}
 }
@@ -263,14 +266,15 @@ func (l *Ledger) applyChunk(in *model.Input, c *journalpb.Chunk) error {
 	if int(c.Shard) >= len(l.Checkpoints) {
 		return fmt.Errorf("chunk of shard %d, which does not exist", c.Shard)
 	}
-	if c.Epoch <= l.Checkpoints[c.Shard].GetEpoch() {
+	// The packs of any other base than the latest may have been deleted.
+	if latest, base := l.Checkpoints[c.Shard].GetEpoch(), c.Layout.GetBaseEpoch(); c.Epoch <= latest || base != 0 && base != latest {
 		return nil
 	}
 	at := slices.IndexFunc(l.uploads, func(u *journalpb.CheckpointRef) bool { return u.Source == in.Source })
 	if at < 0 && in.Seq == 1 {
 		at = len(l.uploads)
 		l.uploads = append(l.uploads, &journalpb.CheckpointRef{
-			Shard: c.Shard, Epoch: c.Epoch, Source: in.Source, Total: c.Total, ResumeIndex: c.ResumeIndex,
+			Shard: c.Shard, Epoch: c.Epoch, Source: in.Source, Total: c.Total, ResumeIndex: c.ResumeIndex, Layout: c.Layout,
 		})
 	}
 	if at < 0 || in.Seq != uint64(len(l.uploads[at].Indexes))+1 {
@@ -279,7 +283,7 @@ func (l *Ledger) applyChunk(in *model.Input, c *journalpb.Chunk) error {
 	upload := l.uploads[at]
 	upload.Indexes = append(upload.Indexes, l.Index)
 	if len(upload.Indexes) == int(upload.Total) {
-		l.Checkpoints[upload.Shard] = upload
+		l.setCheckpoint(upload)
 		l.States[upload.Shard] = slices.DeleteFunc(slices.Clone(l.States[upload.Shard]), func(s *journalpb.StateDigest) bool {
 			return s.Epoch <= upload.Epoch
 		})
@@ -288,6 +292,12 @@ func (l *Ledger) applyChunk(in *model.Input, c *journalpb.Chunk) error {
 		})
 	}
 	return nil
+}
+
+func (l *Ledger) setCheckpoint(ref *journalpb.CheckpointRef) {
+	if l.Checkpoints[ref.Shard] = ref; !ref.Layout.GetPassing() {
+		l.Lasting[ref.Shard] = ref
+	}
 }
 
 // CheckpointEpoch returns the oldest of the shards' latest checkpoints.

@@ -35,9 +35,12 @@ func (l *Ledger) Save() []byte {
 		seal := l.Seal.Input(model.KindSeal)
 		state.Seal = seal.Append(nil)
 	}
-	for _, c := range l.Checkpoints {
+	for shard, c := range l.Checkpoints {
 		if c != nil {
 			state.Checkpoints = append(state.Checkpoints, c)
+		}
+		if lasting := l.Lasting[shard]; lasting != nil && lasting != c {
+			state.Lasting = append(state.Lasting, lasting)
 		}
 	}
 	return model.Marshal(state)
@@ -59,11 +62,11 @@ func Load(lane model.LaneID, saved []byte) (*Ledger, error) {
 			return nil, fmt.Errorf("state of lane %d: %w", lane, err)
 		}
 	}
-	for _, c := range state.Checkpoints {
+	for _, c := range slices.Concat(state.Lasting, state.Checkpoints) {
 		if int(c.Shard) >= len(l.Checkpoints) {
 			return nil, fmt.Errorf("state of lane %d names shard %d, which does not exist", lane, c.Shard)
 		}
-		l.Checkpoints[c.Shard] = c
+		l.setCheckpoint(c)
 	}
 	l.Index, l.Streams = state.Index, loadStreams(state.Streams, l.Seal)
 	l.Verified, l.Unchained = model.Epoch(state.VerifiedEpoch), model.SplitHashes(state.LaneDigests)

@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"gocloud.dev/gcerrors"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+)
+
+// Each pack of a lasting checkpoint is one object, and one Zstandard frame. Its name follows from its bytes, so forks share it.
+func packKey(lane model.LaneID, p *journalpb.Pack) string {
+	return fmt.Sprintf("packs-%d/%s", lane, packs.IDOf(p))
+}
+
+// The only errors are for wrong options.
+var (
+	packEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+		return encoder
+	})
+	packDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
+		return decoder
+	})
+)
+
+// ReadPack returns a pack from this archive, or from one that its cluster was restored from. The error for one that
+// is missing or damaged in all of them matches packs.ErrLost.
+func (a *Archive) ReadPack(ctx context.Context, lane model.LaneID, p *journalpb.Pack) ([]byte, error) {
+	if err := a.connect(ctx); err != nil {
+		return nil, err
+	}
+	request, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var object bytes.Buffer
+	if err := a.bucket.Download(request, packKey(lane, p), &object, reading); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+		return nil, fmt.Errorf("archive %s: %w", a.location, err)
+	}
+	if data, err := packDecoder().DecodeAll(object.Bytes(), make([]byte, 0, p.Size)); err == nil && packs.Verify(p, data) == nil {
+		return data, nil
+	}
+	if a.parent != nil {
+		return a.parent.ReadPack(ctx, lane, p)
+	}
+	return nil, fmt.Errorf("archive %s, object %s: %w", a.location, packKey(lane, p), packs.ErrLost)
+}
+
+func (a *Archive) writePack(ctx context.Context, lane model.LaneID, p *journalpb.Pack, data []byte) error {
+	request, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	key := packKey(lane, p)
+	if err := a.createWhole(request, key, packEncoder().EncodeAll(data, nil), true); err != nil {
+		return err
+	}
+	if err := a.sync(key); err != nil {
+		return err
+	}
+	_, err := a.ReadPack(ctx, lane, p)
+	return err
+}
+
+// securePacks makes sure that the archive has the packs that a segment's checkpoints add. Before the log lets
+// the segment go, it also reads those that they do without, since the replica will then delete its own.
+func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, releasing bool) error {
+	refs, err := a.Index.CheckpointsIn(ctx, segment.Number)
+	if err != nil {
+		return err
+	}
+	for _, ref := range refs {
+		if ref.Layout == nil && !releasing {
+			continue
+		}
+		previous, err := a.Index.FindCheckpoint(ctx, int(ref.Shard), model.Epoch(ref.Epoch-1))
+		if err != nil {
+			return err
+		}
+		due := packs.Beyond(ref.Layout, previous.GetLayout())
+		if releasing {
+			due = append(due, packs.Beyond(previous.GetLayout(), ref.Layout)...)
+		}
+		for _, p := range due {
+			if err := a.securePack(ctx, p); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Archiver) securePack(ctx context.Context, p *journalpb.Pack) error {
+	if _, err := a.Archive.ReadPack(ctx, a.Index.Lane, p); !errors.Is(err, packs.ErrLost) {
+		return err
+	}
+	data, err := a.Index.Packs.Read(ctx, packs.Whole(p))
+	if errors.Is(err, packs.ErrLost) {
+		a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return a.Archive.writePack(ctx, a.Index.Lane, p, data)
+}

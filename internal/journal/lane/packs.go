@@ -1,0 +1,94 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// startPacks starts the store that keeps the bytes of the checkpoints that this replica names.
+func (l *Lane) startPacks() {
+	id, log, fs := l.ID, l.Log, l.Disk
+	l.env.Spawn(actor.PacksPort(id), func(env actor.Env) actor.Actor { return packs.NewStore(env, id, log, fs) })
+	l.raft.PromoteOnly(l.hasPacks)
+	l.tellRoles()
+	l.tellLedger()
+}
+
+func (l *Lane) tellRoles() {
+	l.env.Send(l.local(actor.PacksPort(l.ID)), packs.Roles{
+		Replicas: nodeIDs(l.Topology.Lanes[l.ID].Replicas), Members: l.raft.Members(), Leader: l.knownLeader, Verified: l.ledger.Verified,
+	})
+}
+
+// tellLedger is for a ledger that was loaded, and so has not told of each checkpoint as it came.
+func (l *Lane) tellLedger() {
+	l.told = slices.Clone(l.ledger.Checkpoints)
+	l.env.Send(l.local(actor.PacksPort(l.ID)), packs.Loaded{Latest: slices.Clone(l.told), Lasting: slices.Clone(l.ledger.Lasting)})
+}
+
+func (l *Lane) tellCheckpoints() {
+	for shard, latest := range l.ledger.Checkpoints {
+		if latest == l.told[shard] {
+			continue
+		}
+		// One entry may hold two.
+		if lasting := l.ledger.Lasting[shard]; lasting != latest && lasting.GetEpoch() > l.told[shard].GetEpoch() {
+			l.env.Send(l.local(actor.PacksPort(l.ID)), packs.Committed{CheckpointRef: lasting})
+		}
+		l.told[shard] = latest
+		l.env.Send(l.local(actor.PacksPort(l.ID)), packs.Committed{CheckpointRef: latest})
+	}
+}
+
+// filling is what a leader has asked a learner to hold, and whether it does.
+type filling struct {
+	*meshpb.AwaitPacks
+	askAt time.Duration
+	done  bool
+}
+
+// hasPacks is asked about a learner that has the log. The replica that it replaces may hold the last copy of a pack.
+func (l *Lane) hasPacks(node model.NodeID) bool {
+	if !rules.Of(l.ledger.Seal).PacksCheckpoints() {
+		return true
+	}
+	if l.leader == nil {
+		return false
+	}
+	f, now := l.leader.fillings[node], l.env.Uptime()
+	// After a gap, this is another stint as a learner, or the node has restarted.
+	if f == nil || now > f.askAt+slowTickEvery {
+		f = &filling{AwaitPacks: &meshpb.AwaitPacks{Index: l.ledger.Index, Epoch: uint64(l.ledger.Seal.Epoch)}}
+		l.leader.fillings[node] = f
+	}
+	if now >= f.askAt {
+		f.askAt = now + leaderTickEvery
+		l.env.Send(actor.Addr{Node: node, Port: actor.LanePort(l.ID)}, f.AwaitPacks)
+	}
+	return f.done
+}
+
+func (l *Lane) receiveAboutPacks(from actor.Addr, msg any) bool {
+	switch m := msg.(type) {
+	case *meshpb.AwaitPacks:
+		// The store hears of this after the checkpoints that it is about.
+		if from.Node.Role() == model.Journal && l.ledger.Index >= m.Index {
+			l.env.Send(l.local(actor.PacksPort(l.ID)), packs.Await{Leader: from, AwaitPacks: m})
+		}
+	case *meshpb.HasPacks:
+		if l.leader != nil {
+			if f := l.leader.fillings[from.Node]; f != nil && m.Asked.GetIndex() >= f.Index {
+				f.done = true
+			}
+		}
+	default:
+		return false
+	}
+	return true
+}

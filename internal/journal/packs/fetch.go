@@ -1,0 +1,205 @@
+package packs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// packsAtOnce are fetched, with piecesInFlight of each. Together they bound what an input can find ahead of it on the link.
+	packsAtOnce    = 4
+	piecesInFlight = 4
+	// After silentFor, the next source is asked.
+	silentFor = 750 * time.Millisecond
+	// Once all have been asked, a pack rests: for firstRest, and each time twice as long, up to longestRest.
+	firstRest   = 250 * time.Millisecond
+	longestRest = time.Minute
+	// After hopelessAfter rounds in which at least half of the sources denied having it, nothing waits for a pack.
+	hopelessAfter = 5
+)
+
+// want is a pack that the store lacks.
+type want struct {
+	pack *journalpb.Pack
+	// An upload wants it until holdEnds, and serves it if uploader is set.
+	holdEnds           time.Duration
+	uploader           actor.Addr
+	committed, lasting bool
+
+	// tried counts the sources of this round, and denials those that said that they lack it.
+	tried, denials  int
+	rest, restUntil time.Duration
+	failedRounds    int
+	gone            bool
+}
+
+// transfer is a pack on its way from one source.
+type transfer struct {
+	*want
+	source actor.Addr
+	data   []byte
+	have   []bool
+	// asked is the next piece to ask for.
+	asked, flying, missing int
+	heard                  time.Duration
+	retried                bool
+}
+
+// fetcher gets the packs that its store lacks: from the copy that uploads them, or from other replicas.
+type fetcher struct {
+	*Store
+	wants map[ID]*want
+	// queue has the wants in the order in which they came, and may have some that are gone.
+	queue     []*want
+	transfers []*transfer
+	// idle says that no want could be begun when they were last looked at.
+	idle bool
+}
+
+func (f *fetcher) want(p *journalpb.Pack) *want {
+	w := f.wants[IDOf(p)]
+	if w == nil {
+		w = &want{pack: p}
+		f.wants[IDOf(p)], f.queue, f.idle = w, append(f.queue, w), false
+	}
+	return w
+}
+
+func (f *fetcher) forget(w *want) {
+	delete(f.wants, IDOf(w.pack))
+	w.gone = true
+}
+
+func (f *fetcher) drop(unwanted func(*want) bool) {
+	f.queue = slices.DeleteFunc(f.queue, func(w *want) bool {
+		if !w.gone && unwanted(w) {
+			f.forget(w)
+		}
+		return w.gone
+	})
+	f.transfers = slices.DeleteFunc(f.transfers, func(t *transfer) bool { return t.gone })
+}
+
+// awaits reports whether a pack that was made by that epoch is still to come.
+func (f *fetcher) awaits(epoch uint64) bool {
+	return slices.ContainsFunc(f.queue, func(w *want) bool {
+		return !w.gone && w.committed && w.pack.Epoch <= epoch && w.failedRounds < hopelessAfter
+	})
+}
+
+func (f *fetcher) tick() {
+	now := f.env.Uptime()
+	f.drop(func(w *want) bool { return !w.committed && now > w.holdEnds })
+	for _, t := range slices.Clone(f.transfers) {
+		if now < t.heard+silentFor {
+			continue
+		}
+		// A source that has been sending is asked again, since one lost piece is no reason to drop the rest.
+		if t.retried || t.missing == len(t.have) {
+			f.fail(t)
+		} else {
+			t.asked, t.flying, t.heard, t.retried = 0, 0, now, true
+		}
+	}
+	f.idle = false
+}
+
+func (f *fetcher) sources(w *want) (sources []actor.Addr) {
+	if w.uploader.Node != 0 && f.env.Uptime() < w.holdEnds {
+		sources = append(sources, w.uploader)
+	}
+	for _, node := range f.peers() {
+		sources = append(sources, actor.Addr{Node: node, Port: actor.PacksPort(f.files.Lane)})
+	}
+	return sources
+}
+
+// ask begins transfers and fills their windows. Those that an upload waits for go first, and then the newest, which copies start from.
+func (f *fetcher) ask() {
+	now := f.env.Uptime()
+	if !f.idle && len(f.transfers) < packsAtOnce && f.log.Writable() {
+		for _, w := range f.queue {
+			if now < w.holdEnds {
+				f.begin(w)
+			}
+		}
+		for _, w := range slices.Backward(f.queue) {
+			f.begin(w)
+		}
+		f.idle = len(f.transfers) < packsAtOnce
+	}
+	for _, t := range f.transfers {
+		for ; t.flying < piecesInFlight && t.asked < len(t.have); t.asked++ {
+			if offset := uint32(t.asked * PieceBytes); !t.have[t.asked] {
+				t.flying++
+				f.env.Send(t.source, &meshpb.GetPiece{Pack: t.pack, Offset: offset, Size: min(PieceBytes, t.pack.Size-offset)})
+			}
+		}
+	}
+}
+
+func (f *fetcher) begin(w *want) {
+	now := f.env.Uptime()
+	if len(f.transfers) == packsAtOnce || w.gone || now < w.restUntil || slices.ContainsFunc(f.transfers, func(t *transfer) bool { return t.want == w }) {
+		return
+	}
+	if sources := f.sources(w); len(sources) > 0 {
+		pieces := int(w.pack.Size+PieceBytes-1) / PieceBytes
+		f.transfers = append(f.transfers, &transfer{want: w, source: sources[w.tried%len(sources)], have: make([]bool, pieces), missing: pieces, heard: now})
+	}
+}
+
+func (f *fetcher) end(t *transfer) {
+	f.transfers, f.idle = slices.DeleteFunc(f.transfers, func(other *transfer) bool { return other == t }), false
+}
+
+func (f *fetcher) fail(t *transfer) {
+	f.end(t)
+	if t.tried++; t.tried < len(f.sources(t.want)) {
+		return
+	}
+	if 2*t.denials >= t.tried {
+		t.failedRounds++
+	}
+	now := f.env.Uptime()
+	if t.rest = min(max(firstRest, 2*t.rest), longestRest); now < t.holdEnds {
+		t.rest = firstRest
+	}
+	t.tried, t.denials, t.restUntil = 0, 0, now+t.rest
+}
+
+func (f *fetcher) got(from actor.Addr, m *meshpb.GotPiece) {
+	id := IDOf(m.Asked.GetPack())
+	at := slices.IndexFunc(f.transfers, func(t *transfer) bool { return t.source == from && IDOf(t.pack) == id })
+	if at < 0 {
+		return
+	}
+	t, piece := f.transfers[at], int(m.Asked.Offset/PieceBytes)
+	if len(m.Data) == 0 {
+		t.denials++
+		f.fail(t)
+		return
+	}
+	if piece >= len(t.have) || t.have[piece] {
+		return
+	}
+	if t.data == nil {
+		t.data = make([]byte, t.pack.Size)
+	}
+	copy(t.data[piece*PieceBytes:], m.Data)
+	t.have[piece], t.missing, t.flying, t.heard, t.retried = true, t.missing-1, t.flying-1, f.env.Uptime(), false
+	if t.missing > 0 {
+		return
+	}
+	if err := f.add(t.want, t.data); err != nil {
+		f.env.Log().Warn("cannot keep a pack of a checkpoint", "lane", f.files.Lane, "from", from.Node.String(), "error", err)
+		f.fail(t)
+		return
+	}
+	f.end(t)
+	f.forget(t.want)
+}

@@ -1,0 +1,308 @@
+package packs
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	uploadTickEvery = 200 * time.Millisecond
+	// Cutting goes cutStep at a time, at cutRate bytes a second, or faster where that would take over a quarter of the time between checkpoints.
+	cutStep = 512 << 10
+	cutRate = 32 << 20
+	// New packs go out likewise within half of that time, which spreads their writes over the replicas' disks.
+	sendRate = 2 << 20
+	// The time between checkpoints counts as at most longestPeriod.
+	longestPeriod = 30 * time.Second
+	// headsInFlight are asked for at a time. Those that have not come within headsWait are done without.
+	headsInFlight = 32
+	headsWait     = 2 * time.Second
+	// The leader is sent packs only if a majority has got no further for spareLeaderFor.
+	spareLeaderFor = 2 * time.Second
+	// An upload gives up after stalledAfter without progress, and ends after unwantedAfter without word from its copy.
+	stalledAfter  = 20 * time.Second
+	unwantedAfter = 5 * time.Second
+)
+
+// Checkpoint is what a copy uploads.
+type Checkpoint struct {
+	Lane  model.LaneID
+	Shard int
+	Epoch model.Epoch
+	Bytes stored.Bytes
+	// Worth is the most bytes that it may add to the shard's last lasting checkpoint, and still be one.
+	Worth int64
+	// Period is the time since the checkpoint before.
+	Period time.Duration
+	// Known spares the upload from asking what the last checkpoint holds.
+	Known Contents
+	// Afresh uses no pack again.
+	Afresh bool
+}
+
+// Wanted keeps an upload going. The copy sends it at least once a second.
+type Wanted struct {
+	// Replica is the one to ask about the lane.
+	Replica model.NodeID
+}
+
+// Uploaded ends an upload. Unless Err is set, a majority of the replicas hold the layout's packs.
+type Uploaded struct {
+	ID       uint64
+	Layout   *journalpb.Layout
+	Contents Contents
+	Err      error
+}
+
+var (
+	// ErrStalled marks an upload that may be tried again.
+	ErrStalled = errors.New("a majority of the lane's replicas has not taken it")
+	// ErrBaseLost is ErrStalled for one that should then be made Afresh.
+	ErrBaseLost = fmt.Errorf("%w, and lacks packs of the one before", ErrStalled)
+)
+
+type (
+	uploadTick struct{ id uint64 }
+	cutMore    struct{ id uint64 }
+)
+
+// upload is the actor at an UploadPort. It spares the copy's thread the hashing.
+type upload struct {
+	Checkpoint
+	env     actor.Env
+	id      uint64
+	copy    actor.Addr
+	replica model.NodeID
+	// base has the checkpoints that the shard had at first, and roles the lane's replicas now.
+	base, roles *meshpb.Base
+	// headless are the base's packs whose contents have yet to be asked for.
+	headless []*journalpb.Pack
+	cutter   *cutter
+	plan     plan
+	// shown counts the packs that the replicas have been told of, and held those that each has.
+	shown   int
+	held    map[model.NodeID]int
+	durable int
+
+	began, progressed, wanted time.Duration
+	needsLeader               bool
+}
+
+// StartUpload begins an upload in place of any other of the shard, and answers with an Uploaded of that id.
+func StartUpload(env actor.Env, id uint64, c Checkpoint, replica model.NodeID) {
+	owner := env.Self()
+	c.Period = min(max(c.Period, uploadTickEvery), longestPeriod)
+	env.Spawn(actor.UploadPort(c.Lane, c.Shard), func(env actor.Env) actor.Actor {
+		now := env.Uptime()
+		env.Send(env.Self(), uploadTick{id})
+		return &upload{Checkpoint: c, env: env, id: id, copy: owner, replica: replica, held: map[model.NodeID]int{}, progressed: now, wanted: now}
+	})
+}
+
+func (u *upload) store(node model.NodeID) actor.Addr {
+	return actor.Addr{Node: node, Port: actor.PacksPort(u.Lane)}
+}
+
+func (u *upload) Receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case Wanted:
+		u.replica, u.wanted = m.Replica, u.env.Uptime()
+	case uploadTick:
+		if m.id == u.id {
+			u.tick()
+		}
+	case cutMore:
+		if m.id == u.id {
+			u.cutSome()
+		}
+	}
+	if from.Node.Role() != model.Journal {
+		return
+	}
+	switch m := msg.(type) {
+	case *meshpb.Base:
+		u.gotBase(m)
+	case *meshpb.GotPiece:
+		if u.base != nil && u.cutter == nil && m.Asked.GetTag() == u.id {
+			u.gotHead(from.Node, m)
+		}
+	case *meshpb.GetPiece:
+		u.serve(from, m)
+	case *meshpb.HeldPacks:
+		if m.Upload == u.id {
+			u.gotHeld(from.Node, int(m.Count))
+		}
+	}
+}
+
+func (*upload) Flush() {}
+
+func (u *upload) tick() {
+	now := u.env.Uptime()
+	switch idle := now - u.progressed; {
+	case idle > stalledAfter && u.lacksBase():
+		u.end(ErrBaseLost)
+		return
+	case idle > stalledAfter || now > u.wanted+unwantedAfter:
+		u.end(ErrStalled)
+		return
+	case u.base == nil || idle > spareLeaderFor:
+		u.env.Send(u.store(u.replica), &meshpb.GetBase{Shard: uint32(u.Shard)})
+	}
+	if u.base != nil && u.cutter == nil && now > u.progressed+headsWait {
+		u.startCutting()
+	} else if u.plan.layout != nil {
+		u.show()
+	}
+	u.env.After(uploadTickEvery, uploadTick{u.id})
+}
+
+func (u *upload) lacksBase() bool {
+	return u.durable < len(u.plan.layout.GetPacks())-len(u.plan.fresh)
+}
+
+func (u *upload) end(err error) {
+	u.env.Send(u.copy, Uploaded{ID: u.id, Layout: u.plan.layout, Contents: u.plan.contents, Err: err})
+	u.env.Stop()
+}
+
+func (u *upload) basePacks() []*journalpb.Pack {
+	if u.Afresh {
+		return nil
+	}
+	return u.base.Latest.GetLayout().GetPacks()
+}
+
+func (u *upload) gotBase(m *meshpb.Base) {
+	if int(m.Shard) != u.Shard || len(m.Replicas) == 0 {
+		return
+	}
+	if u.roles = m; u.base != nil {
+		return
+	}
+	known := u.Known
+	u.base, u.Known, u.progressed = m, Contents{}, u.env.Uptime()
+	maps.Copy(u.Known, known)
+	u.headless = slices.DeleteFunc(slices.Clone(u.basePacks()), u.knows)
+	if len(u.headless) == 0 {
+		u.startCutting()
+	}
+	for range headsInFlight {
+		u.askHead()
+	}
+}
+
+func (u *upload) knows(p *journalpb.Pack) bool { return u.Known[IDOf(p)] != nil }
+
+func (u *upload) askHead() {
+	if len(u.headless) > 0 {
+		p := u.headless[0]
+		u.headless = u.headless[1:]
+		u.env.Send(u.store(u.replica), &meshpb.GetPiece{Pack: p, Size: min(p.Size, maxHeadBytes), Tag: u.id})
+	}
+}
+
+func (u *upload) gotHead(from model.NodeID, m *meshpb.GotPiece) {
+	if len(m.Data) == 0 && from == u.replica {
+		for _, other := range m.Others {
+			u.env.Send(u.store(model.NodeID(other)), m.Asked)
+		}
+	}
+	chunks, err := readHead(m.Asked.Pack, m.Data)
+	if err != nil || u.knows(m.Asked.Pack) {
+		return
+	}
+	u.Known[IDOf(m.Asked.Pack)], u.progressed = chunks, u.env.Uptime()
+	if u.askHead(); len(u.headless) == 0 && !slices.ContainsFunc(u.basePacks(), func(p *journalpb.Pack) bool { return !u.knows(p) }) {
+		u.startCutting()
+	}
+}
+
+func (u *upload) startCutting() {
+	u.cutter, u.began = newCutter(u.Bytes, u.basePacks(), u.Known), u.env.Uptime()
+	u.cutSome()
+}
+
+// takes returns how long some of a total number of bytes may take.
+func takes(bytes, total int64, rate float64, within time.Duration) time.Duration {
+	return time.Duration(float64(bytes) / max(rate, float64(total)/within.Seconds()) * float64(time.Second))
+}
+
+func (u *upload) cutSome() {
+	done, err := u.cutter.cut(cutStep)
+	switch u.progressed = u.env.Uptime(); {
+	case err != nil:
+		u.end(err)
+	case !done:
+		u.env.After(max(0, u.began+takes(u.cutter.at, u.Bytes.Size(), cutRate, u.Period/4)-u.progressed), cutMore{u.id})
+	default:
+		u.plan, u.began = u.cutter.pack(uint32(u.Shard), uint64(u.Epoch), u.basePacks()), u.progressed
+		l := u.plan.layout
+		if len(u.plan.fresh) < len(l.Packs) {
+			l.BaseEpoch = u.base.Latest.Epoch
+		}
+		var added int64
+		for _, p := range Beyond(l, u.base.Lasting.GetLayout()) {
+			added += int64(p.Size)
+		}
+		l.Passing = added > u.Worth
+		u.show()
+	}
+}
+
+// show tells the replicas of the packs that are due.
+func (u *upload) show() {
+	all, now := u.plan.layout.Packs, u.env.Uptime()
+	old := len(all) - len(u.plan.fresh)
+	if u.durable == u.shown {
+		u.progressed = now
+	}
+	for u.shown < len(all) && (u.shown <= old || now >= u.began+takes(int64(u.shown-old)*packBytes, int64(len(all)-old)*packBytes, sendRate, u.Period/2)) {
+		u.shown++
+	}
+	u.needsLeader = u.needsLeader || len(u.roles.Replicas) < 3 || now > u.progressed+spareLeaderFor
+	for _, node := range u.roles.Replicas {
+		if id := model.NodeID(node); u.held[id] < u.shown && (node != u.roles.Leader || u.needsLeader) {
+			u.env.Send(u.store(id), &meshpb.HoldPacks{Upload: u.id, Epoch: uint64(u.Epoch), Packs: all[:u.shown:u.shown]})
+		}
+	}
+}
+
+func (u *upload) serve(to actor.Addr, m *meshpb.GetPiece) {
+	reply := &meshpb.GotPiece{Asked: m}
+	if pack := u.plan.fresh[IDOf(m.Pack)]; pack != nil && m.Size <= PieceBytes && int64(m.Offset)+int64(m.Size) <= pack.Size() {
+		var err error
+		if reply.Data, err = stored.Read(stored.Section(pack, int64(m.Offset), int64(m.Size))); err != nil {
+			u.end(err)
+			return
+		}
+	}
+	u.env.Send(to, reply)
+}
+
+func (u *upload) gotHeld(node model.NodeID, count int) {
+	if count <= u.held[node] {
+		return
+	}
+	u.held[node] = count
+	var counts []int
+	for _, replica := range u.roles.Replicas {
+		counts = append(counts, u.held[model.NodeID(replica)])
+	}
+	slices.Sort(counts)
+	if durable := counts[(len(counts)-1)/2]; durable > u.durable || u.needsLeader && node == model.NodeID(u.roles.Leader) {
+		u.durable, u.progressed = durable, u.env.Uptime()
+	}
+	if u.durable >= len(u.plan.layout.Packs) {
+		u.end(nil)
+	}
+}

@@ -216,12 +216,18 @@ func (r *run) post() {
 		free <- reply.Tag
 	}))
 	defer session.Close()
+	var saving sync.WaitGroup
 	for time.Now().Before(r.end) {
+		saving.Add(1)
 		tag, value := <-free, random.IntN(1000)
 		m := r.message(value)
 		m.Tag, m.WantReply, slots[tag] = tag, true, slot{value, time.Now()}
-		must(0, session.Post(m, func(err error) { must(0, err) }))
+		must(0, session.Post(m, func(err error) {
+			must(0, err)
+			saving.Done()
+		}))
 	}
+	saving.Wait()
 	for range slots {
 		<-free
 	}

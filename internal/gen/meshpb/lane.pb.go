@@ -1192,9 +1192,10 @@ type LaneReport struct {
 	// The lane's balance of crossings for each of those epochs.
 	Balances []uint64 `protobuf:"fixed64,7,rep,packed,name=balances,proto3" json:"balances,omitempty"`
 	// About how much memory one copy of each of the lane's cells takes.
-	CellBytes     uint64 `protobuf:"varint,8,opt,name=cell_bytes,json=cellBytes,proto3" json:"cell_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CellBytes             uint64 `protobuf:"varint,8,opt,name=cell_bytes,json=cellBytes,proto3" json:"cell_bytes,omitempty"`
+	InputsSinceCheckpoint uint64 `protobuf:"varint,9,opt,name=inputs_since_checkpoint,json=inputsSinceCheckpoint,proto3" json:"inputs_since_checkpoint,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LaneReport) Reset() {
@@ -1279,6 +1280,13 @@ func (x *LaneReport) GetBalances() []uint64 {
 func (x *LaneReport) GetCellBytes() uint64 {
 	if x != nil {
 		return x.CellBytes
+	}
+	return 0
+}
+
+func (x *LaneReport) GetInputsSinceCheckpoint() uint64 {
+	if x != nil {
+		return x.InputsSinceCheckpoint
 	}
 	return 0
 }
@@ -1435,7 +1443,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06rewind\x18\x03 \x01(\bR\x06rewind\"9\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries\"\xfb\x01\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"\xb3\x02\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1446,7 +1454,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\vdivergences\x18\x06 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12\x1a\n" +
 	"\bbalances\x18\a \x03(\x06R\bbalances\x12\x1d\n" +
 	"\n" +
-	"cell_bytes\x18\b \x01(\x04R\tcellBytes\"9\n" +
+	"cell_bytes\x18\b \x01(\x04R\tcellBytes\x126\n" +
+	"\x17inputs_since_checkpoint\x18\t \x01(\x04R\x15inputsSinceCheckpoint\"9\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogicalB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"

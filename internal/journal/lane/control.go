@@ -144,7 +144,7 @@ func (c *controlDuties) trySeal() bool {
 	if c.checkpointTime == 0 {
 		c.checkpointTime = next.Time
 	}
-	period := model.Time(cmp.Or(c.CheckpointEvery, DefaultCheckpointEvery))
+	period := c.checkpointPeriod(model.Time(cmp.Or(c.CheckpointEvery, DefaultCheckpointEvery)))
 	if !c.changed {
 		period *= idleCheckpoints
 	}

@@ -44,6 +44,7 @@ type dataDuties struct {
 	wakeSoon bool
 	reported progress
 	reportAt time.Duration
+	work     workCount
 }
 
 // progress is what the control lane waits to hear about.
@@ -141,7 +142,7 @@ func (d *dataDuties) report() {
 	first := d.ledger.FirstUnchained()
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
-		CellBytes: uint64(d.placement.Bytes()),
+		CellBytes: uint64(d.placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.ledger.Balance(epoch))

@@ -32,6 +32,8 @@ CPU, away from any job's path.
 
 ## Dropping carried bytes
 
+This is how segments are archived under semantics 1. Later ones [keep everything](one-job.md#the-archive).
+
 A dropped decision or message leaves its header behind. Entry numbers and the index then stay valid, and a reader that
 meets an empty body knows exactly what to derive and which checksum it must have. The serving node derives it, so the
 answer is the same bytes whether or not that replica has compacted.

@@ -177,9 +177,25 @@ At ten times the load, the check took 14 to 17 minutes on one machine of 8 cores
 |---|---|
 | A stretch for each machine | No traffic between them, but 120 s has four stretches, and each machine must hold the whole grid's state |
 | Machines read their own lanes and send crossings to each other | The least traffic. Each needs credentials and a connection to every other, and counting the work under way gets hard |
-| One process reads, runs the grid and passes on crossings; each machine runs 32 shares on all its cores | Chosen. A machine needs only a byte stream, so `ssh` will do. |
+| One process reads, runs the grid and passes on crossings; each machine runs 32 shares on all its cores | Chosen first, and still there as `--relay`. A machine needs only a byte stream, so `ssh` will do. |
 
 All inputs pass through the one process, in and out. At ten times the load that is 149 MB/s for each second replayed, so a link of 250 MB/s allows about 1.7 times real time.
 Crossings overtake epochs in its queues. It has been run with up to seven processes on one machine, and through the benchmark's sites over TLS, but not timed on separate machines.
 
 One stream reads a lane at 175 to 320 MB/s, and `corvane` on a single lane writes over 20. So a replay with fewer than four lanes reads each chunk in several streams. We did not time that either.
+
+### Machines that read their own lanes
+
+On seven machines that design ran ten times the load at 0.6 times real time, and twenty times at 0.3: all inputs went through one link. Reading elsewhere is not enough, though. The grid is
+one thread, and from its 1.2 s for 30 s of `corvane` we expect it to allow only two to three times real time at ten times the load. So machines are first dealt to stretches, each with its own grid, and then to lanes.
+
+A machine looks like one worker to the replay, which sends it markers and decisions. Crossings between its own cells never leave it. That broke the count of work under way, since one of its
+workers could settle while another was busy with an uncounted crossing. A machine now settles its orders only when it is at rest as a whole.
+
+| 45 s of `corvane`, four processes of four threads on one crowded machine | The first process's CPU | Wall |
+|---|---|---|
+| It reads and relays | 22.5 s | 31.6 s |
+| They read the cluster | 7.2 s | 24.3 s |
+| They read the archive | 7.4 s | 31.2 s |
+
+Crossings between the machines of one stretch still pass through the first process, and so does every digest.

@@ -72,6 +72,8 @@ type servedLane struct {
 	leaving  bool
 	answered bool
 	term     uint64
+	// greeted is the router's term at the last hello.
+	greeted uint64
 	// leaderAhead is how far the leader's uptime seemed ahead of this node's at its last answer.
 	leaderAhead time.Duration
 	copies      [model.ShardsPerLane]*placedCopy
@@ -141,6 +143,9 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 func (m *Manager) Flush() {
 	now := m.env.Uptime()
 	for _, lane := range m.lanes {
+		if m.producer.Term(lane.id) != lane.greeted {
+			m.hello(lane) // a new leader lets no copy run ahead until it has heard from the workers
+		}
 		for shard, c := range lane.copies {
 			if c == nil {
 				continue
@@ -223,7 +228,7 @@ func (m *Manager) hello(lane *servedLane) {
 	if lane.leaderAhead != 0 {
 		hello.Echo, hello.Term = int64(m.env.Uptime()+lane.leaderAhead), lane.term
 	}
-	lane.answered = false
+	lane.answered, lane.greeted = false, m.producer.Term(lane.id)
 	m.producer.Send(lane.id, hello)
 }
 

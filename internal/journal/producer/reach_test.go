@@ -28,3 +28,21 @@ func TestReplicaThatAnswersAgainIsNoLongerCalledUnreached(t *testing.T) {
 		t.Errorf("after it, they are %v", unreached)
 	}
 }
+
+func TestNodeThatWasCutOffAccusesNobodyAsItsLinksReturn(t *testing.T) {
+	w := newWorld(1)
+	w.Observe = func(_, _ actor.Addr, msg any) {
+		if m, ok := msg.(*meshpb.WhoLeads); ok && len(m.Unreached) > 0 {
+			t.Fatalf("at %v it names %v", w.Now(), m.Unreached)
+		}
+	}
+	w.Isolate(agent)
+	w.add(1)
+	w.Run(5 * time.Second)
+	for number := 3; number > 0; number-- {
+		w.Mend(agent, journal(number))
+		w.Mend(journal(number), agent)
+		w.Run(1500 * time.Millisecond)
+	}
+	w.drain(t, 1)
+}

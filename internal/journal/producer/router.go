@@ -67,6 +67,9 @@ func (r *Router) Replicas(lane model.LaneID) []uint32 {
 // Leader returns the best guess at a lane's leader, or 0 if the lane is not known yet.
 func (r *Router) Leader(lane model.LaneID) model.NodeID { return r.reign(lane).leader }
 
+// Term returns the latest term in which a node has said itself that it leads a lane.
+func (r *Router) Term(lane model.LaneID) uint64 { return r.reign(lane).confirmed }
+
 func (r *Router) reign(lane model.LaneID) reign {
 	if len(r.Replicas(lane)) == 0 {
 		return reign{}
@@ -116,8 +119,8 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 	if from.Node.Role() != model.Journal && from.Node != r.env.Self().Node {
 		return false
 	}
-	if rt := r.routeOf(from); rt != nil {
-		rt.heard(from.Node)
+	if lane, ok := from.Port.Lane(); ok && int(lane) < len(r.routes) && r.showsReach(msg) {
+		r.heard(lane, from.Node)
 	}
 	switch m := msg.(type) {
 	case rollCall:

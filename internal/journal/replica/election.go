@@ -16,6 +16,8 @@ const (
 	// shortGrace takes its place on machines that have been punctual for latenessMemory.
 	shortGrace     = 50 * time.Millisecond
 	latenessMemory = 30 * time.Second
+	// graceMargin is what the grace leaves beyond the worst lateness.
+	graceMargin = 30 * time.Millisecond
 	// staggerStep separates the followers' campaigns, so that they rarely split a vote.
 	staggerStep = 25 * time.Millisecond
 	// voteLifetime is how long a candidate counts votes. The guard's safety rests on it.
@@ -80,7 +82,8 @@ type election struct {
 	deposer           *position     // the log of a candidate that has just ended the term
 	nearMissAt        time.Duration
 	recent            backoff
-	lateness          peak // of its own timers and its leaders' heartbeats
+	lateness          peak // of its own timers, which it states when it leads
+	beatsLate         peak // soon forgotten, since a pre-vote already guards against one poor link
 }
 
 func (g *Group) grace() time.Duration { return g.vote.recent.stretch(baseGrace, g.now, electionMemory) }
@@ -90,8 +93,8 @@ func (g *Group) leaderGrace() time.Duration {
 	if g.now < g.vote.recent.clearAt {
 		return g.grace()
 	}
-	worst := max(g.vote.lateness.value(g.now, latenessMemory), g.peer(g.leader).lateness)
-	return min(max(shortGrace, 2*worst), baseGrace)
+	worst := max(g.vote.beatsLate.value(g.now, electionMemory), g.peer(g.leader).lateness)
+	return min(max(shortGrace, worst+graceMargin), baseGrace)
 }
 
 func (g *Group) noteElection(term uint64) {
@@ -106,15 +109,15 @@ func (g *Group) noteLateness(late time.Duration) {
 	if late > stallThreshold {
 		g.vote.stalledUntil = g.now + stallThreshold
 	}
+	if late <= baseGrace { // no grace would have covered more
+		g.vote.lateness.note(g.now, latenessMemory, late)
+	}
 	g.noteNearMiss(late)
 }
 
 // noteNearMiss counts a delay that used up most of the grace as an election. Otherwise
 // the grace of a starved machine would shrink back until elections began again.
 func (g *Group) noteNearMiss(late time.Duration) {
-	if late <= baseGrace { // no grace would have covered more
-		g.vote.lateness.note(g.now, latenessMemory, late)
-	}
 	// One stall makes both a timer and a heartbeat late, and counts once.
 	if late > max(g.grace()/3, baseGrace*2/3) && g.now-late >= g.vote.nearMissAt {
 		g.vote.nearMissAt = g.now
@@ -150,6 +153,7 @@ func (g *Group) stagger() time.Duration {
 
 func (g *Group) heardLeader(beat time.Duration) {
 	if g.vote.leaderDue != 0 {
+		g.vote.beatsLate.note(g.now, electionMemory, g.now-g.vote.leaderDue)
 		g.noteNearMiss(g.now - g.vote.leaderDue)
 	}
 	g.vote.leaderDue = g.now + min(beat, quietBeat)
@@ -197,7 +201,7 @@ func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
 	if deliberate {
 		g.vote.deliberate = m.GetTerm()
 		if takeover {
-			g.noteTakeover()
+			g.noteTakeover(m.GetTerm())
 		}
 	}
 	// A late message of the leader must not undo a pre-vote: the candidate has left the term, and can no longer follow.
@@ -271,8 +275,7 @@ func (g *Group) checkElection() {
 func (g *Group) campaignAtOnce() {
 	g.vote.invitedUntil, g.vote.deliberate = 0, g.term+1
 	if g.speed.asksIn != 0 {
-		g.noteTakeover()
-		g.speed.takeoverTerm = g.term + 1
+		g.noteTakeover(g.term + 1)
 	}
 	g.command(raftpb.MsgTimeoutNow)
 	g.wakeBy(g.vote.at)

@@ -107,6 +107,7 @@ type Group struct {
 	lead    leadership
 	vote    election
 	speed   speed
+	moves   moves
 	work    work
 	repair  repair
 	reads   reads
@@ -269,7 +270,10 @@ func (g *Group) observe() {
 		g.logger.Info("the lane has a leader", "leader", leader, "term", term)
 	}
 	g.role, g.leader, g.term = role, leader, term
-	g.lead = leadership{since: g.now}
+	g.lead = leadership{since: g.now, contentAt: g.now}
+	if leader != 0 {
+		g.noteLeader()
+	}
 	g.speed.verdict = verdict{}
 	g.reads.askAgain()
 	g.store.forget()

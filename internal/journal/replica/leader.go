@@ -23,6 +23,7 @@ const (
 	busyFor       = time.Second
 
 	handoverTimeout = 200 * time.Millisecond
+	longestHandover = time.Second
 	snapshotTimeout = 2 * time.Second
 )
 
@@ -57,6 +58,7 @@ type leadership struct {
 	handoverBy time.Duration
 	// better and unfit are the latest advice.
 	better, unfit model.NodeID
+	contentAt     time.Duration // when it was last advised of no better one
 }
 
 type proposal struct {
@@ -118,7 +120,6 @@ func (g *Group) checkLeadership() {
 	lead := &g.lead
 	g.yield()
 	if lead.successor != 0 && g.reached(lead.handoverBy) {
-		g.speed.recent.note(g.now, takeoverMemory)
 		g.stepDown("the next leader did not take over")
 		g.vote.at = g.now
 		return
@@ -178,7 +179,7 @@ func (g *Group) stepDown(reason string) {
 
 // handOver ends this leader's proposals for good: if the successor fails, it stands again in a new term.
 func (g *Group) handOver(successor model.NodeID) {
-	g.lead.successor, g.lead.handoverBy = successor, g.now+handoverTimeout
+	g.lead.successor, g.lead.handoverBy = successor, g.now+g.handoverTime(g.peer(successor))
 	g.wakeBy(g.lead.handoverBy)
 	g.node.TransferLeader(uint64(successor))
 }

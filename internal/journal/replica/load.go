@@ -52,9 +52,9 @@ type strain struct {
 }
 
 // noteTakeover is called on every replica that hears of one, while it still knows the old leader.
-func (g *Group) noteTakeover() {
+func (g *Group) noteTakeover(term uint64) {
 	s := &g.speed
-	s.recent.note(g.now, takeoverMemory)
+	s.takeoverTerm = term
 	cost := noticeable
 	if g.leader != 0 && g.leader != g.self {
 		cost = g.peer(g.leader).latestCost()

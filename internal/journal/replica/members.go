@@ -27,7 +27,12 @@ func (g *Group) SetPreferred(node model.NodeID) { g.config.Preferred = node }
 
 // Advise tells a leader what Raft cannot see: a replica that could do the lane's work while this
 // one cannot, and one that could not. Either may be 0. It holds until the next call or term.
-func (g *Group) Advise(better, unfit model.NodeID) { g.lead.better, g.lead.unfit = better, unfit }
+func (g *Group) Advise(better, unfit model.NodeID) {
+	if g.lead.better == 0 {
+		g.lead.contentAt = g.env.Uptime()
+	}
+	g.lead.better, g.lead.unfit = better, unfit
+}
 
 // Members returns the voters and learners as of the applied index, in order. A leader
 // also lists a replica that it has removed, until the others can restart without that one.
@@ -193,12 +198,13 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 
 // successor returns the voter that should lead in this one's place, if any. A leader never removes itself: its successor does.
 func (g *Group) successor(keepingUp map[model.NodeID]bool) model.NodeID {
-	if node := g.lead.better; keepingUp[node] && isVoter(g.members, node) && g.isWanted(node) {
+	heeded := g.now >= g.lead.contentAt+g.wary(slowFor)-slowFor // at once, unless the lead moves often
+	if node := g.lead.better; heeded && keepingUp[node] && isVoter(g.members, node) && g.isWanted(node) {
 		return node
 	}
 	if node := g.config.Preferred; node != g.self && node != g.lead.unfit && isVoter(g.members, node) && g.isWanted(node) {
 		fitFor := g.now - max(g.peer(node).unfitAt, g.lead.since)
-		if fitFor >= g.speed.recent.stretch(probation, g.now, takeoverMemory) {
+		if fitFor >= g.wary(probation) {
 			return node
 		}
 	}

@@ -12,13 +12,15 @@ import (
 // could commit clearly faster, with a majority that agrees, asks for the lead. It takes it only if no handover comes.
 
 const (
-	// slowFor is how long every message of the leader must be slow. It doubles while takeovers or elections are frequent.
+	// slowFor is how long every message of the leader must be slow. It doubles while the lead moves often.
 	slowFor = 250 * time.Millisecond
 	// sluggishFor is enough when it is slower by sluggish, which noise seldom is.
 	sluggishFor = 100 * time.Millisecond
 	// slowCommits of its own must pass as well, or a follower's advantage may be a few lucky writes.
-	slowCommits    = 8
-	takeoverMemory = 15 * time.Second
+	slowCommits = 8
+	// After a delay of passingAfter or more has ended by itself, the next must last twice slowFor, for passingMemory.
+	passingAfter  = 80 * time.Millisecond
+	passingMemory = 30 * time.Second
 
 	// surveyInterval paces a follower's probes of the others while the leader looks slow.
 	surveyInterval = 40 * time.Millisecond
@@ -31,8 +33,8 @@ type speed struct {
 	verdict
 	surveyedAt   time.Duration
 	surveyed     uint64 // the commit index then
-	takeoverTerm uint64
-	recent       backoff
+	takeoverTerm uint64 // the latest that began by replacing a slow leader
+	passingUntil time.Duration
 	strain       strain
 }
 
@@ -41,6 +43,7 @@ type verdict struct {
 	slow       bool // it is slower than this replica would be, and not from load
 	slowSince  time.Duration
 	noBetterAt time.Duration // when this replica last had no clear advantage, or no majority for it
+	worst      time.Duration
 	askedAt    time.Duration
 	asksIn     uint64 // the term, while it asks for the lead
 }
@@ -68,6 +71,9 @@ func (g *Group) checkSpeed() {
 	leader := g.peer(g.leader)
 	cost, own := leader.latestCost(), g.commitCost(func(p *peer) bool { return p != leader })
 	if g.loaded(leader, own) || !worse(cost, own) {
+		if s.slow && g.now-s.slowSince >= passingAfter && worse(s.worst, 2*cost) {
+			s.passingUntil = g.now + passingMemory
+		}
 		s.verdict = verdict{}
 		if cost > noticeable && g.now >= s.surveyedAt+resurveyAfter && g.commit >= s.surveyed+resurveyEntries {
 			g.survey()
@@ -77,6 +83,7 @@ func (g *Group) checkSpeed() {
 	if !s.slow {
 		s.verdict = verdict{slow: true, slowSince: g.now, noBetterAt: g.now}
 	}
+	s.worst = max(s.worst, cost)
 	// A lane that is slow for good is surveyed less and less often.
 	interval := min(max(surveyInterval, (g.now-s.slowSince)/10), slowProbeInterval)
 	if g.reached(max(s.slowSince, s.surveyedAt) + interval) {
@@ -90,13 +97,21 @@ func (g *Group) checkSpeed() {
 		s.noBetterAt, s.asksIn = g.now, 0
 		return
 	}
-	patience := slowFor
-	if leader.ackCost()-own > sluggish {
-		patience = sluggishFor
-	}
-	patience = max(s.recent.stretch(patience, g.now, takeoverMemory), g.vote.recent.stretch(patience, g.now, electionMemory))
-	if g.reached(max(s.slowSince+patience, s.noBetterAt+slowCommits*own)+g.vote.stagger) && g.canCampaign() {
+	if g.reached(max(s.slowSince+g.patience(leader, own), s.noBetterAt+slowCommits*own)+g.vote.stagger) && g.canCampaign() {
 		g.claimLead(leader, own)
+	}
+}
+
+// patience is how long the leader must have been slow.
+func (g *Group) patience(leader *peer, own time.Duration) time.Duration {
+	wait := max(g.wary(slowFor), g.vote.recent.stretch(slowFor, g.now, electionMemory))
+	switch {
+	case g.now < g.speed.passingUntil:
+		return max(wait, 2*slowFor)
+	case wait == slowFor && leader.ackCost()-own > sluggish:
+		return sluggishFor
+	default:
+		return wait
 	}
 }
 
@@ -108,11 +123,17 @@ func (g *Group) claimLead(leader *peer, own time.Duration) {
 		s.asksIn, s.askedAt = g.term, g.now
 		g.probe(leader)
 	}
-	// A handover waits for two of the leader's messages.
-	if 3*leader.roundTrip > handoverTimeout || g.reached(s.askedAt+handoverTimeout) {
+	// A delay beyond any grace would have caused an election, had it been noticed at its onset.
+	silenced := leader.roundTrip > baseGrace && g.patience(leader, own) == sluggishFor
+	if silenced || g.reached(s.askedAt+g.handoverTime(leader)) {
 		g.logger.Warn("taking over from a slow leader", "leader", g.leader)
 		g.campaignAtOnce()
 	}
+}
+
+// handoverTime is how long a handover to or from a peer may take. It waits for two of the leader's messages.
+func (g *Group) handoverTime(p *peer) time.Duration {
+	return min(g.wary(handoverTimeout)+2*p.roundTrip, longestHandover)
 }
 
 // yield gives the lead to a follower that asks for it.

@@ -1,0 +1,46 @@
+package replica
+
+import "time"
+
+// Every move of the lead costs a stall, and under overload makes the load worse. So every replica counts
+// the moves, whatever their cause, and all the rules that move the lead by choice wait longer while they are frequent.
+
+const (
+	moveMemory = 15 * time.Second
+	// A move that ends a reign shorter than shortReign shows that the one before did not help, and counts futileMoves times.
+	shortReign  = 3 * time.Second
+	futileMoves = 3
+)
+
+type moves struct {
+	recent backoff
+	// term is the latest that has had a leader. Its reign is short until shortUntil.
+	term       uint64
+	shortUntil time.Duration
+}
+
+// noteLeader is called when a leader becomes known. A return to the preferred one is part of the move away from it.
+func (g *Group) noteLeader() {
+	m, first := &g.moves, g.moves.term == 0
+	if m.term == g.term {
+		return
+	}
+	if m.term = g.term; first {
+		return
+	}
+	count := 1
+	if g.leader == g.config.Preferred && g.vote.deliberate == g.term && g.speed.takeoverTerm != g.term {
+		count = 0
+	} else if g.now < m.shortUntil {
+		count = futileMoves
+	}
+	for range count {
+		m.recent.note(g.now, moveMemory)
+	}
+	m.shortUntil = g.now + shortReign
+}
+
+// wary lengthens a wait by as much as the lead has lately moved.
+func (g *Group) wary(wait time.Duration) time.Duration {
+	return g.moves.recent.stretch(wait, g.now, moveMemory)
+}

@@ -22,6 +22,7 @@ from, and *early trials* are the measurements behind it.
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
+| [slow-leaders](slow-leaders.md) | Judging a leader against its peers, and a shorter failover |
 | [reach](reach.md) | Leaders that their peers reach, and workers or agents do not |
 | [clocks](clocks.md) | Keeping logical time going through clocks that jump or step back |
 | [credentials](credentials.md) | Replacing certificates, the authority and the signing key under load |

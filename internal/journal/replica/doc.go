@@ -12,6 +12,7 @@
 //   - witnesses.go: nodes outside the lane confirm that those peers are still its members.
 //   - absence.go, lost.go: how a replica can start although a voter is gone for good.
 //   - speed.go: followers replace a leader that is alive but slower than they are (cost.go), unless only from load (load.go).
+//   - moves.go: every rule that moves the lead waits longer while it moves often.
 //   - repair.go: an entry that cannot be read is fetched from a peer.
 //   - members.go: the leader moves towards the wanted replicas and preferred leader.
 //

@@ -72,7 +72,7 @@ type Agent struct {
 func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
 		env: env, driver: driver, started: env.Uptime(), watchedAt: env.Uptime(),
-		outbox: newOutbox(producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
+		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{},
 	}
 	a.listener, _ = driver.(Listener)

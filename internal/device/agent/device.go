@@ -61,6 +61,8 @@ type outlet struct {
 	reservation uint64
 	// batch holds packed items that are not yet offered.
 	batch []byte
+	// large says that one of them is.
+	large bool
 }
 
 // outletFor returns the way of a result. Answers to commands always go to the holder.
@@ -88,10 +90,10 @@ func (a *Agent) runnable(d *device) bool { return a.settled(d) && !d.failed && !
 // runDevices brings every device up to the present, and sets the next alarm.
 func (a *Agent) runDevices() {
 	now := a.now()
-	congested := a.outbox.producer.Buffered() > maxUnsavedBytes
+	congested := a.outbox.unsavedBytes() > maxUnsavedBytes
 	for _, d := range a.devices {
 		a.switchWindows(now, d)
-		if d.acquired != nil && !congested {
+		if d.acquired != nil && !congested && !a.outbox.backedUp(d.acquired) {
 			a.startCommand(now, d.acquired)
 		}
 	}
@@ -107,7 +109,7 @@ func (a *Agent) runDevices() {
 		a.offerResults(d, min(progress.Through, now))
 		if w := d.acquired; w != nil {
 			wake = min(wake, w.until)
-			if !congested && w.ready() != nil && w.contains(now) {
+			if !congested && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) {
 				wake = now
 			}
 		}

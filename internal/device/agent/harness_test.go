@@ -25,6 +25,7 @@ var (
 	journalNode = model.NodeOf(model.Journal, 1)
 	agentAddr   = actor.Addr{Node: model.NodeOf(model.Agent, 1), Port: actor.PortMain}
 	holder      = model.CellOf(1, 0, 1)
+	neighbour   = model.CellOf(2, 0, 1)
 	deviceNames = []string{"lab/q0", "lab/q1"}
 )
 
@@ -82,6 +83,9 @@ func newWorld(t testing.TB, seed uint64) *world {
 func (w *world) runTo(d time.Duration) { w.sim.Run(d - w.sim.Now()) }
 
 func (w *world) serve(env actor.Env, from actor.Addr, msg any) {
+	if late, ok := msg.(*meshpb.OfferReply); ok { // A test has held it back.
+		env.Send(agentAddr, late)
+	}
 	offer, ok := msg.(*meshpb.Offer)
 	if !ok {
 		return
@@ -112,7 +116,7 @@ func (w *world) save(in *model.Input) {
 	for body := in.Body; len(body) > 0; {
 		item := savedItem{cause: in.Epoch, part: in.Cell.Part()}
 		n, err := item.Read(body)
-		if err != nil || in.Cell != model.CellOf(holder.Job(), item.part, 1) {
+		if err != nil || in.Cell != model.CellOf(holder.Job(), item.part, 1) && in.Cell != neighbour {
 			w.Fatalf("bad results for %v: %v", in.Cell, err)
 		}
 		w.items, body = append(w.items, item), body[n:]

@@ -1,14 +1,18 @@
 package agent
 
 import (
+	"time"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 // outbox numbers one incarnation's inputs, in one stream for each lane, and
 // tracks which are saved.
 type outbox struct {
+	env      actor.Env
 	producer *producer.Producer
 	source   uint64
 	streams  []stream // by lane
@@ -16,11 +20,17 @@ type outbox struct {
 	startEpoch model.Epoch
 	// deferred says that some window waits for an acknowledgement.
 	deferred bool
+
+	// lines are in the order of their turns.
+	lines        []*line
+	lineOf       map[model.JobID]*line
+	waitingBytes int
 }
 
 type stream struct {
 	saved   uint64 // the highest Seq acknowledged
 	unsaved []offered
+	bulk    bulkWindow
 }
 
 // offered is an input on its way to the journal.
@@ -29,19 +39,28 @@ type offered struct {
 	// window is nil for a control input. offer counts the window's offers from 0.
 	window *window
 	offer  int
+	// bulk is its size if it holds a large result, and at is then the uptime at which it was offered.
+	bulk int
+	at   time.Duration
 }
 
-func newOutbox(p *producer.Producer, source uint64) *outbox {
-	return &outbox{producer: p, source: source}
+func newOutbox(env actor.Env, p *producer.Producer, source uint64) *outbox {
+	return &outbox{env: env, producer: p, source: source, lineOf: map[model.JobID]*line{}}
+}
+
+func (o *outbox) stream(lane model.LaneID) *stream {
+	for len(o.streams) <= int(lane) {
+		o.streams = append(o.streams, stream{})
+	}
+	return &o.streams[lane]
 }
 
 // add numbers and offers an input, and returns its Seq.
 func (o *outbox) add(in model.Input, contents offered) uint64 {
-	lane := int(in.Cell.Lane())
-	for len(o.streams) <= lane {
-		o.streams = append(o.streams, stream{})
+	s := o.stream(in.Cell.Lane())
+	if contents.bulk > 0 {
+		contents.at, s.bulk.flying = o.env.Uptime(), s.bulk.flying+contents.bulk
 	}
-	s := &o.streams[lane]
 	in.Source, in.Prev, in.Seq = o.source, s.saved, s.saved+uint64(len(s.unsaved))+1
 	contents.ticket = o.producer.Add(&in)
 	s.unsaved = append(s.unsaved, contents)
@@ -74,8 +93,12 @@ func (o *outbox) results(w *window) {
 	inputs := 0
 	for i := range w.outlets {
 		if out := &w.outlets[i]; len(out.batch) > 0 {
-			o.add(model.Input{Kind: model.KindResults, Cell: out.cell, Epoch: w.cause, Body: out.batch}, offered{window: w, offer: w.saved + len(w.unsaved)})
-			out.batch = out.batch[:0]
+			contents := offered{window: w, offer: w.saved + len(w.unsaved)}
+			if out.large {
+				contents.bulk = len(out.batch)
+			}
+			o.offerInTurn(model.Input{Kind: model.KindResults, Cell: out.cell, Epoch: w.cause, Body: out.batch}, contents)
+			out.batch, out.large = out.batch[:0], false
 			inputs++
 		}
 	}
@@ -110,12 +133,17 @@ func (o *outbox) collectSaved(saved func(w *Window, results int)) {
 					saved(&first.window.Window, results)
 				}
 			}
+			if first := s.unsaved[0]; first.bulk > 0 {
+				now := o.env.Uptime()
+				s.bulk.saved(first.bulk, now-first.at, now)
+			}
 			if model.LaneID(lane) == model.ControlLane && s.saved == 0 {
 				o.startEpoch = epoch
 			}
 			s.saved, s.unsaved = s.saved+1, s.unsaved[1:]
 		}
 	}
+	o.moveLines()
 }
 
 // startSaved returns the latest epoch in which the AgentStart can lie, if it is saved.

@@ -52,7 +52,7 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 		item.Flags = item.Flags&^model.FlagJSON | model.FlagError
 		item.Payload = fmt.Appendf(nil, "the result has %d bytes, over the limit of %d: ask for less in one command", len(item.Payload), model.MaxPayload)
 	}
-	out.batch = item.Append(out.batch)
+	out.batch, out.large = item.Append(out.batch), out.large || len(item.Payload) >= largeBytes
 	w.results++
 	d := r.devices[w.Device]
 	d.fedStart = max(d.fedStart, w.Start)

@@ -18,6 +18,8 @@ const (
 	pollEvery          = model.Time(15 * time.Millisecond)
 	// A provider fails about once in outageOdds polls.
 	outageOdds = 150
+	// In some seeds, results come in bursts that are large enough to wait in line at their agents.
+	burstEvery, burstResults, burstBytes = 400, 8, 1 << 20
 	// firstDeviceTag keeps results' tags apart from those of commands, which count from 1.
 	firstDeviceTag = 1 << 20
 )
@@ -138,6 +140,9 @@ func (d *driver) produce(now model.Time, report agent.Reporter) {
 		result := agent.Result{
 			At: now, Key: d.rand.Uint64N(8), Tag: firstDeviceTag + log.lastTag, Flags: pick(d.rand, 0, model.FlagWantReply, model.FlagNoisy),
 			Payload: binary.LittleEndian.AppendUint64(nil, d.rand.Uint64()),
+		}
+		if d.world.seed%8 == 5 && log.lastTag%burstEvery < burstResults {
+			result.Payload = append(result.Payload, make([]byte, burstBytes)...)
 		}
 		if window := report.Result(0, &result); window != nil {
 			d.unsaved[window] = append(d.unsaved[window], result.Tag)

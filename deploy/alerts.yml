@@ -37,6 +37,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.shard }} of lane {{ $labels.lane }} is close to its one core"}
+      - alert: RepriseDiskFillingInDays
+        expr: 0 < reprise_disk_lasts_seconds < 4 * 86400
+        for: 90m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has disk for {{ $value | humanizeDuration }} at its recent rate"}
       - alert: RepriseDiskFilling
         expr: predict_linear(reprise_disk_free_bytes{role="journal"}[30m], 6 * 3600) < 0 or reprise_disk_free_bytes < 4 * 2 ^ 30
         for: 10m

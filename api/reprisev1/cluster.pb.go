@@ -43,6 +43,8 @@ type NodeStatus struct {
 	ApiAddress    string `protobuf:"bytes,11,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	MeshAddress   string `protobuf:"bytes,12,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
 	DiskFreeBytes uint64 `protobuf:"varint,13,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	// How long that lasts at the rate at which it has been shrinking; 0 if it has not.
+	DiskLastsSeconds uint64 `protobuf:"varint,40,opt,name=disk_lasts_seconds,json=diskLastsSeconds,proto3" json:"disk_lasts_seconds,omitempty"`
 	// The lanes that a journal node runs.
 	Replicas []*LocalReplica `protobuf:"bytes,14,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// How many copies of shards a worker runs.
@@ -175,6 +177,13 @@ func (x *NodeStatus) GetMeshAddress() string {
 func (x *NodeStatus) GetDiskFreeBytes() uint64 {
 	if x != nil {
 		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskLastsSeconds() uint64 {
+	if x != nil {
+		return x.DiskLastsSeconds
 	}
 	return 0
 }
@@ -854,7 +863,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc1\x05\n" +
+	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xef\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -872,7 +881,8 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\vapi_address\x18\v \x01(\tR\n" +
 	"apiAddress\x12!\n" +
 	"\fmesh_address\x18\f \x01(\tR\vmeshAddress\x12&\n" +
-	"\x0fdisk_free_bytes\x18\r \x01(\x04R\rdiskFreeBytes\x124\n" +
+	"\x0fdisk_free_bytes\x18\r \x01(\x04R\rdiskFreeBytes\x12,\n" +
+	"\x12disk_lasts_seconds\x18( \x01(\x04R\x10diskLastsSeconds\x124\n" +
 	"\breplicas\x18\x0e \x03(\v2\x18.reprise.v1.LocalReplicaR\breplicas\x12\x16\n" +
 	"\x06copies\x18\x0f \x01(\rR\x06copies\x12\x10\n" +
 	"\x03run\x18\x1e \x01(\x06R\x03run\x12/\n" +

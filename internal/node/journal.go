@@ -87,6 +87,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	defer stop(nil)
+	beside.Go(func() { health.filling.watch(ctx, fs, o.ID.String(), o.Log) })
 	beside.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
 	if o.meanwhile != nil {
 		beside.Go(func() {

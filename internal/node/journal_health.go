@@ -34,6 +34,7 @@ type journalHealth struct {
 	fs      disk.FS
 	// acceptLoss is the override, which should not outlast the emergency.
 	acceptLoss bool
+	filling    diskForecast
 	// damage is what the last scrub could not get repaired.
 	damage atomic.Pointer[error]
 }
@@ -68,6 +69,7 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 	if status.DiskFreeBytes = freeBytes(h.fs); !h.journal.Log().Writable() {
 		monitor.NotReady(status, fmt.Sprintf("its disk is full or failing, with %d MiB free; free some space, or replace the disk", status.DiskFreeBytes>>20))
 	}
+	status.DiskLastsSeconds = h.filling.seconds.Load()
 	if h.acceptLoss {
 		status.Problems = append(status.Problems, status.Node+": it runs with --accept-loss; restart it without that once its lanes have leaders")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -50,6 +51,11 @@ func showCluster(ctx context.Context, r remote, _ []string) error {
 	}
 	if status.Shortage != "" {
 		sections = append(sections, "Submissions wait: "+format.Text(status.Shortage)+".\n")
+	}
+	for _, node := range status.Nodes {
+		if warning := reshape.DiskWarning(node); warning != "" {
+			sections = append(sections, "Warning: "+format.Text(warning)+".\n")
+		}
 	}
 	verdict := "No problems."
 	if len(status.Problems) > 0 {

@@ -57,8 +57,8 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 	switch shortage := l.noRoomFor(offer.Inputs); {
 	case err != nil:
 		refuse(meshpb.OfferReply_STATUS_INVALID, err.Error())
-	case !l.raft.Writable():
-		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space")
+	case !l.raft.Writable() && !l.mayUseReserve(offer.Inputs):
+		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space. Jobs can still be cancelled")
 	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes:
 		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", l.ID))
 	case l.congested && submissionIn(offer.Inputs) != nil:
@@ -66,6 +66,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 	case shortage != "":
 		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: shortage})
 	default:
+		l.announceCancel(offer.Inputs)
 		l.admitOrHold(heldOffer{from, offer, epoch, l.env.Uptime() + holdFor})
 	}
 }

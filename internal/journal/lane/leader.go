@@ -54,6 +54,7 @@ type leader struct {
 	busyUntil time.Duration
 	verifier  verifier
 	duties    duties
+	reserve   reserve
 	fillings  map[model.NodeID]*filling
 	// strandedFor counts the ticks for which more workers and agents have reached another replica.
 	strandedFor int
@@ -109,6 +110,10 @@ func (l *leader) receive(from actor.Addr, msg any) {
 	case *meshpb.Report:
 		if l.mayRunCopies(from.Node) {
 			l.reported(from, m)
+		}
+	case *meshpb.Cancelling:
+		if from.Node.Role() == model.Journal {
+			l.reserve.open(l.env.Uptime())
 		}
 	case *meshpb.GetLaneStatus:
 		if from.Node.Role() == model.Journal {

@@ -3,6 +3,7 @@ package reshape
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -114,6 +115,18 @@ func NodeProblems(node *reprisev1.NodeStatus) (problems []string) {
 		return nil
 	}
 	return node.Problems
+}
+
+// diskNotice is how long before a disk fills its operator hears of it: over a weekend.
+const diskNotice = 4 * 24 * time.Hour
+
+// DiskWarning says when a node's disk will be full, if that is soon. It is no problem yet, so nothing waits for it to pass.
+func DiskWarning(node *reprisev1.NodeStatus) string {
+	seconds := float64(node.DiskLastsSeconds)
+	if seconds == 0 || seconds > diskNotice.Seconds() {
+		return ""
+	}
+	return fmt.Sprintf("at its recent rate, the disk of %s is full in %.1f hours; set or mend the archive, lower keep_local, or add space", node.Node, seconds/3600)
 }
 
 // MayStop returns why a node should not be stopped now, or nothing if the

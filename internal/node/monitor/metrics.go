@@ -75,6 +75,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("disk_free_bytes", "Free space in the data folder.", status.DiskFreeBytes)
 	if role == model.Worker {
 		s.gauge("worker_copies", "Copies of shards that the worker runs.", uint64(status.Copies))
+	} else {
+		s.gauge("disk_lasts_seconds", "How long the free space lasts at its recent rate of shrinking; 0 if it is not shrinking.", status.DiskLastsSeconds)
 	}
 	for _, replica := range status.Replicas {
 		c.collectReplica(ctx, s.with("lane", replica.Lane), replica)

@@ -54,6 +54,9 @@ On separate machines, 5 ms, 20 ms and 2% loss each led to a handover in 0.3 to 0
 | A worker that had been cut off moved two leads on its return | It reconnected to the replicas one by one, and named the rest | A node that lost all its links names none for 4 s |
 | At 20 times the load on separate machines: about 100 moves in 25 s, and a collapse | Links that were full stalled for 100 to 200 ms. Three rules moved the lead, and only one backed off, slowly | One count of moves for all rules, in which a short reign counts three times. A delay that passed by itself doubles the wait. A handover gets more time before it is forced |
 
+After those changes, and with copies that run ahead, the longest route through a cut, a kill and both returns was 93, 112 and 95 ms
+(`--scale 0.25`, three runs on one busy machine).
+
 Moves of the lead in 30 simulated seconds, without that count and with it (`-run DieDown`):
 
 | Trouble that follows the lead | Without | With |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -88,6 +89,9 @@ func (w *chaos) meddle() {
 			Fault: uint64(w.epoch), Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Devices: []string{"p/q"}, Revoked: []uint64{window.id},
 			WholeJob: roll%2 == 0, Action: []reprisev1.Action{reprisev1.Action_ACTION_TERMINATE, reprisev1.Action_ACTION_NOTIFY}[min(roll, 1)],
 		}}
+		if roll%3 > 0 {
+			decision.GetFault().Kept = []uint64{window.id}
+		}
 	case roll < 18:
 		decision.Kind = &journalpb.Decision_Finish{Finish: true}
 	case roll < 20:
@@ -165,12 +169,15 @@ func (w *chaos) consider(id model.CellID, request *journalpb.Request) {
 	if request.GetIdle() != nil {
 		w.plan(id, &journalpb.Decision{Kind: &journalpb.Decision_Drained{Drained: true}})
 	}
-	book := request.GetBook()
-	if book == nil {
-		if book = request.GetClaim(); book == nil {
-			return
-		}
+	for _, kept := range request.GetKeep().GetIds() {
+		w.plan(id, &journalpb.Decision{Kind: &journalpb.Decision_Returned{Returned: kept}})
 	}
+	for _, book := range grid.BooksOf(request) {
+		w.answerBooking(id, book)
+	}
+}
+
+func (w *chaos) answerBooking(id model.CellID, book *journalpb.Book) {
 	if w.rng.IntN(5) == 0 {
 		w.plan(id, &journalpb.Decision{Kind: &journalpb.Decision_Waiting{Waiting: &journalpb.Waiting{Id: book.Id, Device: "p/q"}}})
 	}

@@ -232,8 +232,7 @@ func (c *Cell) walkState(k *codec, r *reservation) {
 	}
 	k.flags(&r.pinned, &r.awaited, &r.takesRest, &r.stalled)
 	bounded(k, &r.loss, notLost, reused)
-	bounded(k, &r.lostAt, 0, math.MaxInt64)
-	bounded(k, &r.waitingSince, 0, math.MaxInt64)
+	numbers(k, &r.lostAt, &r.waitingSince)
 	bounded(k, &r.party.first, 0, r.handle)
 	bounded(k, &r.party.size, 0, model.MaxTogether)
 	if k.loading() && r.replaceable() {

@@ -36,6 +36,7 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, claim bool) {
 	stopped := g.meetOutages(r)
 	g.occupy(r)
 	if stopped {
+		r.delayed = g.Rules().FollowsOutages()
 		g.withhold(r, book)
 	} else {
 		g.grant(r)

@@ -51,6 +51,9 @@ type generator struct {
 // onceFailed are lanes that found leaks, before windows could move.
 var onceFailed = []uint64{257, 1290}
 
+// onceMislabelled are lanes in which the label on freed time depended on another fault.
+var onceMislabelled = []uint64{10276, 20099}
+
 func pick[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
 
 func providerName(i int) string { return fmt.Sprintf("p%d", i) }
@@ -63,7 +66,7 @@ func (g *generator) recentJob() uint64 { return uint64(max(g.jobs-g.IntN(14), 1)
 
 func randomLane(seed uint64) []epoch {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), lastID: map[model.CellID]uint64{}, fixed: slices.Contains(onceFailed, seed)}
-	if g.stretch = 1; !g.fixed {
+	if g.stretch = 1; !g.fixed && seed%6 != 1 {
 		g.stretch = []model.Time{1, 50, 200}[seed%3]
 	}
 	lane := make([]epoch, 150)
@@ -329,7 +332,7 @@ func blank(lane []epoch, ordinal uint64) []epoch {
 
 func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	var faults, compared, joined, heirs, moves, offers int
-	tried := slices.Clone(onceFailed)
+	tried := slices.Concat(onceFailed, onceMislabelled)
 	for seed := range uint64(*seeds) {
 		tried = append(tried, *firstSeed+seed)
 	}

@@ -237,7 +237,7 @@ func (g *Grid) interrupt(f *fault, r *reservation, jobEnds bool) (news bool) {
 	f.keepUntil = max(f.keepUntil, r.End)
 	// This also replaces a fault that withheld the window, which without this one might have been granted.
 	if was != voided || o != nil {
-		r.fault = f.info.Id
+		r.fault, r.delayed = f.info.Id, false
 	}
 	comesBack := o != nil && !o.forGood() && !jobEnds
 	if comesBack {

@@ -49,6 +49,8 @@ type Grid struct {
 	out    output
 	// backlogged are the parts with deferred decisions.
 	backlogged []*part
+	// clearing are the parts that are giving up their windows in steps.
+	clearing btree.Map[model.CellID, *part]
 }
 
 // input is a decoded input that waits for its seal. It is malformed if it holds no message.
@@ -143,6 +145,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	}
 	clear(g.inputs)
 	g.inputs = g.inputs[:0]
+	g.clearParts()
 	g.restoreWindows()
 	g.closeGaps()
 	g.announceDue()
@@ -237,7 +240,7 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 func (g *Grid) executeRequests(in *input) {
 	p := g.parts[model.CellID(in.source)]
 	for _, request := range in.requests.Requests {
-		if p == nil || p.ended {
+		if p == nil || p.ended || p.clearing != nil && p.clearing.ended != nil {
 			g.reject(in, reprisev1.Reason_REASON_JOB_ENDED)
 			return
 		}
@@ -250,9 +253,9 @@ func (g *Grid) executeRequests(in *input) {
 		case *journalpb.Request_Borrow:
 			p.borrow()
 		case *journalpb.Request_Release:
-			g.giveUp(p, kind.Release, g.release)
+			g.giveUpSet(p, kind.Release, false)
 		case *journalpb.Request_Forfeit:
-			g.giveUp(p, kind.Forfeit, g.forfeit)
+			g.giveUpSet(p, kind.Forfeit, true)
 		case *journalpb.Request_Escalate:
 			g.escalate(in.ordinal, p, kind.Escalate)
 		case *journalpb.Request_Idle:

@@ -61,6 +61,8 @@ type part struct {
 	borrows bool
 	// plans says that it has booked a stated time.
 	plans bool
+	// clearing is set while it gives up its windows in steps.
+	clearing *clearing
 	// devices counts what it holds on each, in order of name.
 	devices []holding
 	// held is what the ledgers hold for the part, by id, whatever faults did to it.
@@ -253,11 +255,11 @@ func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
 	if state < reprisev1.JobState_JOB_STATE_SUCCEEDED || state > reprisev1.JobState_JOB_STATE_TERMINATED {
 		state = reprisev1.JobState_JOB_STATE_FAILED
 	}
-	giveUp := g.release
-	if state == reprisev1.JobState_JOB_STATE_FAILED || state == reprisev1.JobState_JOB_STATE_TERMINATED {
-		giveUp = g.forfeit
+	byFault := state == reprisev1.JobState_JOB_STATE_FAILED || state == reprisev1.JobState_JOB_STATE_TERMINATED
+	if !g.giveUpSet(p, &journalpb.ReservationSet{All: true}, byFault) {
+		p.clearing.ended = ended
+		return
 	}
-	g.giveUp(p, &journalpb.ReservationSet{All: true}, giveUp)
 	p.ended, p.deferred = true, nil
 	if p.cell.Part() == 0 {
 		j.verdict, j.info.Result = state, ended.Result

@@ -174,6 +174,10 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 		if p.borrows, p.plans = saved.Parts[i].Borrows, saved.Parts[i].Plans; len(p.deferred) > 0 {
 			g.backlogged = append(g.backlogged, p)
 		}
+		if c := saved.Parts[i].Clearing; c != nil {
+			p.clearing = &clearing{forfeit: c.Forfeit, ended: c.Ended}
+			g.clearing.Set(p.cell, p)
+		}
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
 			return err
 		}
@@ -200,7 +204,7 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			part: p, id: uint64(fields[fieldID]), device: devices[fields[fieldDevice]],
 			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift & statusMask),
 			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
-			stated: flags&flagStated != 0, awaited: flags&flagAwaited != 0, kept: flags&flagKept != 0,
+			stated: flags&flagStated != 0, awaited: flags&flagAwaited != 0, kept: flags&flagKept != 0, delayed: flags&flagDelayed != 0,
 			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),
 			charged: fields[fieldCharged], chargedSince: fields[fieldChargedSince],
 		}

@@ -119,6 +119,26 @@ func TestALongQueueIsRevokedAndGivenBackInSteps(t *testing.T) {
 	}
 }
 
+func TestJobsThatEndWithVeryManyWindowsGiveThemUpInSteps(t *testing.T) {
+	const windows, mostInAnEpoch = 20_000, 10_000
+	c := newFullCalendar(t, windows)
+	for job := range model.JobID(holders) {
+		c.apply(requests(model.CellOf(1+job, 0, lanes), ended(reprisev1.JobState_JOB_STATE_FAILED, nil)))
+	}
+	freed, failed := 0, 0
+	for range 20 {
+		outcome := c.seal(10 * ms)
+		step := countOf(t, []*grid.Outcome{outcome}, reprisev1.ReservationEvent_KIND_FORFEITED)
+		if freed, failed = freed+step, failed+len(outcome.Jobs); step > mostInAnEpoch {
+			t.Fatalf("%d windows were given up in one epoch", step)
+		}
+		c.reload(t)
+	}
+	if freed != windows || failed != holders || c.count("freed") != windows {
+		t.Errorf("%d windows were given up, %d are free, and %d jobs have ended", freed, c.count("freed"), failed)
+	}
+}
+
 func TestAgentsHearOfWindowsAsTheyComeNear(t *testing.T) {
 	c, node := newFullCalendar(t, 1000), model.NodeOf(model.Agent, 1)
 	heard := c.Schedule(node).Added

@@ -160,6 +160,7 @@ func (g *Grid) bringUp(d *device) {
 	g.recordDevice(d, first)
 	if !g.Rules().FollowsOutages() {
 		for _, r := range d.withheld.Values() {
+			r.delayed = true
 			g.restore(r)
 		}
 		return
@@ -205,13 +206,18 @@ func (d *device) lapsed(now model.Time) (windows []*reservation) {
 }
 
 // restore tells the holder of a window that has waited for its device what has become of it.
+// One that has only waited, and is whole, loses its label. That must not follow from its status, which other faults may have changed.
 func (g *Grid) restore(r *reservation) {
-	was := r.status
+	was, whole := r.status, r.Start >= g.now()+r.lead()
+	if r.delayed && whole && !r.kept {
+		r.fault = 0
+	}
+	r.delayed = false
 	if was != withheld && was != suspended {
 		return
 	}
 	r.void()
-	switch whole := r.Start >= g.now()+r.lead(); {
+	switch {
 	case was == suspended || whole && r.kept:
 		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Returned{Returned: r.id}}, r.part)
 	case whole:

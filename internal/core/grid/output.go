@@ -42,7 +42,7 @@ type output struct {
 	draining      []*job
 	tokensChanged bool
 	// What the epoch has used of its budgets.
-	startBytes, answerBytes int
+	startBytes, answerBytes, cleared int
 
 	// Room for the decision that is being made.
 	granted        journalpb.Granted
@@ -194,6 +194,7 @@ func (g *Grid) Report() *Outcome {
 	out.windowRecords, out.otherRecords, out.told = out.windowRecords[:0], emptied(out.otherRecords), emptied(out.told)
 	out.agents, out.jobs, out.faults, out.draining = emptied(out.agents), emptied(out.jobs), emptied(out.faults), emptied(out.draining)
 	out.decisions, out.tokensChanged, out.startBytes, out.answerBytes = nil, false, 0, 0
+	out.cleared = 0
 	return outcome
 }
 

@@ -1,14 +1,19 @@
 package grid
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// A project lists what faults have refunded. The amounts and their jobs are blind, and the faults are overlay.
+// A project lists what faults have refunded, by job. The amounts are blind, and the faults are overlay.
 // A booking that the quota would have refused without those refunds makes its job an heir of their faults.
+
+func refundIndex(project *journalpb.GridProject, j model.JobID) (int, bool) {
+	return slices.BinarySearchFunc(project.Refunds, uint64(j), func(r *journalpb.GridRefund, j uint64) int { return cmp.Compare(r.Job, j) })
+}
 
 // refundForFault refunds what is left of a window that a fault has interrupted.
 func (g *Grid) refundForFault(r *reservation) {
@@ -16,49 +21,49 @@ func (g *Grid) refundForFault(r *reservation) {
 	if amount == 0 {
 		return
 	}
-	project, job := g.projectOf(r.part.job), uint64(r.part.job.id)
-	r.charged, project.Refunded = 0, project.Refunded+amount
-	if n := len(project.Refunds); n > 0 && project.Refunds[n-1].Job == job && project.Refunds[n-1].Fault == r.fault {
-		project.Refunds[n-1].Amount += amount
-	} else {
-		project.Refunds = append(project.Refunds, &journalpb.GridRefund{Amount: amount, Job: job, Fault: r.fault})
+	project, j := g.projectOf(r.part.job), r.part.job.id
+	i, listed := refundIndex(project, j)
+	if !listed {
+		project.Refunds = slices.Insert(project.Refunds, i, &journalpb.GridRefund{Job: uint64(j)})
+	}
+	refund := project.Refunds[i]
+	r.charged, project.Refunded, refund.Amount = 0, project.Refunded+amount, refund.Amount+amount
+	if at, known := slices.BinarySearch(refund.Faults, r.fault); !known && r.fault != 0 {
+		refund.Faults = slices.Insert(refund.Faults, at, r.fault)
 	}
 }
 
 // othersRefunds returns how much of a project's room a job that takes no freed time must leave alone.
-func othersRefunds(project *journalpb.GridProject, j model.JobID) (amount int64) {
-	for _, refund := range project.Refunds {
-		if refund.Job != uint64(j) {
-			amount += refund.Amount
-		}
+func othersRefunds(project *journalpb.GridProject, j model.JobID) int64 {
+	if i, listed := refundIndex(project, j); listed {
+		return project.Refunded - project.Refunds[i].Amount
 	}
-	return amount
+	return project.Refunded
 }
 
 // drawRefunds accounts for a charge that has just been made. It draws on the job's own refunds
 // first, and on others' only as far as the quota has no other room.
 func (g *Grid) drawRefunds(project *journalpb.GridProject, r *reservation) {
-	j := r.part.job
-	if project.Refunded == 0 {
-		return
-	}
-	draw := func(refund *journalpb.GridRefund, most int64) (amount int64) {
-		if amount = min(refund.Amount, max(most, 0)); amount > 0 {
-			refund.Amount, project.Refunded = refund.Amount-amount, project.Refunded-amount
-			g.widenScope(refund.Fault, j, r.device, true)
+	j, due := r.part.job, r.charged
+	draw := func(i int, most int64) {
+		refund := project.Refunds[i]
+		amount := min(refund.Amount, most)
+		due, refund.Amount, project.Refunded = due-amount, refund.Amount-amount, project.Refunded-amount
+		for _, fault := range refund.Faults {
+			g.widenScope(fault, j, r.device, true)
 		}
-		return amount
-	}
-	due := r.charged
-	for _, refund := range project.Refunds {
-		if refund.Job == uint64(j.id) {
-			due -= draw(refund, due)
+		if refund.Amount <= 0 {
+			project.Refunds = slices.Delete(project.Refunds, i, i+1)
 		}
 	}
-	for _, refund := range project.Refunds {
-		if !j.apart {
-			due -= draw(refund, min(due, project.Refunded-(project.Quota.Allowance-project.Used)))
-		}
+	if i, listed := refundIndex(project, j.id); listed {
+		draw(i, due)
 	}
-	project.Refunds = slices.DeleteFunc(project.Refunds, func(refund *journalpb.GridRefund) bool { return refund.Amount == 0 })
+	for !j.apart && len(project.Refunds) > 0 {
+		lacking := min(due, project.Refunded-(project.Quota.Allowance-project.Used))
+		if lacking <= 0 {
+			return
+		}
+		draw(len(project.Refunds)-1, lacking)
+	}
 }

@@ -43,8 +43,10 @@ type reservation struct {
 	status status
 	// epoch is that of the grant.
 	epoch model.Epoch
-	// fault is the one that voided the window, or that withholds it.
+	// fault is the latest that revoked the window or made it wait, unless it then came to no harm.
 	fault uint64
+	// delayed says that all that fault did was to make it wait from its booking.
+	delayed bool
 	// asked is the ordinal of its request, if its device then had an outage.
 	asked uint64
 }
@@ -83,7 +85,7 @@ func (r *reservation) void() {
 
 func (g *Grid) grant(r *reservation) {
 	d := r.device
-	r.status, r.epoch, r.fault = granted, g.Epoch(), 0
+	r.status, r.epoch = granted, g.Epoch()
 	g.announce(r)
 	g.recordReservation(reprisev1.ReservationEvent_KIND_GRANTED, r, accepted)
 	g.out.granted = journalpb.Granted{
@@ -131,11 +133,7 @@ func (g *Grid) takeBack(r *reservation) {
 }
 
 // giveUp takes reservations from a part, and hands those still in a ledger to dispose.
-func (g *Grid) giveUp(p *part, set *journalpb.ReservationSet, dispose func(*reservation)) {
-	ids := set.Ids
-	if set.All {
-		ids = slices.Concat(p.held.Keys(), p.withheld.Keys())
-	}
+func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 	for _, id := range ids {
 		if r, held := p.held.Get(id); held {
 			g.unshare(r, false)

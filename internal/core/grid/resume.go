@@ -30,7 +30,7 @@ func (g *Grid) keep(p *part, ids []uint64) {
 // resume places a reservation instead of an earlier one. All that it does not take of that one is forfeited.
 func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	old, held := r.part.held.Get(book.Resume.Id)
-	g.giveUp(r.part, &journalpb.ReservationSet{Ids: []uint64{book.Resume.Id}}, func(*reservation) {})
+	g.giveUp(r.part, []uint64{book.Resume.Id}, func(*reservation) {})
 	switch {
 	case !held && book.Resume.RestOnly:
 		return reprisev1.Reason_REASON_LATE

@@ -136,8 +136,12 @@ func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
 		saved.Links = append(saved.Links, uint64(id))
 	}
 	for _, p := range j.parts {
+		var clearing *journalpb.GridClearing
+		if c := p.clearing; c != nil {
+			clearing = &journalpb.GridClearing{Forfeit: c.forfeit, Ended: c.ended}
+		}
 		saved.Parts = append(saved.Parts, &journalpb.GridPart{
-			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows, Plans: p.plans,
+			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows, Plans: p.plans, Clearing: clearing,
 		})
 	}
 	return saved
@@ -177,6 +181,7 @@ const (
 	flagStated  = 1 << iota
 	flagAwaited
 	flagKept
+	flagDelayed
 	// flagAsked says that one more varint follows.
 	flagAsked
 	flagsEnd
@@ -213,7 +218,7 @@ func (w *reservationPacker) pack(p *part) []byte {
 		}
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
-			flagIf(r.asked != 0, flagAsked)
+			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}

@@ -169,7 +169,9 @@ func (g *Grid) forgetFaults() {
 			g.turnPeriod(project)
 		}
 		for _, refund := range project.Refunds {
-			g.keepFault(refund.Fault, g.now())
+			for _, id := range refund.Faults {
+				g.keepFault(id, g.now())
+			}
 		}
 	}
 	// A terminated job can still forfeit windows or be replaced, which makes heirs.

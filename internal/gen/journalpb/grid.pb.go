@@ -681,9 +681,10 @@ type GridPart struct {
 	// Encoded decisions that did not fit into their epoch.
 	Deferred [][]byte `protobuf:"bytes,3,rep,name=deferred,proto3" json:"deferred,omitempty"`
 	// Nine varints for each reservation, and a tenth if its flags say so.
-	Reservations  []byte `protobuf:"bytes,4,opt,name=reservations,proto3" json:"reservations,omitempty"`
-	Borrows       bool   `protobuf:"varint,5,opt,name=borrows,proto3" json:"borrows,omitempty"`
-	Plans         bool   `protobuf:"varint,6,opt,name=plans,proto3" json:"plans,omitempty"`
+	Reservations  []byte        `protobuf:"bytes,4,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	Borrows       bool          `protobuf:"varint,5,opt,name=borrows,proto3" json:"borrows,omitempty"`
+	Plans         bool          `protobuf:"varint,6,opt,name=plans,proto3" json:"plans,omitempty"`
+	Clearing      *GridClearing `protobuf:"bytes,7,opt,name=clearing,proto3" json:"clearing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +761,66 @@ func (x *GridPart) GetPlans() bool {
 	return false
 }
 
+func (x *GridPart) GetClearing() *GridClearing {
+	if x != nil {
+		return x.Clearing
+	}
+	return nil
+}
+
+// A part has given up all its windows, and some are left.
+type GridClearing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forfeit       bool                   `protobuf:"varint,1,opt,name=forfeit,proto3" json:"forfeit,omitempty"`
+	Ended         *Ended                 `protobuf:"bytes,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridClearing) Reset() {
+	*x = GridClearing{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridClearing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridClearing) ProtoMessage() {}
+
+func (x *GridClearing) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
+func (*GridClearing) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GridClearing) GetForfeit() bool {
+	if x != nil {
+		return x.Forfeit
+	}
+	return false
+}
+
+func (x *GridClearing) GetEnded() *Ended {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 type GridFault struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fault         *reprisev1.Fault       `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
@@ -770,7 +831,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +843,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +856,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -825,7 +886,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +898,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +911,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -887,7 +948,7 @@ type GridProject struct {
 	Used  int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
 	// When the period that used counts began, or the quota was set.
 	Since int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
-	// What faults have refunded in this period and nobody has booked again, oldest first.
+	// What faults have refunded in this period and nobody has booked again, in order of job.
 	Refunds []*GridRefund `protobuf:"bytes,4,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	// Their sum.
 	Refunded      int64 `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
@@ -897,7 +958,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +970,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +983,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -964,14 +1025,14 @@ type GridRefund struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Amount        int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
 	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Fault         uint64                 `protobuf:"varint,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	Faults        []uint64               `protobuf:"varint,3,rep,packed,name=faults,proto3" json:"faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1044,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1057,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -1013,11 +1074,11 @@ func (x *GridRefund) GetJob() uint64 {
 	return 0
 }
 
-func (x *GridRefund) GetFault() uint64 {
+func (x *GridRefund) GetFaults() []uint64 {
 	if x != nil {
-		return x.Fault
+		return x.Faults
 	}
-	return 0
+	return nil
 }
 
 var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
@@ -1096,14 +1157,18 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	" \x03(\x04R\fterminatedBy\x12\x18\n" +
 	"\aprepaid\x18\v \x01(\x03R\aprepaid\x12,\n" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
-	"\x06weight\x18\r \x01(\x03R\x06weight\"\xbe\x01\n" +
+	"\x06weight\x18\r \x01(\x03R\x06weight\"\xfc\x01\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +
 	"\bdeferred\x18\x03 \x03(\fR\bdeferred\x12\"\n" +
 	"\freservations\x18\x04 \x01(\fR\freservations\x12\x18\n" +
 	"\aborrows\x18\x05 \x01(\bR\aborrows\x12\x14\n" +
-	"\x05plans\x18\x06 \x01(\bR\x05plans\"S\n" +
+	"\x05plans\x18\x06 \x01(\bR\x05plans\x12<\n" +
+	"\bclearing\x18\a \x01(\v2 .reprise.journal.v1.GridClearingR\bclearing\"Y\n" +
+	"\fGridClearing\x12\x18\n" +
+	"\aforfeit\x18\x01 \x01(\bR\aforfeit\x12/\n" +
+	"\x05ended\x18\x02 \x01(\v2\x19.reprise.journal.v1.EndedR\x05ended\"S\n" +
 	"\tGridFault\x12'\n" +
 	"\x05fault\x18\x01 \x01(\v2\x11.reprise.v1.FaultR\x05fault\x12\x1d\n" +
 	"\n" +
@@ -1118,12 +1183,12 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x128\n" +
 	"\arefunds\x18\x04 \x03(\v2\x1e.reprise.journal.v1.GridRefundR\arefunds\x12\x1a\n" +
-	"\brefunded\x18\x05 \x01(\x03R\brefunded\"L\n" +
+	"\brefunded\x18\x05 \x01(\x03R\brefunded\"N\n" +
 	"\n" +
 	"GridRefund\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\x04R\x05faultB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06faults\x18\x03 \x03(\x04R\x06faultsB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
 
 var (
 	file_reprise_journal_v1_grid_proto_rawDescOnce sync.Once
@@ -1137,7 +1202,7 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),       // 0: reprise.journal.v1.GridState
 	(*GridAgent)(nil),       // 1: reprise.journal.v1.GridAgent
@@ -1145,48 +1210,52 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridOutage)(nil),      // 3: reprise.journal.v1.GridOutage
 	(*GridJob)(nil),         // 4: reprise.journal.v1.GridJob
 	(*GridPart)(nil),        // 5: reprise.journal.v1.GridPart
-	(*GridFault)(nil),       // 6: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),     // 7: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),     // 8: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),      // 9: reprise.journal.v1.GridRefund
-	(*Token)(nil),           // 10: reprise.journal.v1.Token
-	(*Submit)(nil),          // 11: reprise.journal.v1.Submit
-	(reprisev1.Domain)(0),   // 12: reprise.v1.Domain
-	(*Maintenance)(nil),     // 13: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0), // 14: reprise.v1.JobState
-	(reprisev1.Reason)(0),   // 15: reprise.v1.Reason
-	(*Idle)(nil),            // 16: reprise.journal.v1.Idle
-	(*reprisev1.Fault)(nil), // 17: reprise.v1.Fault
-	(*Program)(nil),         // 18: reprise.journal.v1.Program
-	(*StartRef)(nil),        // 19: reprise.journal.v1.StartRef
-	(*Quota)(nil),           // 20: reprise.journal.v1.Quota
+	(*GridClearing)(nil),    // 6: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),       // 7: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),     // 8: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),     // 9: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),      // 10: reprise.journal.v1.GridRefund
+	(*Token)(nil),           // 11: reprise.journal.v1.Token
+	(*Submit)(nil),          // 12: reprise.journal.v1.Submit
+	(reprisev1.Domain)(0),   // 13: reprise.v1.Domain
+	(*Maintenance)(nil),     // 14: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0), // 15: reprise.v1.JobState
+	(reprisev1.Reason)(0),   // 16: reprise.v1.Reason
+	(*Idle)(nil),            // 17: reprise.journal.v1.Idle
+	(*Ended)(nil),           // 18: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil), // 19: reprise.v1.Fault
+	(*Program)(nil),         // 20: reprise.journal.v1.Program
+	(*StartRef)(nil),        // 21: reprise.journal.v1.StartRef
+	(*Quota)(nil),           // 22: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
 	2,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
 	4,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	6,  // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	7,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	10, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	8,  // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	11, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	12, // 8: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	13, // 9: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	7,  // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	8,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	11, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	9,  // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	12, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	13, // 8: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	14, // 9: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
 	3,  // 10: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
 	5,  // 11: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	14, // 12: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	15, // 13: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	16, // 14: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	17, // 15: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	18, // 16: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	19, // 17: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	20, // 18: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	9,  // 19: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 12: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	16, // 13: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	17, // 14: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	6,  // 15: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	18, // 16: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	19, // 17: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	20, // 18: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	21, // 19: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	22, // 20: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	10, // 21: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -1202,7 +1271,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

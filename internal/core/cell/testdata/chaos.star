@@ -19,6 +19,8 @@ def act(m, state, held, team):
         reply(m.origin, [None, b"raw", {"n": len(state)}][roll(3)])
     elif choice == 8:
         emit_each("noise", [roll(100), random.random(), str(state[-1:])])
+    elif choice == 9 and len(state) % 4 == 0:
+        held.extend(book(["p/q", "quantum"], 0.05))
     elif choice == 9:
         held.append(book(["p/q", "quantum", "p/a"][roll(3)], 0.05, to = [me(), pid(part(), 1)], wait = roll(2), movable = len(held) % 2))
     elif choice < 13 and held:

@@ -9,6 +9,8 @@ import (
 
 // Pack returns three varints for each entry: the time since the one before, its length and its label.
 func (l *Ledger) Pack() (packed []byte) {
+	const usualBytes = 12
+	packed = make([]byte, 0, usualBytes*pageNodes*max(len(l.pages)-1, 0))
 	var end model.Time
 	for entry := range l.Overlapping(Always()) {
 		for _, v := range [...]uint64{uint64(entry.Start - end), uint64(entry.Length()), entry.Label} {

@@ -1,5 +1,7 @@
 # Lending voided time without leaking a fault
 
+This is the design of semantics 1. [freed-time](freed-time.md) keeps its blind ledgers, and opens their time to every job.
+
 A provider outage voids half a minute of queue on each device. Giving that time to the next booking moves jobs that the fault
 never touched, and leaving it idle wastes the scarcest thing that we have. Early trials, in a model of `corvane`:
 

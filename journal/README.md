@@ -36,6 +36,8 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [own-vm](own-vm.md) | A Starlark VM of our own, against starlark-go and WebAssembly |
+| [changing-rules](changing-rules.md) | Holding every build to what a release decided, and what a running job keeps when the rules change |
+| [researchers-language](researchers-language.md) | F-strings and `**` with a borrowed parser; matrices with the same bits everywhere |
 | [portable-maths](portable-maths.md) | Floats with the same bits on every processor |
 | [memory-limits](memory-limits.md) | Counting a cell's memory so that a restore changes nothing |
 | [spilling](spilling.md) | Keeping every job alive when the workers run out of memory |
@@ -89,6 +91,7 @@ from, and *early trials* are the measurements behind it.
 | [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [interpreter-and-overlap](interpreter-and-overlap.md) | A faster inner loop, overlapping the mixes of several cells, and new prices of fuel |
+| [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |
 | [other-workloads](other-workloads.md) | What workloads far from the public three broke |
 

@@ -60,6 +60,9 @@ loop was only a sixth of a warm message. The rest is some forty functions, of wh
 
 ## Overlapping mixes
 
+**This was removed later**, with the two instructions for `mix`, as only the benchmark's program gained from it. The code is in
+[experiments/overlapping-mixes.patch](experiments/overlapping-mixes.patch). Those instructions had set a price, so jobs of semantics 1 still pay it, outside the inner loop.
+
 A round of `mix` is a chain of 13 cycles in which the processor is mostly idle. Four chains take little longer than one. But a handler needs its
 result at once, so the independent work has to come from other cells.
 

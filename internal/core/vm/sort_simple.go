@@ -52,7 +52,7 @@ func (m *Machine) simpleOrder(keys []Value, reverse bool) []int32 {
 		return nil
 	}
 	m.reserve(product(len(keys), 2*rankedBytes))
-	m.charge(16*fuelCacheMiss + product(len(keys), fuelRank+lookupFuel(len(keys))))
+	m.charge(16*fuelCacheMiss + product(len(keys), fuelRank+lookupFuel(len(keys))/4))
 	items := make([]ranked, len(keys))
 	for i, key := range keys {
 		rank, _ := rankOf(key, kind)

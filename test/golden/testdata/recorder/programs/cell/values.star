@@ -4,7 +4,9 @@
 def values():
     inner = [1]
     return [None, True, -5, 1.5, math.nan, "é" * 40, b"\xff", range(3), range(1, 9, 2), (1, ()), {"b": [], 1: 2}, set([3]), struct(b = 1, a = {}),
-            ints([-1]), floats([0.5]), words(2), [inner, inner], {(1, 2): set([(3,)])}]
+            ints([-1]), floats([0.5]), words(2), [inner, inner], {(1, 2): set([(3,)])},
+            # since 2: 1 - 2j, matrix([[1, 2], [3, 4j]]),
+    ]
 
 def keeper(*kept):
     emit("kept", repr(kept))

@@ -30,7 +30,7 @@ def long_search(n):
 
 CASES = [
     (lambda n: hash(nested(n)), [199, 200, 201]), (deep, [15, 30, 31, 32, 33, 997, 998]), (lambda n: (wide(n).field3, wide(n) == wide(n)), [15, 16, 17, 31, 32, 33]),
-    (churn, [7, 8, 9, 10, 16384, 16385]), (mixed, [16384, 16385, 40000]), (lambda n: (words(n) + 1).sum(), [4096, 4097, 8192, 8193]),
+    (churn, [7, 8, 9, 10, 4096, 4097, 16384, 16385, 65536, 65537]), (mixed, [16384, 16385, 40000]), (lambda n: (words(n) + 1).sum(), [4096, 4097, 8192, 8193]),
     (lambda n: [w.sum() for w in [words(n)]], [4096, 4097]), (lambda n: send(99, floats(n)), [8192, 8193]), (lambda n: mix(3, n), [32768, 32769, 70000]),
     (lambda n: [x + "" for x in ["s" * n] * 3], [64, 65]), (lambda n: {}["k" * n], [250, 260]), (lambda n: float("0" * n), [24, 25, 1000, 1001]),
     (lambda n: (round(0.1, n), "%.*f".replace("*", str(n)) % 0.1), [999, 1000]), (lambda n: struct(**{"f" * n: 1}), [255, 256]),
@@ -39,6 +39,7 @@ CASES = [
     (lambda n: ("%e %.30f" % (math.pow(10, n), math.pow(10, n)), math.fmod(math.pow(10, n), 3)), [-305, -40, 0, 40, 305]),
     (lambda n: ["k" * n == "k" * n, "k" * n < "k" * n, {"k" * n: 1}["k" * n]], [9, 40, 64, 65, 500]),
     (lambda n: (list(range(99))[::n], (b"ab" * 99)[::n]), [-17, -10, -9, -8, -7, 7, 8, 9]), (lambda n: ("%" + "1" * n) % 1, [16, 17]),
+    (lambda n: {(0,) * n: 1}[(0,) * n], [8, 9]), (lambda n: sorted(["the same beginning %d" % (i % 97) for i in range(n)])[-1], [32, 33, 5000]),
 ]
 
 def cases():

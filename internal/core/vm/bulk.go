@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"slices"
 	"unsafe"
 )
 
@@ -38,10 +37,10 @@ func Grow[T any](m *Machine, s []T, n int) []T {
 	if n <= cap(s)-len(s) {
 		return s
 	}
-	size := max(len(s)+n, len(s)+len(s)/4)
-	if bytesOf[T](size) < largeBytes {
-		return slices.Grow(s, n)
+	if doubled := max(len(s)+n, 2*len(s)); bytesOf[T](doubled) < largeBytes {
+		return append(make([]T, 0, doubled), s...)
 	}
+	size := max(len(s)+n, len(s)+len(s)/4)
 	m.announce(bytesOf[T](size) / bytesPerFuel)
 	grown := make([]T, len(s), size)
 	copyBulk(grown, s)

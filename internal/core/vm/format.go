@@ -172,8 +172,11 @@ func (m *Machine) percent(format string, operand Value) Value {
 
 // interpolate fills a format with the arguments, or with the entries of an operand that is a dict.
 func (m *Machine) interpolate(format string, operand Value, args []Value) Value {
+	if short := m.interpolateShort(format, args); !short.IsAbsent() {
+		return short
+	}
 	p := m.newPrinter()
-	for format != "" || !m.rules.HasShortCuts() {
+	for {
 		plain, rest, found := cutAt(format, '%')
 		if p.put(plain); !found {
 			break
@@ -211,6 +214,37 @@ func (m *Machine) interpolate(format string, operand Value, args []Value) Value 
 		raise(CodeValue, "too many arguments for format string")
 	}
 	return p.result()
+}
+
+// interpolateShort fills a short format that has only %d and %s, of ints and short strings. For any other it returns the absent Value.
+func (m *Machine) interpolateShort(format string, args []Value) Value {
+	if len(format) > shortString || !m.rules.HasShortCuts() {
+		return Value{}
+	}
+	var room [shortString]byte
+	text, fuel := room[:0], fuelVisit*int64(len(args))
+	for i := 0; i < len(format); i++ {
+		if format[i] != '%' {
+			text = append(text, format[i])
+			continue
+		}
+		switch i++; {
+		case i == len(format) || len(args) == 0:
+			return Value{}
+		case (format[i] == 'd' || format[i] == 's') && args[0].isInt():
+			text = strconv.AppendInt(text, args[0].int(), 10)
+		case format[i] == 's' && args[0].isShortString():
+			text = append(text, args[0].shortText()...)
+		default:
+			return Value{}
+		}
+		args = args[1:]
+	}
+	if len(args) > 0 {
+		return Value{}
+	}
+	m.charge(fuel + int64(len(text)))
+	return copyText(m, KindString, ownedText(text))
 }
 
 func stringFormat(m *Machine, c *Call) Value {

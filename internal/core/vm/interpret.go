@@ -34,7 +34,7 @@ func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instru
 			m.formatTuple(f, regs)
 			last = &p.quick[f.pc]
 			continue
-		} else if fetched.cut != noCut && m.takeShortCut(fetched, w) {
+		} else if fetched.cut != noCut && m.takeShortCut(fetched, w, p.program.methods) {
 			m.fuel += fuelShortCut
 			continue
 		}

@@ -134,7 +134,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		sources = append(sources, generateProgram(seed))
 	}
 	wantDigest(t, rules.Set{}, sources, "6156c6e699eb283a6760bf65c811c075c810acf696e5ca068809a4ca51649cc5")
-	wantDigest(t, must(rules.For(2)), slices.Concat(sources, laterPrograms(t), []string{algebraAtRandom}), "f6f8a53746f639b4f2f299abf4e4aab20976feb7071cdc32f9f80a989f823210")
+	wantDigest(t, must(rules.For(2)), slices.Concat(sources, laterPrograms(t), []string{algebraAtRandom}), "54c58c01cdb706593969b407e268bc78dc2a5d8cfca29242b7def5052d84be8f")
 }
 
 const algebraAtRandom = `

@@ -20,6 +20,7 @@ const (
 	cutAppend
 	cutGet
 	cutStr
+	cutMethod // any other, of a string, a list or a dict
 
 	// One of these may be added.
 	cutHashed shortCut = 1 << 6 // quick.k is the hash of the key
@@ -83,11 +84,16 @@ func (f quickener) addCallShortCut(q *quick, in instruction) {
 		q.cut = cutGet
 	case name == "str" && n == 1:
 		q.cut = cutStr
+	case in.op == opCallMethod && n <= 3 && site.methods != nil && site.fresh|site.peeked == 0:
+		q.cut = cutMethod
 	default:
 		return
 	}
 	if q.a, q.k = f.register(in.a), uint64(len(operands)); site.fresh|site.peeked != 0 {
 		q.cut |= cutLent
+	}
+	if q.cut == cutMethod {
+		q.k |= uint64(site.target) << 2
 	}
 	for i, to := range []*int32{&q.b, &q.c, &q.d}[:len(operands)] {
 		*to = f.value(operands[i])
@@ -103,7 +109,7 @@ func (m *Machine) locateIn(q *quick, d *dict, key Value) (position int, hash uin
 }
 
 // takeShortCut executes an instruction if it is the work that its short cut is for, and cannot fail but for a limit or a bad key.
-func (m *Machine) takeShortCut(q *quick, w window) (done bool) {
+func (m *Machine) takeShortCut(q *quick, w window, methods []*methodTable) (done bool) {
 	var result Value
 	switch q.cut.work() {
 	case cutIndex:
@@ -170,6 +176,21 @@ func (m *Machine) takeShortCut(q *quick, w window) (done bool) {
 		if i, _ := m.locate(x.dict(), w.value(q.c)); i >= 0 {
 			result = x.dict().entries[i].value
 		}
+	case cutMethod:
+		x, n := w.value(q.b), int(q.k&3)-1
+		if !x.is(KindString) && !x.is(KindList) && !x.is(KindDict) {
+			return false
+		}
+		b, c := methods[q.k>>2][x.tag()], &m.call
+		if b == nil || !b.takes(n) {
+			return false
+		}
+		c.callee, c.receiver, c.args, c.fresh = b, x, m.operands[:n], 0
+		for i, operand := range []int32{q.c, q.d}[:n] {
+			c.args[i] = w.value(operand)
+		}
+		m.fuel += fuelProbe
+		result = b.fn(m, c)
 	case cutStr:
 		x := w.value(q.b)
 		if !x.isInt() {

@@ -35,6 +35,7 @@ def main():
   for a in texts:
     note([(a + b, b.join([a, a, b]), b.join([a]), b.join([]), (a + b + a).split("a"), a and a[0], len(a)) for b in texts + ["y" * 70]])
   note([(str(i), "%d|%s" % (i, i), "{:.1f}".format(i)) for i in ints])
+  note([f % (a, b) for f in ("%s%d", "%d %s", "é%s%s%%", "%s" + "y" * 60 + "%s") for a in (-7, 2.5) for b in (3, 1 << 62)] + ["%s|%s" % (a, a) for a in texts])
   note(["%s" % ((1, 2),), "%s%%" % ({},), "" % (), "%d-%d" % ((1, 2) if texts else (3, 4)), "%d-%d" % ((1, 2) if not texts else (3, 4))])
 `
 

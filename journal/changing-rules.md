@@ -32,10 +32,10 @@ The first sweep of the library ran out of memory before its first case, and the 
 ## Testing the corpus
 
 `go run ./test/golden/mutate` changes one number at a time: every named constant, and every number written in a price. The first run caught 208 of 261.
-Of the 53 survivors, eight were real gaps in the corpus, such as a long literal in a checkpoint. One was a case of ours that missed its target: a short movable
+Of the 53 survivors, ten were real gaps in the corpus, such as a long literal in a checkpoint. One was a case of ours that missed its target: a short movable
 window slipped into the hole before the queue, so `longestLeft` was never consulted. Coverage had shown none of these.
 
-Every number of semantics 1 is now caught, or is among the 39 that `survivors.txt` explains. Most of those size a pool or pace work, and are no rules. Three
+The corpus now catches 222 numbers of semantics 1, and `survivors.txt` explains the other 39. Most of those size a pool or pace work, and are no rules. Three
 are real limits that no tape reaches: a million live jobs, and the most registers and instructions of a function. Most numbers are caught when raised by 1; budgets
 in bytes or fuel only when doubled.
 

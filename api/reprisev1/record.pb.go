@@ -234,6 +234,8 @@ type Record struct {
 	//	*Record_Fault
 	//	*Record_Scope
 	//	*Record_Device
+	//	*Record_Settings
+	//	*Record_Borrowed
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -375,6 +377,24 @@ func (x *Record) GetDevice() *DeviceEvent {
 	return nil
 }
 
+func (x *Record) GetSettings() *DeviceSettings {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Settings); ok {
+			return x.Settings
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetBorrowed() *Borrowed {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Borrowed); ok {
+			return x.Borrowed
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -423,6 +443,14 @@ type Record_Device struct {
 	Device *DeviceEvent `protobuf:"bytes,11,opt,name=device,proto3,oneof"`
 }
 
+type Record_Settings struct {
+	Settings *DeviceSettings `protobuf:"bytes,12,opt,name=settings,proto3,oneof"`
+}
+
+type Record_Borrowed struct {
+	Borrowed *Borrowed `protobuf:"bytes,13,opt,name=borrowed,proto3,oneof"`
+}
+
 func (*Record_Delivery) isRecord_Kind() {}
 
 func (*Record_Telemetry) isRecord_Kind() {}
@@ -444,6 +472,10 @@ func (*Record_Fault) isRecord_Kind() {}
 func (*Record_Scope) isRecord_Kind() {}
 
 func (*Record_Device) isRecord_Kind() {}
+
+func (*Record_Settings) isRecord_Kind() {}
+
+func (*Record_Borrowed) isRecord_Kind() {}
 
 // A process took a message.
 type Delivery struct {
@@ -1344,12 +1376,175 @@ func (x *DeviceEvent) GetFault() uint64 {
 	return 0
 }
 
+// The settings or calibration under which a reservation's next results were produced. Since semantics 2.
+type DeviceSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reservation   uint64                 `protobuf:"varint,1,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Value         *Payload               `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceSettings) Reset() {
+	*x = DeviceSettings{}
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceSettings) ProtoMessage() {}
+
+func (x *DeviceSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceSettings.ProtoReflect.Descriptor instead.
+func (*DeviceSettings) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeviceSettings) GetReservation() uint64 {
+	if x != nil {
+		return x.Reservation
+	}
+	return 0
+}
+
+func (x *DeviceSettings) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *DeviceSettings) GetValue() *Payload {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// A command went to no device: its outcome is the one that another job recorded for it. Since semantics 2.
+type Borrowed struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Process     uint64                 `protobuf:"varint,1,opt,name=process,proto3" json:"process,omitempty"`
+	Reservation uint64                 `protobuf:"varint,2,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Command     uint64                 `protobuf:"varint,3,opt,name=command,proto3" json:"command,omitempty"`
+	// The job that had the device, and the command's id there.
+	FromJob       uint64   `protobuf:"varint,4,opt,name=from_job,json=fromJob,proto3" json:"from_job,omitempty"`
+	FromCommand   uint64   `protobuf:"varint,5,opt,name=from_command,json=fromCommand,proto3" json:"from_command,omitempty"`
+	Device        string   `protobuf:"bytes,6,opt,name=device,proto3" json:"device,omitempty"`
+	Request       *Payload `protobuf:"bytes,7,opt,name=request,proto3" json:"request,omitempty"`
+	Settings      *Payload `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Borrowed) Reset() {
+	*x = Borrowed{}
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Borrowed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Borrowed) ProtoMessage() {}
+
+func (x *Borrowed) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Borrowed.ProtoReflect.Descriptor instead.
+func (*Borrowed) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Borrowed) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Borrowed) GetReservation() uint64 {
+	if x != nil {
+		return x.Reservation
+	}
+	return 0
+}
+
+func (x *Borrowed) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
+}
+
+func (x *Borrowed) GetFromJob() uint64 {
+	if x != nil {
+		return x.FromJob
+	}
+	return 0
+}
+
+func (x *Borrowed) GetFromCommand() uint64 {
+	if x != nil {
+		return x.FromCommand
+	}
+	return 0
+}
+
+func (x *Borrowed) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Borrowed) GetRequest() *Payload {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Borrowed) GetSettings() *Payload {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 var File_reprise_v1_record_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"\x17reprise/v1/record.proto\x12\n" +
-	"reprise.v1\x1a\x16reprise/v1/types.proto\"\xc5\x04\n" +
+	"reprise.v1\x1a\x16reprise/v1/types.proto\"\xb3\x05\n" +
 	"\x06Record\x122\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x14.reprise.v1.DeliveryH\x00R\bdelivery\x125\n" +
 	"\ttelemetry\x18\x02 \x01(\v2\x15.reprise.v1.TelemetryH\x00R\ttelemetry\x125\n" +
@@ -1364,7 +1559,9 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x05fault\x18\t \x01(\v2\x11.reprise.v1.FaultH\x00R\x05fault\x12/\n" +
 	"\x05scope\x18\n" +
 	" \x01(\v2\x17.reprise.v1.ScopeChangeH\x00R\x05scope\x121\n" +
-	"\x06device\x18\v \x01(\v2\x17.reprise.v1.DeviceEventH\x00R\x06deviceB\x06\n" +
+	"\x06device\x18\v \x01(\v2\x17.reprise.v1.DeviceEventH\x00R\x06device\x128\n" +
+	"\bsettings\x18\f \x01(\v2\x1a.reprise.v1.DeviceSettingsH\x00R\bsettings\x122\n" +
+	"\bborrowed\x18\r \x01(\v2\x14.reprise.v1.BorrowedH\x00R\bborrowedB\x06\n" +
 	"\x04kind\"\xf7\x01\n" +
 	"\bDelivery\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12+\n" +
@@ -1459,7 +1656,20 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\vDeviceEvent\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
-	"\x05fault\x18\x03 \x01(\x04R\x05fault*\x84\x02\n" +
+	"\x05fault\x18\x03 \x01(\x04R\x05fault\"u\n" +
+	"\x0eDeviceSettings\x12 \n" +
+	"\vreservation\x18\x01 \x01(\x04R\vreservation\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\tR\x06device\x12)\n" +
+	"\x05value\x18\x03 \x01(\v2\x13.reprise.v1.PayloadR\x05value\"\x96\x02\n" +
+	"\bBorrowed\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12 \n" +
+	"\vreservation\x18\x02 \x01(\x04R\vreservation\x12\x18\n" +
+	"\acommand\x18\x03 \x01(\x04R\acommand\x12\x19\n" +
+	"\bfrom_job\x18\x04 \x01(\x04R\afromJob\x12!\n" +
+	"\ffrom_command\x18\x05 \x01(\x04R\vfromCommand\x12\x16\n" +
+	"\x06device\x18\x06 \x01(\tR\x06device\x12-\n" +
+	"\arequest\x18\a \x01(\v2\x13.reprise.v1.PayloadR\arequest\x12/\n" +
+	"\bsettings\x18\b \x01(\v2\x13.reprise.v1.PayloadR\bsettings*\x84\x02\n" +
 	"\vMessageKind\x12\x18\n" +
 	"\x14MESSAGE_KIND_MESSAGE\x10\x00\x12\x17\n" +
 	"\x13MESSAGE_KIND_RESULT\x10\x01\x12\x17\n" +
@@ -1485,7 +1695,7 @@ func file_reprise_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_v1_record_proto_goTypes = []any{
 	(MessageKind)(0),           // 0: reprise.v1.MessageKind
 	(ReservationEvent_Kind)(0), // 1: reprise.v1.ReservationEvent.Kind
@@ -1501,13 +1711,15 @@ var file_reprise_v1_record_proto_goTypes = []any{
 	(*JobEvent)(nil),           // 11: reprise.v1.JobEvent
 	(*ScopeChange)(nil),        // 12: reprise.v1.ScopeChange
 	(*DeviceEvent)(nil),        // 13: reprise.v1.DeviceEvent
-	(*Fault)(nil),              // 14: reprise.v1.Fault
-	(Reason)(0),                // 15: reprise.v1.Reason
-	(*Payload)(nil),            // 16: reprise.v1.Payload
-	(Action)(0),                // 17: reprise.v1.Action
-	(Domain)(0),                // 18: reprise.v1.Domain
-	(JobState)(0),              // 19: reprise.v1.JobState
-	(*Affected)(nil),           // 20: reprise.v1.Affected
+	(*DeviceSettings)(nil),     // 14: reprise.v1.DeviceSettings
+	(*Borrowed)(nil),           // 15: reprise.v1.Borrowed
+	(*Fault)(nil),              // 16: reprise.v1.Fault
+	(Reason)(0),                // 17: reprise.v1.Reason
+	(*Payload)(nil),            // 18: reprise.v1.Payload
+	(Action)(0),                // 19: reprise.v1.Action
+	(Domain)(0),                // 20: reprise.v1.Domain
+	(JobState)(0),              // 21: reprise.v1.JobState
+	(*Affected)(nil),           // 22: reprise.v1.Affected
 }
 var file_reprise_v1_record_proto_depIdxs = []int32{
 	4,  // 0: reprise.v1.Record.delivery:type_name -> reprise.v1.Delivery
@@ -1518,30 +1730,35 @@ var file_reprise_v1_record_proto_depIdxs = []int32{
 	9,  // 5: reprise.v1.Record.escalation:type_name -> reprise.v1.Escalation
 	10, // 6: reprise.v1.Record.process:type_name -> reprise.v1.ProcessEvent
 	11, // 7: reprise.v1.Record.job:type_name -> reprise.v1.JobEvent
-	14, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
+	16, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
 	12, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
 	13, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
-	0,  // 11: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
-	15, // 12: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
-	16, // 13: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
-	0,  // 14: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
-	15, // 15: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
-	16, // 16: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
-	1,  // 17: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
-	15, // 18: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
-	17, // 19: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
-	15, // 20: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
-	2,  // 21: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
-	18, // 22: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
-	19, // 23: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
-	15, // 24: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
-	16, // 25: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
-	20, // 26: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 11: reprise.v1.Record.settings:type_name -> reprise.v1.DeviceSettings
+	15, // 12: reprise.v1.Record.borrowed:type_name -> reprise.v1.Borrowed
+	0,  // 13: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
+	17, // 14: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
+	18, // 15: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
+	0,  // 16: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
+	17, // 17: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
+	18, // 18: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
+	1,  // 19: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
+	17, // 20: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
+	19, // 21: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
+	17, // 22: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
+	2,  // 23: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
+	20, // 24: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
+	21, // 25: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
+	17, // 26: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
+	18, // 27: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
+	22, // 28: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
+	18, // 29: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
+	18, // 30: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
+	18, // 31: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_record_proto_init() }
@@ -1562,6 +1779,8 @@ func file_reprise_v1_record_proto_init() {
 		(*Record_Fault)(nil),
 		(*Record_Scope)(nil),
 		(*Record_Device)(nil),
+		(*Record_Settings)(nil),
+		(*Record_Borrowed)(nil),
 	}
 	file_reprise_v1_record_proto_msgTypes[4].OneofWrappers = []any{
 		(*Sent_Cell)(nil),
@@ -1574,7 +1793,7 @@ func file_reprise_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_record_proto_rawDesc), len(file_reprise_v1_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

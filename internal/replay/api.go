@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -45,6 +46,17 @@ type JobOptions struct {
 	// Block, if set, gets each block that matched. Calls for different parts may
 	// be concurrent, and the records are valid during the call.
 	Block func(digest model.CellDigest, records []byte)
+	// Watch, if set, is asked once for the watcher of each part.
+	Watch func(model.CellID) Watcher
+}
+
+// Watcher follows one part of a job through its replay. An epoch's inputs come first, then what
+// the cell sends in it, and then its block, once that has matched.
+type Watcher interface {
+	cell.Sink
+	// Input may keep the body. The markers of epochs in which the cell does nothing may be left out.
+	Input(*model.Input)
+	Block(digest model.CellDigest, records []byte)
 }
 
 // Report is the verdict of a replay.

@@ -58,6 +58,11 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 	}
 	var times span
 	parts[0].player.listener = times.note
+	if options.Watch != nil {
+		for _, p := range parts {
+			p.attach(options.Watch(p.cell))
+		}
+	}
 	for from := report.From + 1; from <= report.Through && report.Divergence == nil; from = report.From + model.Epoch(report.EpochsVerified) + 1 {
 		if err := replayParts(ctx, src, parts, from, report); err != nil {
 			return nil, err

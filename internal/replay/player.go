@@ -19,6 +19,8 @@ type player struct {
 	emit func(block) error
 	// listener, if set, sees each input before the cells do, once all earlier epochs are done.
 	listener func(*model.Input)
+	// sent, if set, gets the cells' crossings, commands and replies.
+	sent cell.Sink
 	// epoch is that of the latest marker.
 	epoch  model.Epoch
 	blocks []block
@@ -27,7 +29,7 @@ type player struct {
 
 func newPlayer(state []byte, programs *cell.Programs, wanted func(model.CellID) bool, emit func(block) error) (p *player, err error) {
 	p = &player{wanted: wanted, emit: emit}
-	p.set, err = loadSet(state, programs, sink{block: func(digest model.CellDigest, records []byte) {
+	p.set, err = loadSet(state, programs, sink{sent: &p.sent, block: func(digest model.CellDigest, records []byte) {
 		if len(records) <= cell.ReusedBlockBytes {
 			p.bytes = append(p.bytes, records...)
 			records = p.bytes[len(p.bytes)-len(records):]

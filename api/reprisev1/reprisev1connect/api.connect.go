@@ -83,6 +83,11 @@ const (
 	RepriseServiceDiffProcedure = "/reprise.v1.RepriseService/Diff"
 	// RepriseServiceWhatIfProcedure is the fully-qualified name of the RepriseService's WhatIf RPC.
 	RepriseServiceWhatIfProcedure = "/reprise.v1.RepriseService/WhatIf"
+	// RepriseServiceListCommandsProcedure is the fully-qualified name of the RepriseService's
+	// ListCommands RPC.
+	RepriseServiceListCommandsProcedure = "/reprise.v1.RepriseService/ListCommands"
+	// RepriseServiceRerunProcedure is the fully-qualified name of the RepriseService's Rerun RPC.
+	RepriseServiceRerunProcedure = "/reprise.v1.RepriseService/Rerun"
 	// RepriseServiceCheckpointProcedure is the fully-qualified name of the RepriseService's Checkpoint
 	// RPC.
 	RepriseServiceCheckpointProcedure = "/reprise.v1.RepriseService/Checkpoint"
@@ -157,6 +162,10 @@ type RepriseServiceClient interface {
 	Diff(context.Context, *connect.Request[reprisev1.DiffRequest]) (*connect.ServerStreamForClient[reprisev1.DiffResponse], error)
 	// Replays the grid without a fault, and lists the caller's jobs that change.
 	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest]) (*connect.ServerStreamForClient[reprisev1.WhatIfResponse], error)
+	// Lists what a job sent to devices, and what came back.
+	ListCommands(context.Context, *connect.Request[reprisev1.ListCommandsRequest]) (*connect.ServerStreamForClient[reprisev1.ListCommandsResponse], error)
+	// Runs another program against a job's recorded results. It touches no device, and changes nothing.
+	Rerun(context.Context, *connect.Request[reprisev1.RerunRequest]) (*connect.ServerStreamForClient[reprisev1.RerunResponse], error)
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -318,6 +327,18 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("WhatIf")),
 			connect.WithClientOptions(opts...),
 		),
+		listCommands: connect.NewClient[reprisev1.ListCommandsRequest, reprisev1.ListCommandsResponse](
+			httpClient,
+			baseURL+RepriseServiceListCommandsProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ListCommands")),
+			connect.WithClientOptions(opts...),
+		),
+		rerun: connect.NewClient[reprisev1.RerunRequest, reprisev1.RerunResponse](
+			httpClient,
+			baseURL+RepriseServiceRerunProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("Rerun")),
+			connect.WithClientOptions(opts...),
+		),
 		checkpoint: connect.NewClient[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse](
 			httpClient,
 			baseURL+RepriseServiceCheckpointProcedure,
@@ -416,6 +437,8 @@ type repriseServiceClient struct {
 	why              *connect.Client[reprisev1.WhyRequest, reprisev1.WhyResponse]
 	diff             *connect.Client[reprisev1.DiffRequest, reprisev1.DiffResponse]
 	whatIf           *connect.Client[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse]
+	listCommands     *connect.Client[reprisev1.ListCommandsRequest, reprisev1.ListCommandsResponse]
+	rerun            *connect.Client[reprisev1.RerunRequest, reprisev1.RerunResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
 	changeTopology   *connect.Client[reprisev1.ChangeTopologyRequest, reprisev1.ChangeTopologyResponse]
@@ -535,6 +558,16 @@ func (c *repriseServiceClient) WhatIf(ctx context.Context, req *connect.Request[
 	return c.whatIf.CallServerStream(ctx, req)
 }
 
+// ListCommands calls reprise.v1.RepriseService.ListCommands.
+func (c *repriseServiceClient) ListCommands(ctx context.Context, req *connect.Request[reprisev1.ListCommandsRequest]) (*connect.ServerStreamForClient[reprisev1.ListCommandsResponse], error) {
+	return c.listCommands.CallServerStream(ctx, req)
+}
+
+// Rerun calls reprise.v1.RepriseService.Rerun.
+func (c *repriseServiceClient) Rerun(ctx context.Context, req *connect.Request[reprisev1.RerunRequest]) (*connect.ServerStreamForClient[reprisev1.RerunResponse], error) {
+	return c.rerun.CallServerStream(ctx, req)
+}
+
 // Checkpoint calls reprise.v1.RepriseService.Checkpoint.
 func (c *repriseServiceClient) Checkpoint(ctx context.Context, req *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {
 	return c.checkpoint.CallUnary(ctx, req)
@@ -633,6 +666,10 @@ type RepriseServiceHandler interface {
 	Diff(context.Context, *connect.Request[reprisev1.DiffRequest], *connect.ServerStream[reprisev1.DiffResponse]) error
 	// Replays the grid without a fault, and lists the caller's jobs that change.
 	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error
+	// Lists what a job sent to devices, and what came back.
+	ListCommands(context.Context, *connect.Request[reprisev1.ListCommandsRequest], *connect.ServerStream[reprisev1.ListCommandsResponse]) error
+	// Runs another program against a job's recorded results. It touches no device, and changes nothing.
+	Rerun(context.Context, *connect.Request[reprisev1.RerunRequest], *connect.ServerStream[reprisev1.RerunResponse]) error
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -790,6 +827,18 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("WhatIf")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceListCommandsHandler := connect.NewServerStreamHandler(
+		RepriseServiceListCommandsProcedure,
+		svc.ListCommands,
+		connect.WithSchema(repriseServiceMethods.ByName("ListCommands")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceRerunHandler := connect.NewServerStreamHandler(
+		RepriseServiceRerunProcedure,
+		svc.Rerun,
+		connect.WithSchema(repriseServiceMethods.ByName("Rerun")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceCheckpointHandler := connect.NewUnaryHandler(
 		RepriseServiceCheckpointProcedure,
 		svc.Checkpoint,
@@ -906,6 +955,10 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceDiffHandler.ServeHTTP(w, r)
 		case RepriseServiceWhatIfProcedure:
 			repriseServiceWhatIfHandler.ServeHTTP(w, r)
+		case RepriseServiceListCommandsProcedure:
+			repriseServiceListCommandsHandler.ServeHTTP(w, r)
+		case RepriseServiceRerunProcedure:
+			repriseServiceRerunHandler.ServeHTTP(w, r)
 		case RepriseServiceCheckpointProcedure:
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
@@ -1021,6 +1074,14 @@ func (UnimplementedRepriseServiceHandler) Diff(context.Context, *connect.Request
 
 func (UnimplementedRepriseServiceHandler) WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.WhatIf is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ListCommands(context.Context, *connect.Request[reprisev1.ListCommandsRequest], *connect.ServerStream[reprisev1.ListCommandsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ListCommands is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) Rerun(context.Context, *connect.Request[reprisev1.RerunRequest], *connect.ServerStream[reprisev1.RerunResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Rerun is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {

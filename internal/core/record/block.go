@@ -36,6 +36,8 @@ const (
 	KindFault
 	KindScope
 	KindDevice
+	KindSettings
+	KindBorrowed
 )
 
 // Append adds a record to a block. Its strings must be valid UTF-8.

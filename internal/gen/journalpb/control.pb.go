@@ -493,7 +493,9 @@ type Submit struct {
 	Program *Program `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"`
 	// No job had this request id at this time. The grid drops a submission that is so much
 	// later that it may have forgotten such a job since. 0 leaves that unchecked.
-	NewSince      int64 `protobuf:"varint,6,opt,name=new_since,json=newSince,proto3" json:"new_since,omitempty"`
+	NewSince int64 `protobuf:"varint,6,opt,name=new_since,json=newSince,proto3" json:"new_since,omitempty"`
+	// Since semantics 2.
+	Loan          *Loan `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +572,67 @@ func (x *Submit) GetNewSince() int64 {
 	return 0
 }
 
+func (x *Submit) GetLoan() *Loan {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
+// Recorded outcomes that a new job takes in place of device time.
+type Loan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order in which they are to be taken.
+	Outcomes      []*Loan_Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Settings      []string        `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan) Reset() {
+	*x = Loan{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan) ProtoMessage() {}
+
+func (x *Loan) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
+func (*Loan) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Loan) GetOutcomes() []*Loan_Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *Loan) GetSettings() []string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -580,7 +643,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +655,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +668,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -633,7 +696,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +708,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +721,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -685,7 +748,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +760,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +773,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -735,7 +798,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +810,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +823,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -807,7 +870,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +882,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +895,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -862,7 +925,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +937,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +950,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -954,7 +1017,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1029,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1042,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Token) GetId() string {
@@ -1030,7 +1093,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1105,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1118,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Quota) GetProject() string {
@@ -1098,7 +1161,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1173,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1186,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1165,7 +1228,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1240,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,6 +1266,110 @@ func (x *Overload_Ceiling) GetCell() uint64 {
 func (x *Overload_Ceiling) GetMillicores() uint32 {
 	if x != nil {
 		return x.Millicores
+	}
+	return 0
+}
+
+type Loan_Outcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Part  uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	// The job that had the device, and the command's id there.
+	Job     uint64           `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Command uint64           `protobuf:"varint,3,opt,name=command,proto3" json:"command,omitempty"`
+	Device  string           `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`
+	Domain  reprisev1.Domain `protobuf:"varint,5,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
+	// SHA-256 of the command's JSON.
+	Request []byte `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	// Packed: the streamed results, and then the outcome.
+	Items []byte `protobuf:"bytes,7,opt,name=items,proto3" json:"items,omitempty"`
+	// Counts from 1 in the loan's settings, or is 0.
+	Settings      uint32 `protobuf:"varint,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan_Outcome) Reset() {
+	*x = Loan_Outcome{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan_Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan_Outcome) ProtoMessage() {}
+
+func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan_Outcome.ProtoReflect.Descriptor instead.
+func (*Loan_Outcome) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Loan_Outcome) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Loan_Outcome) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Loan_Outcome) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
+}
+
+func (x *Loan_Outcome) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Loan_Outcome) GetDomain() reprisev1.Domain {
+	if x != nil {
+		return x.Domain
+	}
+	return reprisev1.Domain(0)
+}
+
+func (x *Loan_Outcome) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Loan_Outcome) GetItems() []byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *Loan_Outcome) GetSettings() uint32 {
+	if x != nil {
+		return x.Settings
 	}
 	return 0
 }
@@ -1249,7 +1416,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aProgram\x12\x1a\n" +
 	"\bfilename\x18\x01 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
-	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\xdd\x01\n" +
+	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\x8b\x02\n" +
 	"\x06Submit\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
@@ -1257,7 +1424,20 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
 	"\fprogram_hash\x18\x04 \x01(\fR\vprogramHash\x125\n" +
 	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
-	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\"-\n" +
+	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
+	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\xbc\x02\n" +
+	"\x04Loan\x12<\n" +
+	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\x1a\xd9\x01\n" +
+	"\aOutcome\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
+	"\acommand\x18\x03 \x01(\x04R\acommand\x12\x16\n" +
+	"\x06device\x18\x04 \x01(\tR\x06device\x12*\n" +
+	"\x06domain\x18\x05 \x01(\x0e2\x12.reprise.v1.DomainR\x06domain\x12\x18\n" +
+	"\arequest\x18\x06 \x01(\fR\arequest\x12\x14\n" +
+	"\x05items\x18\a \x01(\fR\x05items\x12\x1a\n" +
+	"\bsettings\x18\b \x01(\rR\bsettings\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +
@@ -1317,50 +1497,56 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_control_proto_rawDescData
 }
 
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Control)(nil),           // 0: reprise.journal.v1.Control
 	(*Overload)(nil),          // 1: reprise.journal.v1.Overload
 	(*Shed)(nil),              // 2: reprise.journal.v1.Shed
 	(*Program)(nil),           // 3: reprise.journal.v1.Program
 	(*Submit)(nil),            // 4: reprise.journal.v1.Submit
-	(*Share)(nil),             // 5: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 6: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 7: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 8: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 9: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 10: reprise.journal.v1.Divergence
-	(*Token)(nil),             // 11: reprise.journal.v1.Token
-	(*Quota)(nil),             // 12: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 13: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 14: reprise.journal.v1.Overload.Ceiling
-	(*reprisev1.JobSpec)(nil), // 15: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 16: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 17: reprise.v1.Reason
+	(*Loan)(nil),              // 5: reprise.journal.v1.Loan
+	(*Share)(nil),             // 6: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 7: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),     // 8: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 9: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 10: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 11: reprise.journal.v1.Divergence
+	(*Token)(nil),             // 12: reprise.journal.v1.Token
+	(*Quota)(nil),             // 13: reprise.journal.v1.Quota
+	(*Maintenance)(nil),       // 14: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 15: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 16: reprise.journal.v1.Loan.Outcome
+	(*reprisev1.JobSpec)(nil), // 17: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 18: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 19: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 20: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	4,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	5,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	6,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	8,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	9,  // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	10, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	11, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	12, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	13, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	6,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	7,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	9,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	10, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	11, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	12, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	13, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	14, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	2,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	7,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	8,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
 	1,  // 11: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
-	14, // 12: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	15, // 13: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	15, // 12: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	17, // 13: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
 	3,  // 14: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	16, // 15: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	17, // 16: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 15: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	16, // 16: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	18, // 17: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	19, // 18: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	20, // 19: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1391,7 +1577,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1213,6 +1213,7 @@ type Start struct {
 	KeepProgram bool `protobuf:"varint,9,opt,name=keep_program,json=keepProgram,proto3" json:"keep_program,omitempty"`
 	// The start that brought the shard this program.
 	ProgramFrom   *StartRef `protobuf:"bytes,10,opt,name=program_from,json=programFrom,proto3" json:"program_from,omitempty"`
+	Loan          *Loan     `protobuf:"bytes,11,opt,name=loan,proto3" json:"loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,6 +1314,13 @@ func (x *Start) GetKeepProgram() bool {
 func (x *Start) GetProgramFrom() *StartRef {
 	if x != nil {
 		return x.ProgramFrom
+	}
+	return nil
+}
+
+func (x *Start) GetLoan() *Loan {
+	if x != nil {
+		return x.Loan
 	}
 	return nil
 }
@@ -2164,7 +2172,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"\xfc\x02\n" +
+	"millicores\"\xaa\x03\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
@@ -2176,7 +2184,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\tsemantics\x18\b \x01(\rR\tsemantics\x12!\n" +
 	"\fkeep_program\x18\t \x01(\bR\vkeepProgram\x12?\n" +
 	"\fprogram_from\x18\n" +
-	" \x01(\v2\x1c.reprise.journal.v1.StartRefR\vprogramFrom\"4\n" +
+	" \x01(\v2\x1c.reprise.journal.v1.StartRefR\vprogramFrom\x12,\n" +
+	"\x04loan\x18\v \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"4\n" +
 	"\bStartRef\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"X\n" +
@@ -2280,7 +2289,8 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*reprisev1.Payload)(nil), // 26: reprise.v1.Payload
 	(*reprisev1.JobSpec)(nil), // 27: reprise.v1.JobSpec
 	(*Program)(nil),           // 28: reprise.journal.v1.Program
-	(reprisev1.Action)(0),     // 29: reprise.v1.Action
+	(*Loan)(nil),              // 29: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 30: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -2313,17 +2323,18 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	28, // 27: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
 	14, // 28: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
 	13, // 29: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	23, // 30: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	24, // 31: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	24, // 32: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	29, // 33: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	21, // 34: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	21, // 35: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 30: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	23, // 31: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	24, // 32: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	24, // 33: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	30, // 34: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	21, // 35: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	21, // 36: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }

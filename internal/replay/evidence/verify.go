@@ -41,6 +41,13 @@ type Verdict struct {
 // Verify checks that the key signed the file, and replays its job against the
 // digests in it. A divergence is part of the verdict, not an error. progress may be nil.
 func Verify(ctx context.Context, file io.ReaderAt, size int64, key ed25519.PublicKey, progress func(verified, total uint64)) (*Verdict, error) {
+	return Watch(ctx, file, size, key, progress, nil)
+}
+
+// Watch is Verify with a watcher for each part, unless watch is nil.
+func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.PublicKey, progress func(verified, total uint64),
+	watch func(model.CellID) replay.Watcher,
+) (*Verdict, error) {
 	if err := checkSignature(file, size, key); err != nil {
 		return nil, err
 	}
@@ -58,7 +65,7 @@ func Verify(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Publi
 		return nil, err
 	}
 	var result *reprisev1.Payload
-	report, err := replay.Job(ctx, src, job, replay.JobOptions{Through: through, Progress: progress, Block: func(d model.CellDigest, records []byte) {
+	report, err := replay.Job(ctx, src, job, replay.JobOptions{Through: through, Progress: progress, Watch: watch, Block: func(d model.CellDigest, records []byte) {
 		if d.Cell == cells[0] {
 			result = lastResult(records, result)
 		}

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+// Rerun runs another program against a job's recorded results. progress may be nil.
+func (c *Client) Rerun(ctx context.Context, req *reprisev1.RerunRequest, progress Progress) (*reprisev1.Rerun, error) {
+	return awaitResult(ctx, c, API.Rerun, req, progress, (*reprisev1.RerunResponse).GetRerun)
+}
+
+// Commands yields each command that a job has sent to a device, with its outcome, once and in order.
+func (c *Client) Commands(ctx context.Context, job uint64, yield func(*reprisev1.Command) error) error {
+	// After a failover the list starts again.
+	yielded, seen := map[uint32]int{}, map[uint32]int{}
+	request := func() *reprisev1.ListCommandsRequest {
+		clear(seen)
+		return &reprisev1.ListCommandsRequest{Job: job}
+	}
+	return Stream(ctx, c, API.ListCommands, request, func(response *reprisev1.ListCommandsResponse) error {
+		for _, command := range response.Commands {
+			if seen[command.Part]++; seen[command.Part] > yielded[command.Part] {
+				yielded[command.Part]++
+				if err := yield(command); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
+	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/replay/rerun"
+)
+
+const commandPageBytes = 1 << 20
+
+// recorder fills a recording of one job, and says how far it has come.
+type recorder struct {
+	rerun.Recording
+	g        *Gateway
+	job      *reprisev1.Job
+	progress atomic.Pointer[reprisev1.Progress]
+}
+
+func (g *Gateway) newRecorder(ctx context.Context, id uint64) (*recorder, error) {
+	job, err := g.job(ctx, id)
+	if job, err = g.withArgs(ctx, job, err); err != nil {
+		return nil, err
+	} else if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+		return nil, refuse(connect.CodeFailedPrecondition, "job %d was refused, so it has no results; `reprise status` says why", job.Id)
+	}
+	return &recorder{g: g, job: job}, nil
+}
+
+func (r *recorder) record(ctx context.Context) error {
+	src := r.g.historyOf(r.job)
+	if _, err := src.Await(ctx, model.Epoch(max(r.job.StartEpoch, r.job.EndEpoch))); err != nil {
+		return err
+	}
+	err := r.Record(ctx, src, r.job, func(done, total uint64) { r.progress.Store(&reprisev1.Progress{Done: done, Total: total}) })
+	if errors.Is(err, rerun.ErrTooLarge) {
+		err = badRequest{err}
+	}
+	if err != nil {
+		return fmt.Errorf("job %d cannot be read: %w", r.job.Id, err)
+	}
+	return nil
+}
+
+// badRequest is an error that asking again will not mend.
+type badRequest struct{ error }
+
+func (badRequest) Is(target error) bool { return target == debugger.ErrBadRequest }
+
+// ListCommands streams what a job sent to devices, and what came back.
+func (g *Gateway) ListCommands(ctx context.Context, r *connect.Request[reprisev1.ListCommandsRequest], stream *connect.ServerStream[reprisev1.ListCommandsResponse]) error {
+	recorder, err := g.newRecorder(ctx, r.Msg.Job)
+	if err != nil {
+		return err
+	}
+	recorder.CommandsOnly = true
+	progress := func() *reprisev1.ListCommandsResponse {
+		return &reprisev1.ListCommandsResponse{Progress: recorder.progress.Load()}
+	}
+	err = runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.ListCommandsResponse, error) {
+		return new(reprisev1.ListCommandsResponse), recorder.record(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	// The recording stays in memory for as long as the client takes to read it.
+	caller := access.CallerOf(ctx)
+	if err := g.door.hold(caller, openReplays, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openReplays, 1)
+	page, size := new(reprisev1.ListCommandsResponse), 0
+	for command := range recorder.Commands {
+		page.Commands = append(page.Commands, command)
+		if size += proto.Size(command); size >= commandPageBytes {
+			if err := stream.Send(page); err != nil {
+				return err
+			}
+			page.Commands, size = nil, 0
+		}
+	}
+	return stream.Send(page)
+}
+
+// Rerun runs another program against a job's recorded results.
+func (g *Gateway) Rerun(ctx context.Context, r *connect.Request[reprisev1.RerunRequest], stream *connect.ServerStream[reprisev1.RerunResponse]) error {
+	program := rerun.Program{Filename: cmp.Or(r.Msg.Filename, "main.star"), Source: r.Msg.Source, ArgsJSON: strings.TrimPrefix(r.Msg.ArgsJson, "\uFEFF")}
+	if err := firstInvalid(atMost("the length of filename", len(program.Filename), maxFilenameBytes), checkArgs(program.ArgsJSON)); err != nil {
+		return err
+	}
+	recorder, err := g.newRecorder(ctx, r.Msg.Job)
+	if err != nil {
+		return err
+	}
+	progress := func() *reprisev1.RerunResponse { return &reprisev1.RerunResponse{Progress: recorder.progress.Load()} }
+	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.RerunResponse, error) {
+		if err := recorder.record(ctx); err != nil {
+			return nil, err
+		}
+		result, err := recorder.Run(ctx, program)
+		if _, uncompiled := errors.AsType[*vm.CompileError](err); uncompiled {
+			err = badRequest{err}
+		}
+		return &reprisev1.RerunResponse{Rerun: result.Rerun}, err
+	})
+}

@@ -1,0 +1,155 @@
+package rerun
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// standIn is the agent of the windows that the record does not have.
+var standIn = model.NodeOf(model.Agent, 1)
+
+// window is one that the rerun has asked for.
+type window struct {
+	book    *journalpb.Book
+	granted *journalpb.Granted
+	// twin says that the job made the same request, so the tape answers it.
+	twin       bool
+	lengthened bool
+}
+
+// calendar is the windows of one part of a rerun.
+type calendar struct {
+	windows map[uint64]*window
+	// decided holds the recorded requests whose answer the tape has passed.
+	decided map[uint64]bool
+	// awaited holds the granted twins that may have commands still to come.
+	awaited map[uint64]*window
+	// starved holds the twins of a free-running device whose recorded results ended before the window does.
+	starved map[uint64]bool
+}
+
+func newCalendar() calendar {
+	return calendar{windows: map[uint64]*window{}, decided: map[uint64]bool{}, awaited: map[uint64]*window{}, starved: map[uint64]bool{}}
+}
+
+func (p *part) twin(id uint64) bool { return p.windows[id] != nil && p.windows[id].twin }
+
+// book leaves one request to the tape if that will answer it, and otherwise grants it at once.
+func (p *part) book(books []*journalpb.Book) {
+	twin := !slices.ContainsFunc(books, func(b *journalpb.Book) bool {
+		recorded := p.recorded.windows[b.Id]
+		return recorded == nil || !recorded.answered || p.decided[b.Id] || !proto.Equal(b, recorded.book)
+	})
+	var taken []string
+	for _, b := range books {
+		w := &window{book: b, twin: twin}
+		if p.windows[b.Id] = w; twin {
+			continue
+		}
+		d, found := p.deviceFor(b, taken)
+		switch {
+		case p.recorded.runsFreely:
+			p.stop("reservation %d is not one that job %d asked for at that time, so a free-running device's results for it are not recorded", b.Id, p.id.Job())
+		case !found:
+			p.stop("reservation %d asks for %s, and job %d had no such device", b.Id, cmp.Or(b.Device, domainName(b.Domain)), p.id.Job())
+		}
+		start := max(int64(p.seal.Time+epochLength), b.At)
+		w.granted = &journalpb.Granted{Id: b.Id, Device: d.name, Domain: d.domain, Agent: uint32(standIn), Start: start, End: start + b.Duration}
+		p.decisions, taken = append(p.decisions, &journalpb.Decision{Kind: &journalpb.Decision_Granted{Granted: w.granted}}), append(taken, d.name)
+	}
+}
+
+func domainName(d reprisev1.Domain) string {
+	if d == reprisev1.Domain_DOMAIN_ANALOG {
+		return "an analog device"
+	}
+	return "a quantum device"
+}
+
+// deviceFor prefers the device of the next recorded command.
+func (p *part) deviceFor(b *journalpb.Book, taken []string) (device, bool) {
+	fits := func(d device) bool {
+		return d.name == b.Device || b.Device == "" && d.domain == b.Domain && !slices.Contains(b.Avoid, d.name) && !slices.Contains(taken, d.name)
+	}
+	if c := p.firstLeft(func(c *command) bool { return fits(c.device) }); c != nil {
+		return c.device, true
+	}
+	if i := slices.IndexFunc(p.recorded.devices, fits); i >= 0 {
+		return p.recorded.devices[i], true
+	}
+	return device{}, false
+}
+
+// applies reports whether a recorded decision is for the rerun too, and cuts it down to what is.
+func (p *part) applies(d *journalpb.Decision) bool {
+	if fault := d.GetFault(); fault != nil && len(fault.Revoked) > 0 {
+		foreign := func(id uint64) bool { return !p.twin(id) }
+		fault.Revoked, fault.Kept = slices.DeleteFunc(fault.Revoked, foreign), slices.DeleteFunc(fault.Kept, foreign)
+		return len(fault.Revoked) > 0
+	}
+	id, ofWindow := windowOf(d)
+	if !ofWindow {
+		return true
+	}
+	if p.decided[id] = true; !p.twin(id) {
+		return false
+	}
+	if w := p.windows[id]; d.GetGranted() != nil {
+		w.granted, p.awaited[id] = proto.CloneOf(d.GetGranted()), w
+	} else if moved := d.GetMoved(); moved != nil && w.granted != nil {
+		w.granted.Start, w.granted.End = moved.Start, moved.End
+	}
+	return true
+}
+
+func (p *part) release(set *journalpb.ReservationSet) {
+	for _, id := range set.Ids {
+		delete(p.awaited, id)
+	}
+	if set.All {
+		clear(p.awaited)
+	}
+}
+
+// lengthenWindows keeps open, once, each window that would end by that time with recorded commands still to come.
+func (p *part) lengthenWindows(by model.Time) (lengthened bool) {
+	maps.DeleteFunc(p.awaited, func(id uint64, _ *window) bool { return p.leftIn[id] == 0 })
+	for _, id := range slices.Sorted(maps.Keys(p.awaited)) {
+		if w := p.awaited[id]; model.Time(w.granted.End) <= by {
+			moved := &journalpb.Moved{Id: id, Start: w.granted.Start, End: w.granted.End + int64(grace)}
+			p.decisions = append(p.decisions, &journalpb.Decision{Kind: &journalpb.Decision_Moved{Moved: moved}})
+			w.lengthened, lengthened = true, true
+			delete(p.awaited, id)
+		}
+	}
+	return lengthened
+}
+
+// wants reports whether a recorded item is to arrive where the tape has it.
+func (p *part) wants(item *model.Item) bool {
+	id := item.Reservation
+	switch {
+	case model.IsShared(id):
+		return true
+	case item.Command != 0:
+		return p.passes(p.recorded.bySlot[slot{id, item.Command}])
+	case !p.twin(id):
+		return false
+	case item.Flags&model.FlagClosed == 0:
+		return true
+	}
+	// A window that the job gave back closed early, which says nothing of the rerun's.
+	w := p.windows[id]
+	if recorded := p.recorded.windows[id]; recorded.released {
+		p.starved[id] = recorded.runsFreely
+		return false
+	}
+	return !w.lengthened && p.leftIn[id] == 0
+}

@@ -1,0 +1,107 @@
+package rerun
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// slot is how an agent names a command.
+type slot struct{ reservation, number uint64 }
+
+// origin names a command across jobs, within one part.
+type origin struct{ job, command uint64 }
+
+// device is where a command runs.
+type device struct {
+	name   string
+	domain reprisev1.Domain
+}
+
+// command is one that the recorded job sent or borrowed.
+type command struct {
+	slot
+	id, process uint64
+	device      device
+	request     string
+	settings    string
+	// borrowed is zero unless another job had the device.
+	borrowed        origin
+	sentAt, endedAt model.Time
+	// streamed and outcome are packed items. There is no outcome unless the device gave one that counted.
+	streamed, outcome []byte
+	// failure is why there is none.
+	failure reprisev1.Reason
+}
+
+func (c *command) take(item *model.Item, now model.Time) {
+	if item.Flags&(model.FlagLast|model.FlagError) == 0 {
+		c.streamed = item.Append(c.streamed)
+	} else {
+		c.outcome, c.endedAt = item.Append(nil), now
+	}
+}
+
+// fromCell reports whether an outcome with that error was the cell's own word, and not the device's.
+func fromCell(reason reprisev1.Reason) bool {
+	return reason != reprisev1.Reason_REASON_UNSPECIFIED && reason != reprisev1.Reason_REASON_DEVICE_ERROR && reason != reprisev1.Reason_REASON_DEVICE_TIMEOUT
+}
+
+// abandoned reports whether a command that ended for that reason was given up by its own job.
+func abandoned(reason reprisev1.Reason) bool {
+	return reason == reprisev1.Reason_REASON_CANCELLED || reason == reprisev1.Reason_REASON_JOB_ENDED
+}
+
+func (c *command) describe(in model.CellID) *reprisev1.Command {
+	d := &reprisev1.Command{
+		Job: uint64(in.Job()), Part: uint32(in.Part()), Id: c.id, Process: c.process, Reservation: c.reservation, Device: c.device.name,
+		Request: payload([]byte(c.request), true), SentAt: timestamp(c.sentAt), EndedAt: timestamp(c.endedAt), Error: cell.ErrorName(c.failure),
+		BorrowedJob: c.borrowed.job, BorrowedCommand: c.borrowed.command,
+	}
+	if c.settings != "" {
+		d.Settings = payload([]byte(c.settings), true)
+	}
+	for item := range model.Items(c.streamed) {
+		d.Streamed = append(d.Streamed, payload(item.Payload, item.Flags&model.FlagJSON != 0))
+	}
+	for item := range model.Items(c.outcome) {
+		switch d.Noisy = item.Flags&model.FlagNoisy != 0; {
+		case item.Flags&model.FlagTimeout != 0:
+			d.Error = cell.ErrorName(reprisev1.Reason_REASON_DEVICE_TIMEOUT)
+		case item.Flags&model.FlagError != 0:
+			d.Error = cell.ErrorName(reprisev1.Reason_REASON_DEVICE_ERROR) + ": " + strings.ToValidUTF8(string(item.Payload), "\uFFFD")
+		default:
+			d.Value = payload(item.Payload, item.Flags&model.FlagJSON != 0)
+		}
+	}
+	return d
+}
+
+// payload keeps as raw bytes whatever a device wrongly called JSON.
+func payload(content []byte, isJSON bool) *reprisev1.Payload {
+	if isJSON && utf8.Valid(content) && json.Valid(content) {
+		return &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: string(content)}}
+	}
+	return &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: bytes.Clone(content)}}
+}
+
+func timestamp(t model.Time) *timestamppb.Timestamp {
+	if t == 0 {
+		return nil
+	}
+	return timestamppb.New(time.Unix(0, int64(t)))
+}
+
+// source returns the job that had the device, and the command's id there.
+func (c *command) source(in model.CellID) origin {
+	return cmp.Or(c.borrowed, origin{uint64(in.Job()), c.id})
+}

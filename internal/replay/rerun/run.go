@@ -1,0 +1,294 @@
+package rerun
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+// The states of a reprisev1.Rerun.
+const (
+	Succeeded  = "succeeded"
+	Failed     = "failed"
+	Terminated = "terminated"
+	Stopped    = "stopped"
+)
+
+const (
+	epochLength = model.Time(10 * time.Millisecond)
+	// longestEpoch is more than the time between two seals. A timer of the recorded job had its marker within it.
+	longestEpoch = model.Time(time.Second)
+	// grace is how long a window, or the order to finish, waits for a program that is behind the record.
+	grace = model.Time(time.Hour)
+	// These bound what a program does after the record has ended. The fuel is about ten minutes of work.
+	maxExtraEpochs, maxExtraFuel = 1_000_000, 600_000_000_000
+
+	maxTelemetryBytes = 8 << 20
+)
+
+// Program is what Run runs in place of the job's own.
+type Program struct {
+	Filename, Source string
+	// ArgsJSON is the argument of main, or empty for the job's own.
+	ArgsJSON string
+	// Rules, if set, replace those under which the job ran.
+	Rules *rules.Set
+}
+
+// Result is the outcome of Run.
+type Result struct {
+	*reprisev1.Rerun
+	// Loan holds the devices' outcomes that the program took.
+	Loan *journalpb.Loan
+}
+
+// world plays the grid, the devices and the clients for the parts of a rerun.
+type world struct {
+	set    *shard.Set
+	parts  []*part
+	result Result
+
+	seal model.Seal
+	// rules, if set, are those of every epoch.
+	rules *rules.Set
+	// arrivals are made by the rerun itself, and go before the tape's next input.
+	arrivals []model.Input
+	// finishAt is when the job was told to finish, until the rerun is told so too.
+	finishAt       model.Time
+	telemetryBytes int
+	// misled says that the program was given an error which the job never got, so nothing after it counts.
+	misled bool
+}
+
+// Run runs a program against the recording. It keeps the job's id, seed and limits. A program
+// that does not compile gives a *vm.CompileError; one that fails or is stopped gives a Result.
+func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
+	epochs := r.epochs()
+	inForce, err := rules.For(r.parts[0].start.Semantics)
+	if err != nil {
+		return Result{}, err
+	}
+	code, hash, err := cell.CompileUnder(*cmp.Or(program.Rules, &inForce), program.Filename, []byte(program.Source))
+	if err != nil {
+		return Result{}, err
+	}
+	w := &world{rules: program.Rules, result: Result{&reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}, new(journalpb.Loan)}}
+	w.set = shard.New(new(cell.Programs), w)
+	w.set.SkipCheckpoints()
+	for _, recorded := range r.parts {
+		start := proto.CloneOf(recorded.start)
+		start.Spec = cmp.Or(start.Spec, new(reprisev1.JobSpec))
+		start.Program, start.ProgramHash, start.Loan, start.Spec.ArgsJson = code, hash, nil, cmp.Or(program.ArgsJSON, start.Spec.ArgsJson)
+		w.parts = append(w.parts, newPart(w, recorded, start))
+		w.result.CommandsRecorded += uint32(len(recorded.commands))
+	}
+	err = w.play(ctx, epochs)
+	return w.result, err
+}
+
+func (w *world) done() bool { return w.result.State != "" }
+
+// stop ends the rerun where the record has no answer.
+func (w *world) stop(format string, args ...any) {
+	if w.result.State != Stopped {
+		w.result.State, w.result.Result, w.result.Error = Stopped, nil, fmt.Sprintf(format, args...)
+	}
+}
+
+func (w *world) play(ctx context.Context, epochs []epoch) (err error) {
+	for len(epochs) > 0 && !w.done() && err == nil {
+		if due := w.due(); due != 0 && due+longestEpoch < epochs[0].seal.Time {
+			err = w.advance(ctx, w.emptyEpoch(due))
+		} else {
+			err, epochs = w.advance(ctx, epochs[0]), epochs[1:]
+		}
+	}
+	for extra, fuel := 0, w.set.Fuel(); !w.done() && err == nil; extra++ {
+		if due := w.due(); due != 0 && extra < maxExtraEpochs && w.set.Fuel()-fuel < maxExtraFuel {
+			err = w.advance(ctx, w.emptyEpoch(due))
+		} else if i := slices.IndexFunc(w.parts, func(p *part) bool { return len(p.open) > 0 }); i >= 0 {
+			w.parts[i].stopAtOpenCommand()
+		} else if due == 0 {
+			w.stop("the record has ended, and the program still waits for a message")
+		} else {
+			w.stop("the program was still running long after the record had ended")
+		}
+	}
+	return err
+}
+
+func (w *world) emptyEpoch(at model.Time) epoch {
+	e := epoch{seal: w.seal}
+	e.seal.Time = at
+	return e
+}
+
+// caughtUp reports whether the program has asked for all that the job did.
+func (w *world) caughtUp() bool { return w.result.CommandsMatched == w.result.CommandsRecorded }
+
+// due returns when the rerun next has something of its own to do, or 0.
+func (w *world) due() model.Time {
+	due := w.set.Wake()
+	if w.finishAt != 0 {
+		due = min(cmp.Or(due, w.finishAt+grace), w.finishAt+grace)
+	}
+	if w.finishAt != 0 && w.caughtUp() || slices.ContainsFunc(w.parts, func(p *part) bool { return len(p.decisions) > 0 }) {
+		due = w.seal.Time
+	}
+	if due == 0 {
+		return 0
+	}
+	return max(due, w.seal.Time+epochLength)
+}
+
+// advance runs an epoch, after one that lengthens the windows which would end too soon.
+func (w *world) advance(ctx context.Context, e epoch) error {
+	lengthened := false
+	for _, p := range w.parts {
+		lengthened = p.lengthenWindows(e.seal.Time) || lengthened
+	}
+	if lengthened {
+		if err := w.step(ctx, w.emptyEpoch(w.seal.Time+1)); err != nil || w.done() {
+			return err
+		}
+	}
+	return w.step(ctx, e)
+}
+
+func (w *world) step(ctx context.Context, e epoch) error {
+	w.seal = model.Seal{Epoch: w.seal.Epoch + 1, Time: max(e.seal.Time, w.seal.Time+1), Lanes: e.seal.Lanes, Semantics: e.seal.Semantics}
+	if w.rules != nil {
+		w.seal.Semantics = w.rules.Version()
+	}
+	w.arrivals = append(w.arrivals, w.seal.Input(model.KindMarker))
+	for i := range e.inputs {
+		if in := &e.inputs[i]; in.Kind == model.KindDecision {
+			w.parts[in.Cell.Part()].takeDecisions(in.Body)
+		}
+	}
+	if w.finishAt != 0 && (w.caughtUp() || w.seal.Time >= w.finishAt+grace) {
+		w.finishAt = 0
+		w.tellAll(&journalpb.Decision{Kind: &journalpb.Decision_Finish{Finish: true}})
+	}
+	for _, p := range w.parts {
+		if len(p.decisions) > 0 {
+			body := model.Marshal(&journalpb.Decisions{Decisions: p.decisions})
+			w.arrivals, p.decisions = append(w.arrivals, model.Input{Kind: model.KindDecision, Cell: p.id, Epoch: w.seal.Epoch, Body: body}), nil
+		}
+	}
+	err := w.settle(ctx)
+	for i := 0; i < len(e.inputs) && err == nil && !w.done(); i++ {
+		w.parts[e.inputs[i].Cell.Part()].takeInput(e.inputs[i])
+		err = w.settle(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	w.arrivals = nil
+	if !slices.ContainsFunc(w.parts, func(p *part) bool { return !p.idle }) {
+		w.tellAll(&journalpb.Decision{Kind: &journalpb.Decision_Drained{Drained: true}})
+	}
+	w.set.End()
+	return w.runCells(ctx)
+}
+
+func (w *world) tellAll(d *journalpb.Decision) {
+	for _, p := range w.parts {
+		p.decisions, p.idle = append(p.decisions, d), false
+	}
+}
+
+// settle runs the cells until they have taken all that has arrived, and all that this leads to.
+func (w *world) settle(ctx context.Context) error {
+	for len(w.arrivals) > 0 && !w.done() {
+		arrivals := w.arrivals
+		w.arrivals = nil
+		for i := range arrivals {
+			if err := w.set.Push(&arrivals[i]); err != nil {
+				return err
+			}
+		}
+		if err := w.runCells(ctx); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *world) runCells(ctx context.Context) error {
+	return w.set.RunAll(func(allocating int64) error { return replay.CheckRoom(ctx, allocating) })
+}
+
+// Crossing implements shard.Sink.
+func (w *world) Crossing(in *model.Input, _ bool) {
+	switch from := w.parts[model.CellID(in.Source).Part()]; {
+	case in.Cell == model.Grid:
+		for _, request := range decode[journalpb.Requests](in.Body).Requests {
+			from.request(request)
+		}
+	case in.Cell.Job() == from.id.Job():
+		w.arrivals, w.parts[in.Cell.Part()].idle = append(w.arrivals, *in), false
+	default:
+		from.call(in)
+	}
+}
+
+// Output implements shard.Sink. Replies go nowhere.
+func (w *world) Output(out *meshpb.Output) {
+	if out.Reservation != 0 && w.result.State != Stopped {
+		w.parts[model.CellID(out.Cell).Part()].command(out)
+	}
+}
+
+// Checkpoint implements shard.Sink.
+func (*world) Checkpoint(model.Epoch, shard.State) {}
+
+// Block implements shard.Sink.
+func (w *world) Block(digest model.CellDigest, records []byte) {
+	for packed := range record.All(records) {
+		if w.misled {
+			return
+		}
+		r, _ := packed.Decode() // the cell has just written it
+		if t := r.GetTelemetry(); t != nil {
+			w.emitted(t)
+		} else {
+			w.parts[digest.Cell.Part()].checkRecord(r)
+		}
+	}
+}
+
+func (w *world) emitted(t *reprisev1.Telemetry) {
+	add := func(e *reprisev1.Emitted) {
+		e.Process, e.Name = t.Process, t.Name
+		if w.telemetryBytes += proto.Size(e); w.telemetryBytes > maxTelemetryBytes {
+			w.result.TelemetryOmitted++
+		} else {
+			w.result.Telemetry = append(w.result.Telemetry, e)
+		}
+	}
+	for _, n := range t.Ints {
+		add(&reprisev1.Emitted{Kind: &reprisev1.Emitted_Value{Value: payload(strconv.AppendInt(nil, n, 10), true)}})
+	}
+	for _, f := range t.Floats {
+		add(&reprisev1.Emitted{Kind: &reprisev1.Emitted_Float{Float: f}})
+	}
+	if len(t.Ints)+len(t.Floats) == 0 {
+		add(&reprisev1.Emitted{Kind: &reprisev1.Emitted_Value{Value: cmp.Or(t.Value, payload([]byte("null"), true))}})
+	}
+}

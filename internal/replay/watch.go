@@ -1,0 +1,19 @@
+package replay
+
+import "github.com/reprise-grid/reprise/internal/core/model"
+
+// attach adds a watcher to those who follow the part already.
+func (p *partReplay) attach(w Watcher) {
+	listener, onMatch := p.player.listener, p.onMatch
+	p.player.sent = w
+	p.player.listener = func(in *model.Input) {
+		if w.Input(in); listener != nil {
+			listener(in)
+		}
+	}
+	p.onMatch = func(digest model.CellDigest, records []byte) {
+		if w.Block(digest, records); onMatch != nil {
+			onMatch(digest, records)
+		}
+	}
+}

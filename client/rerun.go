@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -9,6 +11,13 @@ import (
 // Rerun runs another program against a job's recorded results. progress may be nil.
 func (c *Client) Rerun(ctx context.Context, req *reprisev1.RerunRequest, progress Progress) (*reprisev1.Rerun, error) {
 	return awaitResult(ctx, c, API.Rerun, req, progress, (*reprisev1.RerunResponse).GetRerun)
+}
+
+// Continue starts a job that takes another's recorded outcomes as far as they match, and then books real time.
+// It gives the request an id if it has none, so that retries make one job.
+func (c *Client) Continue(ctx context.Context, req *reprisev1.ContinueRequest, progress Progress) (*reprisev1.Continuation, error) {
+	req.RequestId = cmp.Or(req.RequestId, rand.Text())
+	return awaitResult(ctx, c, API.Continue, req, progress, (*reprisev1.ContinueResponse).GetContinuation)
 }
 
 // Commands yields each command that a job has sent to a device, with its outcome, once and in order.

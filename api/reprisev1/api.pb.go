@@ -4035,7 +4035,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
 	"overlapped\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\xb1\x14\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\xfa\x14\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4060,7 +4060,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04Diff\x12\x17.reprise.v1.DiffRequest\x1a\x18.reprise.v1.DiffResponse0\x01\x12A\n" +
 	"\x06WhatIf\x12\x19.reprise.v1.WhatIfRequest\x1a\x1a.reprise.v1.WhatIfResponse0\x01\x12S\n" +
 	"\fListCommands\x12\x1f.reprise.v1.ListCommandsRequest\x1a .reprise.v1.ListCommandsResponse0\x01\x12>\n" +
-	"\x05Rerun\x12\x18.reprise.v1.RerunRequest\x1a\x19.reprise.v1.RerunResponse0\x01\x12K\n" +
+	"\x05Rerun\x12\x18.reprise.v1.RerunRequest\x1a\x19.reprise.v1.RerunResponse0\x01\x12G\n" +
+	"\bContinue\x12\x1b.reprise.v1.ContinueRequest\x1a\x1c.reprise.v1.ContinueResponse0\x01\x12K\n" +
 	"\n" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
 	"\n" +
@@ -4173,16 +4174,18 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*WhatIfRequest)(nil),            // 79: reprise.v1.WhatIfRequest
 	(*ListCommandsRequest)(nil),      // 80: reprise.v1.ListCommandsRequest
 	(*RerunRequest)(nil),             // 81: reprise.v1.RerunRequest
-	(*ChangeTopologyRequest)(nil),    // 82: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 83: reprise.v1.DeclareLostRequest
-	(*InspectResponse)(nil),          // 84: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 85: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 86: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 87: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 88: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 89: reprise.v1.RerunResponse
-	(*ChangeTopologyResponse)(nil),   // 90: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 91: reprise.v1.DeclareLostResponse
+	(*ContinueRequest)(nil),          // 82: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 83: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 84: reprise.v1.DeclareLostRequest
+	(*InspectResponse)(nil),          // 85: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 86: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 87: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 88: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 89: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 90: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 91: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 92: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 93: reprise.v1.DeclareLostResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	66, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -4250,55 +4253,57 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	79, // 62: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
 	80, // 63: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
 	81, // 64: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	38, // 65: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	40, // 66: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	82, // 67: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	83, // 68: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	43, // 69: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	48, // 70: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	51, // 71: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	53, // 72: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	55, // 73: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	58, // 74: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	61, // 75: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	63, // 76: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 77: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 78: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 79: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 80: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 81: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 82: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 83: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 84: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 85: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 86: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 87: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 88: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 89: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 90: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 91: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 92: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 93: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	84, // 94: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	85, // 95: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	86, // 96: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	87, // 97: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	88, // 98: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	89, // 99: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	39, // 100: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	41, // 101: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	90, // 102: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	91, // 103: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	44, // 104: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	49, // 105: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	52, // 106: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	54, // 107: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	56, // 108: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	59, // 109: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	62, // 110: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	64, // 111: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	77, // [77:112] is the sub-list for method output_type
-	42, // [42:77] is the sub-list for method input_type
+	82, // 65: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	38, // 66: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	40, // 67: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	83, // 68: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	84, // 69: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	43, // 70: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	48, // 71: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	51, // 72: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	53, // 73: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	55, // 74: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	58, // 75: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	61, // 76: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	63, // 77: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 78: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 79: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 80: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 81: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 82: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 83: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 84: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 85: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 86: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 87: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 88: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	26, // 89: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 90: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 91: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 92: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 93: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 94: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	85, // 95: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	86, // 96: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	87, // 97: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	88, // 98: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	89, // 99: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	90, // 100: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	91, // 101: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	39, // 102: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	41, // 103: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	92, // 104: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	93, // 105: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	44, // 106: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	49, // 107: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	52, // 108: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	54, // 109: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	56, // 110: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	59, // 111: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	62, // 112: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	64, // 113: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	78, // [78:114] is the sub-list for method output_type
+	42, // [42:78] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name

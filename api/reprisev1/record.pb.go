@@ -109,6 +109,8 @@ const (
 	ReservationEvent_KIND_OFFERED ReservationEvent_Kind = 9
 	// Its holder keeps its place until the device returns, and does not pay for it meanwhile.
 	ReservationEvent_KIND_KEPT ReservationEvent_Kind = 10
+	// The program has a window for borrowed outcomes, and no device is held. A grant follows if it needs one.
+	ReservationEvent_KIND_STAND_IN ReservationEvent_Kind = 20
 )
 
 // Enum value maps for ReservationEvent_Kind.
@@ -125,6 +127,7 @@ var (
 		8:  "KIND_MOVED",
 		9:  "KIND_OFFERED",
 		10: "KIND_KEPT",
+		20: "KIND_STAND_IN",
 	}
 	ReservationEvent_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -138,6 +141,7 @@ var (
 		"KIND_MOVED":       8,
 		"KIND_OFFERED":     9,
 		"KIND_KEPT":        10,
+		"KIND_STAND_IN":    20,
 	}
 )
 
@@ -1593,7 +1597,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x03tag\x18\x05 \x01(\x12R\x03tag\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\x12-\n" +
 	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayloadB\x04\n" +
-	"\x02to\"\xec\x03\n" +
+	"\x02to\"\xff\x03\n" +
 	"\x10ReservationEvent\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.reprise.v1.ReservationEvent.KindR\x04kind\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -1605,7 +1609,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12*\n" +
 	"\x06reason\x18\t \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05fault\x18\n" +
-	" \x01(\x04R\x05fault\"\xcc\x01\n" +
+	" \x01(\x04R\x05fault\"\xdf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_GRANTED\x10\x01\x12\x10\n" +
@@ -1620,7 +1624,8 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"KIND_MOVED\x10\b\x12\x10\n" +
 	"\fKIND_OFFERED\x10\t\x12\r\n" +
 	"\tKIND_KEPT\x10\n" +
-	"\"\xca\x01\n" +
+	"\x12\x11\n" +
+	"\rKIND_STAND_IN\x10\x14\"\xca\x01\n" +
 	"\n" +
 	"Escalation\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x14\n" +

@@ -643,6 +643,165 @@ func (*Emitted_Value) isEmitted_Kind() {}
 
 func (*Emitted_Float) isEmitted_Kind() {}
 
+type ContinueRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a SubmitRequest.
+	RequestId     string        `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Rerun         *RerunRequest `protobuf:"bytes,2,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContinueRequest) Reset() {
+	*x = ContinueRequest{}
+	mi := &file_reprise_v1_rerun_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContinueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContinueRequest) ProtoMessage() {}
+
+func (x *ContinueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_rerun_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContinueRequest.ProtoReflect.Descriptor instead.
+func (*ContinueRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_rerun_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ContinueRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ContinueRequest) GetRerun() *RerunRequest {
+	if x != nil {
+		return x.Rerun
+	}
+	return nil
+}
+
+type ContinueResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	Continuation  *Continuation          `protobuf:"bytes,2,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContinueResponse) Reset() {
+	*x = ContinueResponse{}
+	mi := &file_reprise_v1_rerun_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContinueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContinueResponse) ProtoMessage() {}
+
+func (x *ContinueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_rerun_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContinueResponse.ProtoReflect.Descriptor instead.
+func (*ContinueResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_rerun_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ContinueResponse) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *ContinueResponse) GetContinuation() *Continuation {
+	if x != nil {
+		return x.Continuation
+	}
+	return nil
+}
+
+type Continuation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new job, admitted or refused.
+	Job *Job `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// How many recorded outcomes it starts with.
+	Borrowable    uint32 `protobuf:"varint,2,opt,name=borrowable,proto3" json:"borrowable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Continuation) Reset() {
+	*x = Continuation{}
+	mi := &file_reprise_v1_rerun_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Continuation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Continuation) ProtoMessage() {}
+
+func (x *Continuation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_rerun_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
+func (*Continuation) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_rerun_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Continuation) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *Continuation) GetBorrowable() uint32 {
+	if x != nil {
+		return x.Borrowable
+	}
+	return 0
+}
+
 var File_reprise_v1_rerun_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_rerun_proto_rawDesc = "" +
@@ -698,7 +857,19 @@ const file_reprise_v1_rerun_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x05value\x18\x03 \x01(\v2\x13.reprise.v1.PayloadH\x00R\x05value\x12\x16\n" +
 	"\x05float\x18\x04 \x01(\x01H\x00R\x05floatB\x06\n" +
-	"\x04kindB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
+	"\x04kind\"`\n" +
+	"\x0fContinueRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12.\n" +
+	"\x05rerun\x18\x02 \x01(\v2\x18.reprise.v1.RerunRequestR\x05rerun\"\x82\x01\n" +
+	"\x10ContinueResponse\x120\n" +
+	"\bprogress\x18\x01 \x01(\v2\x14.reprise.v1.ProgressR\bprogress\x12<\n" +
+	"\fcontinuation\x18\x02 \x01(\v2\x18.reprise.v1.ContinuationR\fcontinuation\"Q\n" +
+	"\fContinuation\x12!\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\x12\x1e\n" +
+	"\n" +
+	"borrowable\x18\x02 \x01(\rR\n" +
+	"borrowableB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_rerun_proto_rawDescOnce sync.Once
@@ -712,7 +883,7 @@ func file_reprise_v1_rerun_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_rerun_proto_rawDescData
 }
 
-var file_reprise_v1_rerun_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_v1_rerun_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_reprise_v1_rerun_proto_goTypes = []any{
 	(*Command)(nil),               // 0: reprise.v1.Command
 	(*ListCommandsRequest)(nil),   // 1: reprise.v1.ListCommandsRequest
@@ -721,31 +892,39 @@ var file_reprise_v1_rerun_proto_goTypes = []any{
 	(*RerunResponse)(nil),         // 4: reprise.v1.RerunResponse
 	(*Rerun)(nil),                 // 5: reprise.v1.Rerun
 	(*Emitted)(nil),               // 6: reprise.v1.Emitted
-	(*Payload)(nil),               // 7: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
-	(*Progress)(nil),              // 9: reprise.v1.Progress
+	(*ContinueRequest)(nil),       // 7: reprise.v1.ContinueRequest
+	(*ContinueResponse)(nil),      // 8: reprise.v1.ContinueResponse
+	(*Continuation)(nil),          // 9: reprise.v1.Continuation
+	(*Payload)(nil),               // 10: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Progress)(nil),              // 12: reprise.v1.Progress
+	(*Job)(nil),                   // 13: reprise.v1.Job
 }
 var file_reprise_v1_rerun_proto_depIdxs = []int32{
-	7,  // 0: reprise.v1.Command.request:type_name -> reprise.v1.Payload
-	8,  // 1: reprise.v1.Command.sent_at:type_name -> google.protobuf.Timestamp
-	8,  // 2: reprise.v1.Command.ended_at:type_name -> google.protobuf.Timestamp
-	7,  // 3: reprise.v1.Command.value:type_name -> reprise.v1.Payload
-	7,  // 4: reprise.v1.Command.streamed:type_name -> reprise.v1.Payload
-	7,  // 5: reprise.v1.Command.settings:type_name -> reprise.v1.Payload
-	9,  // 6: reprise.v1.ListCommandsResponse.progress:type_name -> reprise.v1.Progress
+	10, // 0: reprise.v1.Command.request:type_name -> reprise.v1.Payload
+	11, // 1: reprise.v1.Command.sent_at:type_name -> google.protobuf.Timestamp
+	11, // 2: reprise.v1.Command.ended_at:type_name -> google.protobuf.Timestamp
+	10, // 3: reprise.v1.Command.value:type_name -> reprise.v1.Payload
+	10, // 4: reprise.v1.Command.streamed:type_name -> reprise.v1.Payload
+	10, // 5: reprise.v1.Command.settings:type_name -> reprise.v1.Payload
+	12, // 6: reprise.v1.ListCommandsResponse.progress:type_name -> reprise.v1.Progress
 	0,  // 7: reprise.v1.ListCommandsResponse.commands:type_name -> reprise.v1.Command
-	9,  // 8: reprise.v1.RerunResponse.progress:type_name -> reprise.v1.Progress
+	12, // 8: reprise.v1.RerunResponse.progress:type_name -> reprise.v1.Progress
 	5,  // 9: reprise.v1.RerunResponse.rerun:type_name -> reprise.v1.Rerun
-	7,  // 10: reprise.v1.Rerun.result:type_name -> reprise.v1.Payload
+	10, // 10: reprise.v1.Rerun.result:type_name -> reprise.v1.Payload
 	0,  // 11: reprise.v1.Rerun.asked:type_name -> reprise.v1.Command
 	0,  // 12: reprise.v1.Rerun.recorded:type_name -> reprise.v1.Command
 	6,  // 13: reprise.v1.Rerun.telemetry:type_name -> reprise.v1.Emitted
-	7,  // 14: reprise.v1.Emitted.value:type_name -> reprise.v1.Payload
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 14: reprise.v1.Emitted.value:type_name -> reprise.v1.Payload
+	3,  // 15: reprise.v1.ContinueRequest.rerun:type_name -> reprise.v1.RerunRequest
+	12, // 16: reprise.v1.ContinueResponse.progress:type_name -> reprise.v1.Progress
+	9,  // 17: reprise.v1.ContinueResponse.continuation:type_name -> reprise.v1.Continuation
+	13, // 18: reprise.v1.Continuation.job:type_name -> reprise.v1.Job
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_rerun_proto_init() }
@@ -765,7 +944,7 @@ func file_reprise_v1_rerun_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_rerun_proto_rawDesc), len(file_reprise_v1_rerun_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

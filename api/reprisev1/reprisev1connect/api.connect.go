@@ -88,6 +88,8 @@ const (
 	RepriseServiceListCommandsProcedure = "/reprise.v1.RepriseService/ListCommands"
 	// RepriseServiceRerunProcedure is the fully-qualified name of the RepriseService's Rerun RPC.
 	RepriseServiceRerunProcedure = "/reprise.v1.RepriseService/Rerun"
+	// RepriseServiceContinueProcedure is the fully-qualified name of the RepriseService's Continue RPC.
+	RepriseServiceContinueProcedure = "/reprise.v1.RepriseService/Continue"
 	// RepriseServiceCheckpointProcedure is the fully-qualified name of the RepriseService's Checkpoint
 	// RPC.
 	RepriseServiceCheckpointProcedure = "/reprise.v1.RepriseService/Checkpoint"
@@ -166,6 +168,8 @@ type RepriseServiceClient interface {
 	ListCommands(context.Context, *connect.Request[reprisev1.ListCommandsRequest]) (*connect.ServerStreamForClient[reprisev1.ListCommandsResponse], error)
 	// Runs another program against a job's recorded results. It touches no device, and changes nothing.
 	Rerun(context.Context, *connect.Request[reprisev1.RerunRequest]) (*connect.ServerStreamForClient[reprisev1.RerunResponse], error)
+	// Starts a job that takes another's recorded outcomes as far as they match, and then books real time.
+	Continue(context.Context, *connect.Request[reprisev1.ContinueRequest]) (*connect.ServerStreamForClient[reprisev1.ContinueResponse], error)
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -339,6 +343,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("Rerun")),
 			connect.WithClientOptions(opts...),
 		),
+		_continue: connect.NewClient[reprisev1.ContinueRequest, reprisev1.ContinueResponse](
+			httpClient,
+			baseURL+RepriseServiceContinueProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("Continue")),
+			connect.WithClientOptions(opts...),
+		),
 		checkpoint: connect.NewClient[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse](
 			httpClient,
 			baseURL+RepriseServiceCheckpointProcedure,
@@ -439,6 +449,7 @@ type repriseServiceClient struct {
 	whatIf           *connect.Client[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse]
 	listCommands     *connect.Client[reprisev1.ListCommandsRequest, reprisev1.ListCommandsResponse]
 	rerun            *connect.Client[reprisev1.RerunRequest, reprisev1.RerunResponse]
+	_continue        *connect.Client[reprisev1.ContinueRequest, reprisev1.ContinueResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
 	changeTopology   *connect.Client[reprisev1.ChangeTopologyRequest, reprisev1.ChangeTopologyResponse]
@@ -568,6 +579,11 @@ func (c *repriseServiceClient) Rerun(ctx context.Context, req *connect.Request[r
 	return c.rerun.CallServerStream(ctx, req)
 }
 
+// Continue calls reprise.v1.RepriseService.Continue.
+func (c *repriseServiceClient) Continue(ctx context.Context, req *connect.Request[reprisev1.ContinueRequest]) (*connect.ServerStreamForClient[reprisev1.ContinueResponse], error) {
+	return c._continue.CallServerStream(ctx, req)
+}
+
 // Checkpoint calls reprise.v1.RepriseService.Checkpoint.
 func (c *repriseServiceClient) Checkpoint(ctx context.Context, req *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {
 	return c.checkpoint.CallUnary(ctx, req)
@@ -670,6 +686,8 @@ type RepriseServiceHandler interface {
 	ListCommands(context.Context, *connect.Request[reprisev1.ListCommandsRequest], *connect.ServerStream[reprisev1.ListCommandsResponse]) error
 	// Runs another program against a job's recorded results. It touches no device, and changes nothing.
 	Rerun(context.Context, *connect.Request[reprisev1.RerunRequest], *connect.ServerStream[reprisev1.RerunResponse]) error
+	// Starts a job that takes another's recorded outcomes as far as they match, and then books real time.
+	Continue(context.Context, *connect.Request[reprisev1.ContinueRequest], *connect.ServerStream[reprisev1.ContinueResponse]) error
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
@@ -839,6 +857,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("Rerun")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceContinueHandler := connect.NewServerStreamHandler(
+		RepriseServiceContinueProcedure,
+		svc.Continue,
+		connect.WithSchema(repriseServiceMethods.ByName("Continue")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceCheckpointHandler := connect.NewUnaryHandler(
 		RepriseServiceCheckpointProcedure,
 		svc.Checkpoint,
@@ -959,6 +983,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceListCommandsHandler.ServeHTTP(w, r)
 		case RepriseServiceRerunProcedure:
 			repriseServiceRerunHandler.ServeHTTP(w, r)
+		case RepriseServiceContinueProcedure:
+			repriseServiceContinueHandler.ServeHTTP(w, r)
 		case RepriseServiceCheckpointProcedure:
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
@@ -1082,6 +1108,10 @@ func (UnimplementedRepriseServiceHandler) ListCommands(context.Context, *connect
 
 func (UnimplementedRepriseServiceHandler) Rerun(context.Context, *connect.Request[reprisev1.RerunRequest], *connect.ServerStream[reprisev1.RerunResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Rerun is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) Continue(context.Context, *connect.Request[reprisev1.ContinueRequest], *connect.ServerStream[reprisev1.ContinueResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Continue is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {

@@ -96,23 +96,33 @@ func (g *Gateway) ListCommands(ctx context.Context, r *connect.Request[reprisev1
 
 // Rerun runs another program against a job's recorded results.
 func (g *Gateway) Rerun(ctx context.Context, r *connect.Request[reprisev1.RerunRequest], stream *connect.ServerStream[reprisev1.RerunResponse]) error {
-	program := rerun.Program{Filename: cmp.Or(r.Msg.Filename, "main.star"), Source: r.Msg.Source, ArgsJSON: strings.TrimPrefix(r.Msg.ArgsJson, "\uFEFF")}
-	if err := firstInvalid(atMost("the length of filename", len(program.Filename), maxFilenameBytes), checkArgs(program.ArgsJSON)); err != nil {
-		return err
-	}
-	recorder, err := g.newRecorder(ctx, r.Msg.Job)
+	recorder, program, err := g.prepareRerun(ctx, r.Msg)
 	if err != nil {
 		return err
 	}
 	progress := func() *reprisev1.RerunResponse { return &reprisev1.RerunResponse{Progress: recorder.progress.Load()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.RerunResponse, error) {
-		if err := recorder.record(ctx); err != nil {
-			return nil, err
-		}
-		result, err := recorder.Run(ctx, program)
-		if _, uncompiled := errors.AsType[*vm.CompileError](err); uncompiled {
-			err = badRequest{err}
-		}
+		result, err := recorder.rerun(ctx, program)
 		return &reprisev1.RerunResponse{Rerun: result.Rerun}, err
 	})
+}
+
+func (g *Gateway) prepareRerun(ctx context.Context, r *reprisev1.RerunRequest) (*recorder, rerun.Program, error) {
+	program := rerun.Program{Filename: cmp.Or(r.Filename, "main.star"), Source: r.Source, ArgsJSON: strings.TrimPrefix(r.ArgsJson, "\uFEFF")}
+	if err := firstInvalid(atMost("the length of filename", len(program.Filename), maxFilenameBytes), checkArgs(program.ArgsJSON)); err != nil {
+		return nil, program, err
+	}
+	recorder, err := g.newRecorder(ctx, r.Job)
+	return recorder, program, err
+}
+
+func (r *recorder) rerun(ctx context.Context, program rerun.Program) (rerun.Result, error) {
+	if err := r.record(ctx); err != nil {
+		return rerun.Result{}, err
+	}
+	result, err := r.Run(ctx, program)
+	if _, uncompiled := errors.AsType[*vm.CompileError](err); uncompiled {
+		err = badRequest{err}
+	}
+	return result, err
 }

@@ -29,8 +29,13 @@ const pushWait = 50 * time.Millisecond
 
 // Submit compiles a program and returns its job, admitted or refused.
 func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
-	req := r.Msg
-	newSince := r.Header().Get(NewSinceHeader)
+	if r.Msg.GetSpec().GetContinues() != 0 {
+		return nil, invalid("continues cannot be set in a submission; call Continue, or use `reprise rerun --continue`")
+	}
+	return g.submit(ctx, r.Msg, r.Header().Get(NewSinceHeader), nil)
+}
+
+func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newSince string, loan *journalpb.Loan) (*connect.Response[reprisev1.SubmitResponse], error) {
 	if req.RequestId == "" {
 		_, now := g.uplink.Jobs.Seal()
 		req.RequestId, newSince = rand.Text(), fmt.Sprint(now)
@@ -45,7 +50,7 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 		return nil, invalid("memory_mib is %d, and this cluster's workers can give one part %d; use more parts, or ask for a higher node_memory_mib",
 			req.Spec.MemoryMib, most)
 	}
-	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)); err != nil {
+	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)+proto.Size(loan)); err != nil {
 		return nil, err
 	}
 	// The seal that admits the job follows the record of this topology, so its rules are these or later ones.
@@ -58,7 +63,7 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 		return nil, err
 	}
 	submit := &journalpb.Submit{
-		Owner: access.CallerOf(ctx).User, RequestId: req.RequestId, Spec: req.Spec, ProgramHash: p.hash, Program: p.code,
+		Owner: access.CallerOf(ctx).User, RequestId: req.RequestId, Spec: req.Spec, ProgramHash: p.hash, Program: p.code, Loan: loan,
 	}
 	if err := firstInvalid(atMost("the size of the compiled program with its spec", proto.Size(submit), grid.MaxSubmit)); err != nil {
 		return nil, err

@@ -81,6 +81,8 @@ func newRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Replay and evidence:",
 		newReplayCommand(),
+		newRerunCommand(),
+		newCommandsCommand(),
 		newExportCommand(),
 		newVerifyCommand(),
 		newInspectCommand(),

@@ -11,7 +11,9 @@ import (
 
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
 )
 
@@ -25,32 +27,14 @@ func newVerifyCommand() *cobra.Command {
 		Example: "  reprise verify vqe.evidence\n  reprise verify vqe.evidence --key \"$(jq -r .cluster_key client.json)\"",
 		Args:    cobra.ExactArgs(1),
 	}
-	configPath, out := configFlag(command), newPrinter(command)
-	keyText := command.Flags().String("key", "", "the cluster's public key, as cluster_key in client.json gives it")
-	command.RunE = func(command *cobra.Command, args []string) error {
-		keys, err := trustedKeys(command.Flags().Changed("key"), *keyText, *configPath)
-		if err != nil {
-			return err
-		}
-		file, err := os.Open(args[0])
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
+	configFlag(command)
+	keyFlag(command)
+	out := newPrinter(command)
+	command.RunE = func(_ *cobra.Command, args []string) error {
 		began := time.Now()
-		progress, end := out.progress("epochs verified")
-		var verdict *evidence.Verdict
-		for _, key := range keys {
-			if verdict, err = evidence.Verify(command.Context(), file, info.Size(), key, progress); !errors.Is(err, evidence.ErrSignature) {
-				break
-			}
-		}
-		if end(); err != nil {
-			return fmt.Errorf("%s is not verified: %w", args[0], err)
+		verdict, err := out.verify(args[0], nil)
+		if err != nil {
+			return err
 		}
 		text := describeJob(verdict.Job)
 		text.detail("program", fmt.Sprintf("%x", verdict.Job.ProgramHash))
@@ -61,6 +45,38 @@ func newVerifyCommand() *cobra.Command {
 		return out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", verdictOf("The replay", verdict.Report, began))
 	}
 	return command
+}
+
+func keyFlag(command *cobra.Command) {
+	command.Flags().String("key", "", "for an evidence file, the cluster's public key, as cluster_key in client.json gives it")
+}
+
+// verify checks an evidence file against the keys that --key or --config give. watch may be nil.
+func (p *printer) verify(path string, watch func(model.CellID) replay.Watcher) (verdict *evidence.Verdict, err error) {
+	key, config := p.command.Flag("key"), p.command.Flag("config")
+	keys, err := trustedKeys(key.Changed, key.Value.String(), config.Value.String())
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	progress, end := p.progress("epochs verified")
+	for _, key := range keys {
+		if verdict, err = evidence.Watch(p.command.Context(), file, info.Size(), key, progress, watch); !errors.Is(err, evidence.ErrSignature) {
+			break
+		}
+	}
+	if end(); err != nil {
+		return nil, fmt.Errorf("%s is not verified: %w", path, err)
+	}
+	return verdict, nil
 }
 
 func trustedKeys(given bool, text, configPath string) ([]ed25519.PublicKey, error) {

@@ -25,6 +25,7 @@ func (a *agents) strange(agent model.NodeID) bool {
 }
 
 // walkPartsAndAgents puts the list, if there is one, behind a count of 0 parts, which no cell has.
+// A loan goes behind a second such count.
 func (c *Cell) walkPartsAndAgents(k *codec) {
 	parts := c.parts
 	if c.agents.complete {
@@ -33,7 +34,14 @@ func (c *Cell) walkPartsAndAgents(k *codec) {
 	if bounded(k, &parts, 0, model.MaxParts); parts == 0 {
 		c.agents.complete, parts = true, c.parts
 		numberList(k, &c.agents.known)
-		bounded(k, &parts, 1, model.MaxParts)
+		if len(c.loan.outcomes) > 0 {
+			parts = 0
+		}
+		if bounded(k, &parts, 0, model.MaxParts); parts == 0 {
+			c.walkLoan(k)
+			parts = c.parts
+			bounded(k, &parts, 1, model.MaxParts)
+		}
 	}
 	k.require(parts > c.id.Part())
 	c.parts = max(parts, c.id.Part()+1)

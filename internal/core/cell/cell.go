@@ -100,6 +100,7 @@ type job struct {
 	lost            btree.Map[model.Time, *reservation] // those that are replaceable
 	shared          btree.Map[uint64, *sharedWindow]
 	agents          agents
+	loan            loan
 
 	links    []*link
 	calls    table[incomingCall]
@@ -170,6 +171,8 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 			c.windDown()
 		case c.runnable() && !c.throttled():
 			c.advance(fuel - used)
+		case len(c.loan.due) > 0:
+			c.takeBorrowed()
 		case len(c.input.Body) > 0:
 			c.takeInput()
 		case c.phase != accepting && c.advanceDrain():

@@ -88,6 +88,9 @@ func (c *Cell) dispatchHeld(r *reservation) {
 }
 
 func (c *Cell) dispatch(r *reservation, cmd *command) {
+	if c.borrow(r, cmd) {
+		return
+	}
 	r.dispatched++
 	cmd.number, cmd.epoch = r.dispatched, c.epoch
 	c.spend(fuelOutput)
@@ -115,7 +118,9 @@ func (c *Cell) AppendCommands(outputs []*meshpb.Output) []*meshpb.Output {
 			continue
 		}
 		for _, cmd := range r.commands {
-			outputs = append(outputs, c.output(r, cmd))
+			if cmd.number != 0 { // or it is borrowed
+				outputs = append(outputs, c.output(r, cmd))
+			}
 		}
 	}
 	return outputs
@@ -131,6 +136,10 @@ func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
 }
 
 func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
+	if id, ok := item.Settings(); ok {
+		c.logSettings(agent, id, item.Payload)
+		return
+	}
 	if model.IsShared(item.Reservation) {
 		c.takeSharedResult(agent, item)
 		return

@@ -31,7 +31,7 @@ type Cause struct {
 
 // Detail is what a record leaves out.
 type Detail struct {
-	// Value is the abbreviated content of a message that was delivered or rejected.
+	// Value is the content of a message that was delivered or rejected.
 	Value string
 	// Contents holds the cause of each message or request in a crossing.
 	Contents []*Cause
@@ -97,7 +97,7 @@ func (c *Cell) withCause(contents []*Cause) []*Cause {
 // noteValue says what the message of the next record holds.
 func (c *Cell) noteValue(m *message) {
 	if c.env.Observer != nil && !m.value.IsAbsent() {
-		c.detail.Value = m.value.String()
+		c.detail.Value = m.value.Whole()
 	}
 }
 

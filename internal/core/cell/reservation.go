@@ -166,6 +166,7 @@ func (c *Cell) spendCredit(w *wish) bool {
 func (c *Cell) request(r *reservation) {
 	switch {
 	case r == nil:
+	case c.phase == accepting && r.party.size == 0 && c.standIn(r):
 	case c.phase == accepting && r.party.size == 0:
 		r.awaited = !r.blocking && c.mayAdvance(r) // its program never sees the times
 		c.ask(r, c.spendCredit(&r.want), c.inheritPlace(r))
@@ -226,7 +227,8 @@ func (c *Cell) askInstead(r *reservation, claim bool, resume *journalpb.Resume) 
 // renumber gives a reservation the id of its next request.
 func (c *Cell) renumber(r *reservation) {
 	c.lastReservation++
-	if r.blocking && !r.restOnly() && r.party.size == 0 { // the program has not seen the handle yet
+	wasStandIn := len(r.commands) > 0 && c.rules.BorrowsOutcomes()
+	if r.blocking && !r.restOnly() && r.party.size == 0 && !wasStandIn { // the program has not seen the handle yet
 		if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
 			p.awaited = c.lastReservation
 		}

@@ -44,7 +44,7 @@ func (g *Grid) admitWaiting() {
 			program = stored.Program
 		}
 		// One that could never fit will be refused, which takes no room.
-		if size := startSize(program, s.Spec) * partCount(s.Spec); size <= startBudget {
+		if size := startSize(program, s) * partCount(s.Spec); size <= startBudget {
 			if g.out.startBytes+size > startBudget {
 				return
 			}
@@ -57,9 +57,9 @@ func (g *Grid) admitWaiting() {
 }
 
 // startSize is at least the size of the decision that starts one part.
-func startSize(program *journalpb.Program, spec *reprisev1.JobSpec) int {
+func startSize(program *journalpb.Program, s *journalpb.Submit) int {
 	const overhead, perLink = 2 * maxName, 32 + maxName
-	return overhead + proto.Size(program) + proto.Size(spec) + perLink*len(spec.GetLinks())
+	return overhead + proto.Size(program) + proto.Size(s.Spec) + proto.Size(s.Loan) + perLink*len(s.Spec.GetLinks())
 }
 
 func (g *Grid) submit(s *journalpb.Submit) {
@@ -79,6 +79,9 @@ func (g *Grid) submit(s *journalpb.Submit) {
 
 	start := &journalpb.Start{
 		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics,
+	}
+	if g.Rules().BorrowsOutcomes() {
+		start.Loan = s.Loan
 	}
 	_, seenBefore := g.programs.Get(string(s.ProgramHash))
 	if r := g.admit(s, start); r != nil {
@@ -129,7 +132,7 @@ func (g *Grid) admit(s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
 	if start.Program, r = g.resolveProgram(s); r != nil {
 		return r
 	}
-	size := startSize(start.Program, s.Spec)
+	size := startSize(start.Program, s)
 	switch {
 	case size > MaxSubmit:
 		return refuse(reprisev1.Reason_REASON_LIMIT,

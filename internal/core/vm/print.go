@@ -68,8 +68,16 @@ func (p *printer) result() Value {
 const briefBytes = 256
 
 // String returns repr(v), cut short if it is long. It charges no machine.
-func (v Value) String() (text string) {
-	p := printer{m: scratchMachine(), cut: briefBytes}
+func (v Value) String() string { return v.reprUpTo(briefBytes) }
+
+// wholeBytes is more than the repr of any value that can enter or leave a part.
+const wholeBytes = 32 << 20
+
+// Whole is String for a reader who wants all of a value.
+func (v Value) Whole() string { return v.reprUpTo(wholeBytes) }
+
+func (v Value) reprUpTo(size int) (text string) {
+	p := printer{m: scratchMachine(), cut: size}
 	defer func() {
 		if r := recover(); r != nil {
 			text = string(bytes.ToValidUTF8(p.buf, nil)) + "..."

@@ -47,6 +47,9 @@ type Reporter interface {
 	// Answer reports a streamed result of a command, or with model.FlagLast, its
 	// outcome. It is dropped unless result.At is inside the command's window.
 	Answer(command *Command, result *Result)
+	// Settings reports, as JSON, the settings or calibration under which the window's next results are
+	// produced. Call it before a window's first result, and again after each change.
+	Settings(window *Window, json []byte)
 	// Down reports devices that failed together, at that time, as one fault. Nobody knows for how long.
 	Down(at model.Time, devices []int, reason reprisev1.Reason, detail string)
 	// Outage is Down for a provider that can say more. It may also name devices that are down already.

@@ -54,7 +54,8 @@ type Driver struct {
 type device struct {
 	description *reprisev1.Device
 	settings    settings
-	task        *task // the running command, if any
+	announced   settings // those of the latest command
+	task        *task    // the running command, if any
 	// busy is held by a command's goroutine. An abandoned one may take a moment
 	// to stop, and two state vectors at once would double the memory.
 	busy sync.Mutex
@@ -144,7 +145,8 @@ func (d *Driver) Start(now model.Time, command *agent.Command) {
 		return // the next poll says so
 	}
 	t := newTask(now, command, dev)
-	dev.task = t
+	t.announces = command.Number == 1 || dev.announced != dev.settings
+	dev.task, dev.announced = t, dev.settings
 	d.workers.Go(func() {
 		dev.busy.Lock()
 		defer dev.busy.Unlock()

@@ -58,6 +58,8 @@ func (b *bench) Answer(_ *agent.Command, result *agent.Result) {
 	b.answers = append(b.answers, *result)
 }
 
+func (*bench) Settings(*agent.Window, []byte) {}
+
 func (b *bench) Down(at model.Time, devices []int, reason reprisev1.Reason, _ string) {
 	b.Outage(agent.Outage{At: at, Devices: devices, Reason: reason})
 }

@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -52,6 +53,15 @@ func (s *settings) byName() map[string]setting {
 		"down_s":           {&s.downSeconds, day},
 		"shot_s":           {&s.shotSeconds, 60},
 	}
+}
+
+func (s settings) json() []byte {
+	values := map[string]float64{}
+	for name, entry := range s.byName() {
+		values[name] = *entry.value
+	}
+	text, _ := json.Marshal(values) // They are finite.
+	return text
 }
 
 // with returns the settings after some changes.

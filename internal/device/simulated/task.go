@@ -21,9 +21,11 @@ type task struct {
 	command  *agent.Command
 	device   *reprisev1.Device
 	settings settings
-	random   *rand.Rand
-	ctx      context.Context
-	cancel   context.CancelFunc
+	// announces says that the settings are news to the command's window.
+	announces bool
+	random    *rand.Rand
+	ctx       context.Context
+	cancel    context.CancelFunc
 
 	// The task began at startAt on the agent's clock, and at began on the monotonic one.
 	startAt model.Time
@@ -50,6 +52,10 @@ func (t *task) report(report agent.Reporter) (finished bool) {
 	answers := t.answers
 	t.answers = nil
 	t.mu.Unlock()
+	if t.announces && len(answers) > 0 {
+		t.announces = false
+		report.Settings(t.command.Window, t.settings.json())
+	}
 	for i := range answers {
 		report.Answer(t.command, &answers[i])
 		finished = answers[i].Flags&model.FlagLast != 0

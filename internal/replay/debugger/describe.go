@@ -44,9 +44,9 @@ func validText(text string) string { return strings.ToValidUTF8(text, "\ufffd") 
 
 func payloadText(p *reprisev1.Payload) string {
 	if raw := p.GetRaw(); raw != nil {
-		return abbreviate("b" + strconv.Quote(string(raw[:min(len(raw), maxValueBytes)])))
+		return "b" + strconv.Quote(string(raw))
 	}
-	return abbreviate(cmp.Or(p.GetJson(), "None"))
+	return validText(cmp.Or(p.GetJson(), "None"))
 }
 
 // ProcessName writes a pid as a number in part 0, and otherwise as PART.N.
@@ -112,6 +112,12 @@ func describe(r *reprisev1.Record, value string) string {
 			return text + " exited"
 		}
 		return fmt.Sprintf("%s was spawned in the %s domain by process %s", text, format.Name(p.Domain), ProcessName(p.Parent))
+	case *reprisev1.Record_Settings:
+		s := kind.Settings
+		return fmt.Sprintf("%s had these settings in reservation %d: %s", s.Device, s.Reservation, payloadText(s.Value))
+	case *reprisev1.Record_Borrowed:
+		b := kind.Borrowed
+		return fmt.Sprintf("command %d borrowed the outcome of command %d of job %d", b.Command, b.FromCommand, b.FromJob)
 	case *reprisev1.Record_Job:
 		return describeJob(kind.Job)
 	}
@@ -186,6 +192,8 @@ func describeReservation(e *reprisev1.ReservationEvent) string {
 		if e.Borrowed {
 			text += " of borrowed time"
 		}
+	case reprisev1.ReservationEvent_KIND_STAND_IN:
+		text += " got a stand-in, for borrowed outcomes"
 	case reprisev1.ReservationEvent_KIND_MOVED:
 		text += " was moved earlier"
 	case reprisev1.ReservationEvent_KIND_WAITING:
@@ -240,6 +248,9 @@ func describeItem(in *model.Input, item *model.Item) string {
 	}
 	if in.Kind == model.KindClient {
 		return with(fmt.Sprintf("a client sent message %d of its session", in.Seq), ", with tag %d", item.Tag) + ": " + payloadText(payload)
+	}
+	if id, ok := item.Settings(); ok {
+		return fmt.Sprintf("%v reported the settings of reservation %d", model.SourceNode(in.Source), id)
 	}
 	what := with(fmt.Sprintf("reservation %d", item.Reservation), ", for its command number %d", item.Command)
 	switch agent := model.SourceNode(in.Source); {

@@ -86,7 +86,7 @@ func reservationOf(r *reprisev1.Record) uint64 {
 	}); ok && fromDevice(m.GetKind()) {
 		return m.GetSender()
 	}
-	return max(r.GetReservation().GetId(), r.GetSent().GetReservation())
+	return max(r.GetReservation().GetId(), r.GetSent().GetReservation(), r.GetSettings().GetReservation(), r.GetBorrowed().GetReservation())
 }
 
 func fromDevice(kind reprisev1.MessageKind) bool {

@@ -129,7 +129,7 @@ func (w *walk) end(root string, epoch model.Epoch, kind, format string, args ...
 func (w *walk) submission(job *reprisev1.Job) move {
 	return func() (move, error) {
 		text := with(fmt.Sprintf("%s submitted job %d", job.Owner, job.Id), " (%s)", job.Spec.GetName())
-		text = with(text, " with arguments %s", abbreviate(job.Spec.GetArgsJson()))
+		text = with(text, " with arguments %s", validText(job.Spec.GetArgsJson()))
 		if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
 			text = because(text+", which was refused", job.Reason) + "\n" + job.Error
 		}

@@ -31,12 +31,10 @@ type calendar struct {
 	decided map[uint64]bool
 	// awaited holds the granted twins that may have commands still to come.
 	awaited map[uint64]*window
-	// starved holds the twins of a free-running device whose recorded results ended before the window does.
-	starved map[uint64]bool
 }
 
 func newCalendar() calendar {
-	return calendar{windows: map[uint64]*window{}, decided: map[uint64]bool{}, awaited: map[uint64]*window{}, starved: map[uint64]bool{}}
+	return calendar{windows: map[uint64]*window{}, decided: map[uint64]bool{}, awaited: map[uint64]*window{}}
 }
 
 func (p *part) twin(id uint64) bool { return p.windows[id] != nil && p.windows[id].twin }
@@ -146,10 +144,11 @@ func (p *part) wants(item *model.Item) bool {
 		return true
 	}
 	// A window that the job gave back closed early, which says nothing of the rerun's.
-	w := p.windows[id]
-	if recorded := p.recorded.windows[id]; recorded.released {
-		p.starved[id] = recorded.runsFreely
-		return false
-	}
-	return !w.lengthened && p.leftIn[id] == 0
+	return !p.recorded.windows[id].released && !p.windows[id].lengthened && p.leftIn[id] == 0
+}
+
+// starved reports whether a window's free-running results were recorded for only a part of its time.
+func (p *part) starved(id uint64) bool {
+	recorded := p.recorded.windows[id]
+	return p.twin(id) && recorded.runsFreely && !recorded.ended
 }

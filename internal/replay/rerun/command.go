@@ -51,6 +51,11 @@ func (c *command) take(item *model.Item, now model.Time) {
 	}
 }
 
+// failed reports whether the device answered with an error or a timeout.
+func (c *command) failed() bool {
+	return model.Flags(c.outcome[0])&(model.FlagError|model.FlagTimeout) != 0
+}
+
 // fromCell reports whether an outcome with that error was the cell's own word, and not the device's.
 func fromCell(reason reprisev1.Reason) bool {
 	return reason != reprisev1.Reason_REASON_UNSPECIFIED && reason != reprisev1.Reason_REASON_DEVICE_ERROR && reason != reprisev1.Reason_REASON_DEVICE_TIMEOUT

@@ -124,7 +124,8 @@ func (p *part) command(out *meshpb.Output) {
 	}
 	p.use(c)
 	p.open[asked.id], p.latest[asked.reservation] = &match{asked, c}, c
-	if c.outcome != nil {
+	// A failure that was the last word of its process is what a continuation is there to try again.
+	if c.outcome != nil && (p.states[c].after != nil || !c.failed()) {
 		p.lend(c)
 	}
 }

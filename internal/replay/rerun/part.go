@@ -133,7 +133,7 @@ func (p *part) end(state string, result *reprisev1.Payload, failure string) {
 // checkRecord stops a rerun whose program has been told something about a device that the record does not bear out.
 func (p *part) checkRecord(r *reprisev1.Record) {
 	mislead := func() { p.misled, p.result.State, p.result.Asked, p.result.Recorded = true, "", nil, nil }
-	if e := r.GetReservation(); e.GetKind() == reprisev1.ReservationEvent_KIND_ENDED && p.starved[e.Id] {
+	if e := r.GetReservation(); e.GetKind() == reprisev1.ReservationEvent_KIND_ENDED && p.starved(e.Id) {
 		mislead()
 		p.stop("reservation %d is held for longer than job %d held it, so the rest of its results are not recorded", e.Id, p.id.Job())
 	}

@@ -69,6 +69,11 @@ func (r *Recording) keeps(size int) bool {
 	return r.bytes.Add(int64(size)+overhead) <= MaxRecordingBytes
 }
 
+// RunsFreely reports whether the job took results that no command had asked for.
+func (r *Recording) RunsFreely() bool {
+	return slices.ContainsFunc(r.parts, func(p *recordedPart) bool { return p.runsFreely })
+}
+
 // Commands yields every command, by part and then in the order of sending.
 func (r *Recording) Commands(yield func(*reprisev1.Command) bool) {
 	for _, p := range r.parts {

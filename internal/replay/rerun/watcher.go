@@ -42,10 +42,10 @@ type recordedWindow struct {
 	book     *journalpb.Book
 	granted  *journalpb.Granted
 	answered bool
-	// released says that the job gave it back before its end.
-	released   bool
-	runsFreely bool
-	settings   string
+	// released says that the job gave it back before its end, and ended that it ran its time.
+	released, ended bool
+	runsFreely      bool
+	settings        string
 }
 
 // call names one call to a service.
@@ -208,6 +208,8 @@ func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
 			p.noteBorrowed(r.GetBorrowed())
 		case r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_RELEASED:
 			entry(p.windows, r.GetReservation().Id).released = true
+		case r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_ENDED:
+			entry(p.windows, r.GetReservation().Id).ended = true
 		case d.GetCommand() != 0:
 			p.settle(d.Command, d.Process, d.Error, fromCell(d.Error))
 		case j.GetCommand() != 0:

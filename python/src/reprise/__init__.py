@@ -4,8 +4,10 @@ from .admin import Admin
 from .client import Client, connect
 from .config import Config
 from .errors import ApiError, ConfigError, DeviceError, JobEnded, JobFailed, NotFound, RepriseError, Unavailable
+from .evidence import Evidence
 from .job import Job
 from .messages import Connection, Reply
+from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
 from .records import Record
 from .session import Batch, Command, Outcome, Session, Together, Window
 from .views import Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
@@ -16,22 +18,29 @@ __all__ = [
     "Batch",
     "Client",
     "Command",
+    "Comparison",
     "Config",
     "ConfigError",
     "Connection",
+    "Counterfactual",
     "Device",
     "DeviceError",
     "Divergence",
+    "Evidence",
+    "Explanation",
     "Fault",
+    "Inspection",
     "Job",
     "JobEnded",
     "JobFailed",
     "NotFound",
     "Outcome",
     "Record",
+    "RecordedCommand",
     "Replay",
     "Reply",
     "RepriseError",
+    "Rerun",
     "Reservation",
     "Session",
     "State",

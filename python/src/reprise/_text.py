@@ -2,6 +2,7 @@
 
 import codecs
 import io
+import os
 from pathlib import Path
 
 
@@ -16,3 +17,12 @@ def read_text(path: Path) -> str:
     if "\0" in text:
         raise ValueError(f"{path}: the file is not UTF-8 text; save it as UTF-8")
     return text
+
+
+def read_program(path: str | os.PathLike[str] | None, source: str | None) -> tuple[str, str]:
+    """Returns the file name and the text of a program that is given in one of the two ways."""
+    if path is not None and source is None:
+        return Path(path).name, read_text(Path(path))
+    if path is None and source is not None:
+        return "main.star", source
+    raise TypeError("give either the path of a program, or source=")

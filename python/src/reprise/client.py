@@ -10,13 +10,16 @@ from importlib.resources import files
 from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack
 
-from ._text import read_text
+from ._replays import result_of
+from ._shapes import fill
+from ._text import read_program
 from ._transport import Transport
 from ._wire import Json, Seconds, encode_json, in_utc, seconds_of
 from .admin import Admin
 from .config import Config
 from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
+from .past import Counterfactual
 from .session import Batch, Session, Together
 from .views import Device, Fault, Reservation, State, Status, Usage
 
@@ -85,12 +88,7 @@ class Client:
 
         Retries make one job. To get that across restarts of this process too, pass a ``request_id``.
         """
-        if path is not None and source is None:
-            filename, source = Path(path).name, read_text(Path(path))
-        elif path is None and source is not None:
-            filename = "main.star"
-        else:
-            raise TypeError("give either the path of a program, or source=")
+        filename, source = read_program(path, source)
         return self._submit(filename, source, args or {}, request_id, options)
 
     def _submit(
@@ -226,6 +224,11 @@ class Client:
     def faults(self, *, job: int = 0) -> Iterator[Fault]:
         """Yields faults, or those whose scope names a job, newest first."""
         return map(Fault._parse, self._pages("ListFaults", "faults", {"job": job}))
+
+    def whatif(self, fault: int, *, through_epoch: int = 0) -> Counterfactual:
+        """Replays the grid without a fault, and lists the jobs that would have run differently."""
+        request = {"fault": fault, "throughEpoch": through_epoch}
+        return fill(Counterfactual, result_of(self._transport, "WhatIf", request, "counterfactual"))
 
     def _pages(self, method: str, field: str, request: Json) -> Iterator[Json]:
         before = 0

@@ -1,9 +1,11 @@
 """A handle on a job."""
 
 import base64
-from collections.abc import Iterator
+import os
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
+from ._replays import REPLAY_QUEUE_S, Replays
 from ._transport import Transport
 from ._wire import Deadline, Json, Seconds
 from .errors import JobFailed, RepriseError
@@ -16,11 +18,9 @@ if TYPE_CHECKING:
 
 # A wait is cut into polls of this length, which bounds how long a silent node goes unnoticed.
 _POLL_S = 2.0
-# A replay may queue behind others before it reports any progress.
-_REPLAY_QUEUE_S = 60.0
 
 
-class Job:
+class Job(Replays):
     """A job in the cluster. It runs on without this object, and ``Client.job(id)`` finds it again."""
 
     def __init__(self, transport: Transport, status: Status) -> None:
@@ -91,10 +91,24 @@ class Job:
 
     def replay(self) -> Replay:
         """Runs the job again from the journal, without devices, and compares it with the live run."""
-        *_, verdict = {}, *self._transport.stream("ReplayJob", lambda: {"job": self.id}, _REPLAY_QUEUE_S, resumes=False)
+        *_, verdict = {}, *self._transport.stream("ReplayJob", lambda: {"job": self.id}, REPLAY_QUEUE_S, resumes=False)
         if not verdict.get("done"):
             raise RepriseError(f"the replay of job {self.id} ended without a verdict; try it again")
         return Replay._parse(verdict)
+
+    def continue_with(
+        self,
+        path: str | os.PathLike[str] | None = None,
+        args: Mapping[str, object] | None = None,
+        *,
+        source: str | None = None,
+        request_id: str | None = None,
+    ) -> "Job":
+        """Starts a new job that borrows this one's outcomes as far as they match, and then books real time."""
+        status = Status._parse(self._continue(path, args, source, request_id))
+        if status.state == State.REFUSED:
+            raise JobFailed(status)
+        return Job(self._transport, status)
 
     def _update(self, method: str, request: Json | None = None, takes_s: float = 0) -> Status:
         response = self._transport.call(method, {"job": self.id} | (request or {}), takes_s)

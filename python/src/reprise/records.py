@@ -16,9 +16,9 @@ DERIVING_S = 3.0
 # JSON carries 64-bit numbers as text.
 _INTEGERS = frozenset(
     {"address", "cell", "command", "end", "epoch", "fault", "fingerprint", "id", "job", "number", "parent"}
-    | {"process", "reservation", "sender", "start", "supervisor", "tag", "ints"}
+    | {"process", "reservation", "sender", "start", "supervisor", "tag", "ints", "fromJob", "fromCommand"}
 )
-_PAYLOADS = frozenset({"payload", "result", "value"})
+_PAYLOADS = frozenset({"payload", "request", "result", "settings", "value"})
 _ENUMS = frozenset({"action", "domain", "error", "kind", "reason", "state"})
 _ENUM_VALUE = re.compile(r"(?:MESSAGE_KIND|JOB_STATE|ACTION|DOMAIN|KIND|REASON)_([A-Z_]+)")
 

@@ -1,0 +1,110 @@
+package commands
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/replay/rerun"
+)
+
+// forRecording makes a command whose argument is a job of the cluster or, unless it is a number, an evidence file.
+func forRecording(command *cobra.Command, onCluster func(context.Context, remote, uint64, []string) error,
+	offline func(*printer, *reprisev1.Job, *rerun.Recording) error,
+) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	online := connected(command, forJob(onCluster)).RunE
+	keyFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if strings.Trim(args[0], "0123456789") == "" {
+			return online(command, args)
+		}
+		out, recording := &printer{command}, new(rerun.Recording)
+		verdict, err := out.verify(args[0], recording.Watch)
+		if err != nil {
+			return err
+		} else if err := recording.Check(verdict.Report); err != nil {
+			return fmt.Errorf("%s cannot be used: %w", args[0], err)
+		}
+		return offline(out, verdict.Job, recording)
+	}
+	return command
+}
+
+func newCommandsCommand() *cobra.Command {
+	var file outputFile
+	command := forRecording(&cobra.Command{
+		Use:   "commands JOB|EVIDENCE",
+		Short: "List what a job sent to devices, and all that came back",
+		Long: "List every command of a job in full: its program and inputs, its outcome and streamed results, and the device's\n" +
+			"settings. The job need not have emitted any of it. With --json or --out, each command is one line of JSON.\n" +
+			"Given an evidence file, it contacts no cluster.",
+		Example: "  reprise commands 7\n  reprise commands 7 --out commands.jsonl\n  reprise commands vqe.evidence --json | jq .value.counts",
+	}, func(ctx context.Context, r remote, job uint64, _ []string) error {
+		return r.showCommands(&file, func(yield func(*reprisev1.Command) error) error { return r.api.Commands(ctx, job, yield) })
+	}, func(out *printer, _ *reprisev1.Job, recording *rerun.Recording) error {
+		return out.showCommands(&file, func(yield func(*reprisev1.Command) error) error {
+			for c := range recording.Commands {
+				if err := yield(c); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	file.addFlags(command, "write them to this `FILE`")
+	return command
+}
+
+func (p *printer) showCommands(file *outputFile, each func(func(*reprisev1.Command) error) error) error {
+	if file.path == "" {
+		return each(func(c *reprisev1.Command) error { return p.result(format.Message(c), describeCommand(c)+"\n") })
+	}
+	count := 0
+	err := file.write(func(f *os.File) error {
+		lines := bufio.NewWriter(f)
+		if err := each(func(c *reprisev1.Command) error { count++; return writeJSON(lines, format.Message(c)) }); err != nil {
+			return err
+		}
+		return lines.Flush()
+	})
+	if err != nil {
+		return err
+	}
+	return p.result(object("file", file.path, "commands", count), fmt.Sprintf("Wrote %d commands to %s.", count, file.path))
+}
+
+// describeCommand cuts nothing short. It is empty for nil.
+func describeCommand(c *reprisev1.Command) string {
+	if c == nil {
+		return ""
+	}
+	text := fmt.Sprintf("command %d of part %d, in reservation %d on %s\n", c.Id, c.Part, c.Reservation, format.Text(c.Device))
+	add := func(label string, value any) {
+		if shown := cell(value); shown != "-" {
+			text += fmt.Sprintf("  %-9s %s\n", label, shown)
+		}
+	}
+	if c.BorrowedJob != 0 {
+		add("borrowed", fmt.Sprintf("from command %d of job %d", c.BorrowedCommand, c.BorrowedJob))
+	}
+	add("sent", c.SentAt)
+	add("request", format.Payload(c.Request))
+	add("settings", format.Payload(c.Settings))
+	for _, result := range c.Streamed {
+		add("streamed", format.Payload(result))
+	}
+	add("ended", c.EndedAt)
+	add("value", format.Payload(c.Value))
+	add("error", c.Error)
+	if c.Noisy {
+		add("noisy", true)
+	}
+	return text
+}

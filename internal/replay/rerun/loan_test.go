@@ -1,0 +1,110 @@
+package rerun_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/replay"
+)
+
+// continued starts a job with what a rerun took of another.
+func (l lab) continued(job *reprisev1.Job, source string) model.JobID {
+	program, hash, err := cell.CompileUnder(l.Rules, "new.star", []byte(source))
+	l.must(err)
+	l.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
+		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: 1}, ProgramHash: hash, Program: program, Loan: l.rerun(job, source).Loan,
+	}}})
+	return model.JobID(len(l.Jobs) + 1)
+}
+
+// wantBorrowed wants the job's commands to be those of another up to a point, and its own after.
+func (l lab) wantBorrowed(job, from *reprisev1.Job, borrowed, total int) {
+	l.t.Helper()
+	commands, originals := l.commands(job), l.commands(from)
+	if len(commands) != total || job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		l.t.Fatalf("%v has %d commands, want %d", job, len(commands), total)
+	}
+	for i, c := range commands {
+		if i >= borrowed && (c.BorrowedJob != 0 || c.Value == nil) ||
+			i < borrowed && (c.BorrowedJob != from.Id || c.BorrowedCommand != originals[i].Id || c.Value.GetJson() != originals[i].Value.GetJson()) {
+			l.t.Errorf("command %d is %v, want the first %d borrowed", i+1, c, borrowed)
+		}
+	}
+}
+
+func TestAContinuationBorrowsAndThenBooks(t *testing.T) {
+	for seed := range uint64(4) {
+		l := newLab(t, seed, rules.Latest())
+		job := l.wait(l.submit(sampling, nil))
+		// It sleeps, so that checkpoints hold the loan and the stand-in.
+		longer := l.changed(l.changed(sampling, "sample, 4", "sample, 6"), `emit("got", got[-1])`, "sleep(0.02)")
+		next := l.wait(l.continued(job, longer))
+		l.wantBorrowed(next, job, 4, 6)
+		l.wantSame(next, longer)
+
+		checkpoints, err := l.Checkpoints(t.Context())
+		l.must(err)
+		for _, from := range checkpoints {
+			if uint64(from) >= next.StartEpoch && uint64(from) < next.EndEpoch {
+				if report, err := replay.Grid(t.Context(), l, replay.Options{From: from, WithoutCarried: true}); err != nil || report.Divergence != nil {
+					t.Fatalf("from epoch %d: %v, %v", from, report, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAContinuationThatMatchesThroughoutNeedsNoDevice(t *testing.T) {
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(sampling, nil))
+	l.Fail("p/0", "p/1")
+	next := l.wait(l.continued(job, sampling))
+	l.wantBorrowed(next, job, 4, 4)
+	if next.Result.GetJson() != job.Result.GetJson() {
+		t.Errorf("got %s, want %s", next.Result, job.Result)
+	}
+}
+
+func TestAStandInWaitsForItsDeviceUnderTheSameHandle(t *testing.T) {
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(sampling, nil))
+	l.Fail("p/0")
+	id := l.continued(job, l.changed(sampling, "sample, 4", "sample, 6"))
+	l.Run(300)
+	l.Restore("p/0")
+	l.wantBorrowed(l.wait(id), job, 4, 6)
+}
+
+func TestCommandsOfOneStepAreBorrowedAndSent(t *testing.T) {
+	const source = `
+def sample(n):
+    w = book("quantum", 0.3, wait = False)
+    ids = [run(w, "circuit", inputs = {"i": i}, wait = False) for i in range(n)]
+    return [recv(kind = "result").command for _ in ids]
+
+def main(args):
+    spawn(sample, 2, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	next := l.wait(l.continued(job, l.changed(source, "sample, 2", "sample, 4")))
+	l.wantBorrowed(next, job, 2, 4)
+	if got := next.Result.GetJson(); got != "[1,2,3,4]" {
+		t.Errorf("the outcomes came as %s", got)
+	}
+}
+
+func TestTheFirstRulesKnowNoLoan(t *testing.T) {
+	l := newLab(t, 1, rules.All()[0])
+	job := l.wait(l.submit(sampling, nil))
+	next := l.wait(l.continued(job, sampling))
+	if l.wantBorrowed(next, job, 0, 4); strings.EqualFold(next.Result.GetJson(), job.Result.GetJson()) {
+		t.Error("the samples are the same")
+	}
+}

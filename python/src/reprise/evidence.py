@@ -1,0 +1,68 @@
+"""Reads evidence files offline. Programs run only in the ``reprise`` command, so this module calls it."""
+
+import base64
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from ._shapes import fill
+from ._text import read_program
+from ._wire import Json, encode_json
+from .errors import RepriseError
+from .past import RecordedCommand, Rerun
+
+
+class Evidence:
+    """A file from :meth:`Job.export`. Each use checks its signature and replays its job, and contacts no cluster.
+
+    The key to trust is ``key``, or else the ``cluster_key`` of a client.json, found as by :func:`connect`.
+    """
+
+    def __init__(
+        self, path: str | os.PathLike[str], *, key: str | None = None, config: str | os.PathLike[str] | None = None
+    ) -> None:
+        self.path = Path(path).absolute()
+        self._trust = [f"--{flag}={value}" for flag, value in (("key", key), ("config", config)) if value is not None]
+
+    def verify(self) -> None:
+        """Raises RepriseError if any byte was changed, or the replay differs."""
+        self._run("verify")
+
+    def commands(self) -> list[RecordedCommand]:
+        """Is :meth:`Job.commands`."""
+        return [fill(RecordedCommand, line, _payload) for line in self._run("commands")]
+
+    def rerun(
+        self,
+        path: str | os.PathLike[str] | None = None,
+        args: Mapping[str, object] | None = None,
+        *,
+        source: str | None = None,
+    ) -> Rerun:
+        """Is :meth:`Job.rerun`."""
+        filename, source = read_program(path, source)
+        with tempfile.TemporaryDirectory() as folder:
+            program = Path(folder, filename)
+            program.write_text(source, encoding="utf-8")
+            flags = [f"--program={program}"] + ([] if args is None else ["--args=@-"])
+            (rerun,) = self._run("rerun", *flags, given=encode_json(dict(args or {})))
+        return fill(Rerun, rerun, _payload)
+
+    def _run(self, verb: str, *flags: str, given: str = "") -> list[Json]:
+        if not (binary := shutil.which("reprise")):
+            raise RepriseError("reading an evidence file needs the reprise command on the PATH")
+        command = [binary, verb, str(self.path), "--json", *self._trust, *flags]
+        done = subprocess.run(command, input=given.encode(), capture_output=True, check=False)
+        lines = [json.loads(line) for line in done.stdout.splitlines()]
+        if done.returncode != 0 and not (lines and "rerun_of" in lines[0]):
+            raise RepriseError(done.stderr.decode(errors="replace").strip().removeprefix("reprise: "))
+        return lines
+
+
+def _payload(value: Any) -> Any:
+    return base64.b64decode(value["base64"]) if isinstance(value, dict) and value.keys() == {"base64"} else value

@@ -1,0 +1,115 @@
+"""Reruns, the list of commands, and the debugger."""
+
+import json
+
+import pytest
+from cluster import ROOT, eventually
+
+import reprise
+
+VQE = ROOT / "examples" / "vqe_h2.star"
+CHANGED = VQE.read_text().replace('return {"energy": result,', 'return {"doubled": 2 * result,')
+
+PROBE = """
+def probe():
+    window = book("beta/q0", 30)
+    while recv(kind = "client").value:
+        run(window, "qubit r; bit m; m = measure r;", shots = 200, stream = True)
+    return "x" * 1000
+
+def main(args):
+    listen([spawn(probe, domain = "quantum", watch = True)])
+    return len(recv(kind = "exit").value)
+"""
+
+
+@pytest.fixture
+def vqe(client):
+    job = client.submit(VQE, {"iterations": 1})
+    job.result(60)
+    return job
+
+
+def test_a_changed_program_on_the_cluster_and_offline(cluster, client, vqe, tmp_path, monkeypatch):
+    (tmp_path / "reprise").symlink_to(cluster.binary)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    evidence = reprise.Evidence(vqe.export(tmp_path / "vqe.evidence"), config=cluster.config_path)
+    assert evidence.commands() == list(vqe.commands())
+    for record in (vqe, evidence):
+        rerun = record.rerun(source=CHANGED)
+        assert (rerun.state, rerun.rerun_of, rerun.commands_matched) == ("succeeded", vqe.id, 8)
+        assert rerun.result["doubled"] == 2 * vqe.result()["energy"]
+        assert (rerun.telemetry[-1].name, rerun.telemetry[-1].value) == ("energy", vqe.result()["energy"])
+        stopped = record.rerun(VQE, {"iterations": 2})
+        assert (stopped.state, stopped.result) == ("stopped", None)
+        assert (stopped.asked.request["shots"], stopped.recorded.request["shots"]) == (8192, 200000)
+        with pytest.raises(reprise.RepriseError, match=r"main\.star:1"):
+            record.rerun(source="def main(")
+    assert [status.id for status in client.jobs()] == [vqe.id]
+
+    content = bytearray(evidence.path.read_bytes())
+    content[len(content) // 2] ^= 1
+    evidence.path.write_bytes(content)
+    with pytest.raises(reprise.RepriseError, match="signature"):
+        evidence.rerun(source=CHANGED)
+    with pytest.raises(FileExistsError):
+        vqe.export(evidence.path)
+
+    (tmp_path / "new.star").write_text(CHANGED)
+    printed = json.loads(cluster.cli("rerun", vqe.id, "--program", tmp_path / "new.star", "--json"))
+    assert printed["result"]["doubled"] == 2 * vqe.result()["energy"]
+
+
+def test_another_researcher_gets_nothing(cluster, vqe):
+    with reprise.connect(cluster.config, user="stranger") as stranger:
+        job = reprise.Job(stranger._transport, vqe.status())
+        for ask in (lambda: list(job.commands()), lambda: job.rerun(VQE), lambda: job.continue_with(VQE)):
+            with pytest.raises(reprise.NotFound):
+                ask()
+        assert not list(stranger.jobs())
+
+
+def test_a_continuation_borrows_and_then_books(vqe):
+    job = vqe.continue_with(VQE, {"iterations": 2}, request_id="once")
+    assert job.result(60)["iterations"] == 2
+    assert vqe.continue_with(VQE, {"iterations": 2}, request_id="once").id == job.id
+    commands = list(job.commands())
+    assert [command.borrowed_job for command in commands] == [vqe.id] * 6 + [None] * 8
+    assert [(c.value, c.settings) for c in commands[:6]] == [(c.value, c.settings) for c in vqe.commands()][:6]
+    assert [record.fields["from_command"] for record in job.records("borrowed")] == [1, 2, 3, 4, 5, 6]
+    assert job.replay().identical
+    assert "continues" in [setting.name for setting in job.diff(vqe).settings]
+
+
+def test_each_outcome_has_its_settings_and_why_cuts_nothing(client, admin, noiseless):
+    job = client.submit(source=PROBE)
+    for count, error in enumerate((0, 0.4), 1):
+        admin.tune("beta/q0", readout_error=error)
+        job.send(True)
+        eventually(lambda count=count: sum(command.value is not None for command in job.commands()) == count or None)
+    job.send(False)
+    job.result(60)
+    clean, noisy = job.commands()
+    assert (clean.settings["readout_error"], clean.value["counts"]) == (0, {"0": 200})
+    assert (noisy.settings["readout_error"], len(noisy.streamed)) == (0.4, 200)
+    assert noisy.value["counts"]["1"] == sum(shot["bits"] == "1" for shot in noisy.streamed) > 0
+    assert [record.fields["value"]["readout_error"] for record in job.records("settings")] == [0, 0.4]
+    assert "x" * 1000 in str(job.why())
+    place = job.why().steps[1].place
+    (main, *_) = job.inspect(place.epoch, index=place.index, part=0).parts[0].processes
+    assert (main.name, main.domain, main.stack[0].function) == ("main", "compute", "main")
+
+
+def test_whatif(client, admin):
+    bystander = client.submit(source="def main(args): recv()")
+    job = client.submit(source="def main(args):\n    book('beta/a0', 60)\n    recv()", on_fault="abort")
+    eventually(lambda: client.reservations(job=job.id) or None)
+    admin.fail("beta/a0")
+    try:
+        job.wait(60)
+    finally:
+        admin.restore("beta/a0")
+    result = client.whatif(next(client.faults(job=job.id)).id)
+    assert result.contained
+    assert [(changed.job, changed.excuse) for changed in result.tests[0].changed] == [(job.id, "affected")]
+    assert bystander.status().state == "running"

@@ -36,4 +36,18 @@ on a loaded machine, where 3 is our bound. The charge now rises in three steps.
 
 ## Results
 
-[performance-parts.md](../docs/performance-parts.md#programs) has the figures.
+[performance-parts.md](../docs/performance-parts.md#programs) has the figures for our own programs. **Not all beat CPython.** Code that mostly makes small
+containers, and plain recursion, still lose. No quiet machine was free, so old and new ran in turn on a loaded one. These are medians of seven, as shares of CPython's processor time:
+
+| Program | Before | After | After, with Go's default pace of collection |
+|---|---|---|---|
+| The word count that was reported | 2.03 | 0.97 (0.51 to 1.52), and 0.90 in nine more runs | 1.59 |
+| The sorts that came with it | 0.84 | 0.44 | 0.76 |
+| `shot_counts` | 1.75 | 0.54 | 0.49 |
+| `circuit_text` | 2.22 | 0.80 | 0.77 |
+| `ranking` | 1.69 | 0.80 | 1.68 |
+| `parsing` | 1.44 | 1.50 | 2.00 |
+| `grouping` | 1.64 | 1.75 | 2.41 |
+
+The fastest run of `parsing` fell from 360 to 258 ms, which the medians do not show. Scattering small objects over a million-element list took 4.2 ns for each unit of fuel
+under that load, which is over our bound of 3. Without its instructions for `mix`, the benchmark's handler pays 581 fuel for a message, where it paid 541.

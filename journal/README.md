@@ -48,6 +48,7 @@ from, and *early trials* are the measurements behind it.
 | [grid](grid.md) | Bounding the grid's work in each epoch |
 | [short-starts](short-starts.md) | Sending a program to each shard once, while a job still replays alone |
 | [lending](lending.md) | A calendar that never sees faults, and lending the time that they void |
+| [freed-time](freed-time.md) | Windows that survive faults, sharing the time that faults free, and a calendar of a million windows |
 | [movable-windows](movable-windows.md) | Closing the gaps in a device's queue without letting the calendar see faults |
 | [spread-results](spread-results.md) | Sending a result straight to its part, and how many parts a job should have |
 

@@ -25,7 +25,7 @@ const (
 	entryBytes = 1 << 20
 
 	// answerWithin lets the answers to agents and workers share packets. They only free buffers.
-	answerWithin = 5 * time.Millisecond
+	answerWithin = 20 * time.Millisecond
 
 	leaderTickEvery = 100 * time.Millisecond
 	// busyFor after an input, or before a timer, a lane wants seals at the full rate.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -88,7 +89,8 @@ func (g *Group) slack(p *peer, m *raftpb.Message) time.Duration {
 	repeats := false
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		repeats = len(m.GetEntries()) == 0 && g.CommitsEarly()
+		// No route waits for a data lane's follower to learn of a commit, so the next entry may bring the news.
+		repeats = len(m.GetEntries()) == 0 && (g.CommitsEarly() || g.config.Lane != model.ControlLane)
 	case raftpb.MsgAppResp:
 		repeats, p.confirmed = !m.GetReject() && m.GetIndex() == p.confirmed, m.GetIndex()
 	default:

@@ -56,6 +56,7 @@ type shardCopy struct {
 	governor governor
 	// What the cells have sent since the last Flush, and what quarantine holds back.
 	ready, held      sent
+	unsure           unsure
 	running, leaving bool
 
 	resendAt, loadSince, busy time.Duration
@@ -151,6 +152,7 @@ func (c *shardCopy) Flush() {
 
 	complete := c.complete()
 	report := c.follower.ReportDue(complete)
+	c.ready.crossings = c.unsure.sift(c.ready.crossings, c.lane, c.follower)
 	if report || len(c.ready.crossings) > 0 {
 		c.handOver(complete)
 	}
@@ -190,6 +192,9 @@ func (c *shardCopy) handOver(complete model.Epoch) {
 	if len(c.held.crossings) > 0 {
 		complete = min(complete, c.held.crossings[0].Epoch-1)
 	}
+	for i := range c.unsure {
+		complete = min(complete, c.unsure[i].Epoch-1)
+	}
 	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
 		&crossings{
 			of: c.placed, lane: c.lane, session: c.follower.Session(), basis: c.follower.Basis(),
@@ -225,7 +230,7 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 }
 
 func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
-	c.outbox, c.ready, c.held = outbox{}, sent{}, sent{}
+	c.outbox, c.ready, c.held, c.unsure = outbox{}, sent{}, sent{}, nil
 	// A cell's end must follow its other crossings, as it did when they were sent.
 	for _, last := range []bool{false, true} {
 		for in := range model.Inputs(outboxed) {

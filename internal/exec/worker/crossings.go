@@ -15,6 +15,34 @@ type crossing struct {
 	last bool
 }
 
+// unsure holds, in order, a copy's crossings to other lanes that rest on entries not known to be committed.
+type unsure []unsureCrossing
+
+type unsureCrossing struct {
+	crossing
+	basis uint64
+}
+
+// sift returns the crossings that may go on now, of those just sent and those held before.
+func (u *unsure) sift(sent []crossing, lane model.LaneID, f *copies.Follower) []crossing {
+	basis := f.Basis().Index
+	if len(*u) == 0 && f.Committed(basis) {
+		return sent
+	}
+	sent = slices.DeleteFunc(sent, func(c crossing) bool {
+		if c.Cell.Lane() != lane {
+			*u = append(*u, unsureCrossing{c, basis})
+		}
+		return c.Cell.Lane() != lane
+	})
+	n := 0
+	for ; n < len(*u) && f.Committed((*u)[n].basis); n++ {
+		sent = append(sent, (*u)[n].crossing)
+	}
+	*u = slices.Delete(*u, 0, n)
+	return sent
+}
+
 // crossings goes from a copy to the manager, which merges those of all copies
 // into one stream of offers for each lane.
 type crossings struct {
@@ -32,11 +60,12 @@ type crossings struct {
 // sentCrossings tracks a copy's crossings until they are stamped.
 type sentCrossings struct {
 	session uint64
-	// way takes them: the worker's own producer, or a tentative one while the copy runs ahead.
-	way       *producer.Producer
-	unstamped []unstamped
-	held      int
-	complete  model.Epoch
+	lane    model.LaneID
+	// way takes those for the copy's own lane, and is tentative while the copy runs ahead. others takes the rest.
+	way, others *producer.Producer
+	unstamped   []unstamped
+	held        int
+	complete    model.Epoch
 	window
 }
 
@@ -52,7 +81,7 @@ func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 		// The copy has started again, and sends all that is still due. What it sent before may rest on lost entries.
 		*s = sentCrossings{session: msg.session, window: window{throttled: s.throttled}}
 	}
-	if msg.basis.Term != 0 {
+	if s.lane, s.others = msg.lane, p; msg.basis.Term != 0 {
 		p = p.Tentative(msg.lane, msg.basis.Term, msg.basis.Index)
 	}
 	if p != s.way {
@@ -65,18 +94,25 @@ func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 		if s.weight += weightOf(u.Input); c.last {
 			s.held++
 		} else {
-			u.ticket = p.Add(u.Input)
+			u.ticket = s.wayOf(u).Add(u.Input)
 		}
 		s.unstamped = append(s.unstamped, u)
 	}
 }
 
-// reroute offers again all that is not stamped, since the old way may be stuck behind another copy's lost entries.
+func (s *sentCrossings) wayOf(u unstamped) *producer.Producer {
+	if u.Cell.Lane() == s.lane {
+		return s.way
+	}
+	return s.others
+}
+
+// reroute offers again what the lane has not stamped, since the old way may be stuck behind another copy's lost entries.
 func (s *sentCrossings) reroute(way *producer.Producer) {
 	s.forgetStamped()
 	s.way = way
 	for i, u := range s.unstamped {
-		if u.ticket != 0 {
+		if u.ticket != 0 && u.Cell.Lane() == s.lane {
 			s.unstamped[i].ticket = way.Add(u.Input)
 		}
 	}
@@ -84,7 +120,7 @@ func (s *sentCrossings) reroute(way *producer.Producer) {
 
 func (s *sentCrossings) forgetStamped() {
 	s.unstamped = slices.DeleteFunc(s.unstamped, func(u unstamped) bool {
-		saved, _ := s.way.Saved(u.Cell.Lane())
+		saved, _ := s.wayOf(u).Saved(u.Cell.Lane())
 		stamped := u.ticket != 0 && u.ticket <= saved
 		if stamped {
 			s.weight -= weightOf(u.Input)
@@ -104,7 +140,7 @@ func (s *sentCrossings) settle() model.Epoch {
 		if u.ticket == 0 && !slices.ContainsFunc(s.unstamped[:i], func(earlier unstamped) bool {
 			return earlier.Source == u.Source && earlier.Cell.Lane() != u.Cell.Lane()
 		}) {
-			u.ticket = s.way.Add(u.Input)
+			u.ticket = s.wayOf(*u).Add(u.Input)
 			s.held--
 		}
 	}

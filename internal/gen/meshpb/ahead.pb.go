@@ -21,19 +21,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// From a worker to the leader of a lane whose entries it runs before they commit. The leader
-// passes the content on once the entry that it rests on has committed, and never if that is lost.
+// From a worker to the leader of a lane whose entries it runs before they commit: what it has made of them.
+// That takes effect only if the entry that it rests on commits.
 type Tentative struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry. Index 0 is none.
 	Term  uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// Either these, for the leader's relay,
-	Outputs *Outputs `protobuf:"bytes,3,opt,name=outputs,proto3" json:"outputs,omitempty"`
-	// or this, for that lane at that node.
-	Offer         *Offer `protobuf:"bytes,4,opt,name=offer,proto3" json:"offer,omitempty"`
-	Lane          uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
-	Node          uint32 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
+	// Either these, for the leader's relay, or crossings for the same lane.
+	Outputs       *Outputs `protobuf:"bytes,3,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	Offer         *Offer   `protobuf:"bytes,4,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,88 +93,16 @@ func (x *Tentative) GetOffer() *Offer {
 	return nil
 }
 
-func (x *Tentative) GetLane() uint32 {
-	if x != nil {
-		return x.Lane
-	}
-	return 0
-}
-
-func (x *Tentative) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-// From one lane's leader to another's: a worker's offer that was tentative. The answer goes to the worker.
-type Forwarded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Offer         *Offer                 `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Forwarded) Reset() {
-	*x = Forwarded{}
-	mi := &file_reprise_mesh_v1_ahead_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Forwarded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Forwarded) ProtoMessage() {}
-
-func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_ahead_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
-func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_ahead_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Forwarded) GetWorker() uint32 {
-	if x != nil {
-		return x.Worker
-	}
-	return 0
-}
-
-func (x *Forwarded) GetOffer() *Offer {
-	if x != nil {
-		return x.Offer
-	}
-	return nil
-}
-
 var File_reprise_mesh_v1_ahead_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_ahead_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/mesh/v1/ahead.proto\x12\x0freprise.mesh.v1\x1a\x1areprise/mesh/v1/edge.proto\"\xbf\x01\n" +
+	"\x1breprise/mesh/v1/ahead.proto\x12\x0freprise.mesh.v1\x1a\x1areprise/mesh/v1/edge.proto\"\x97\x01\n" +
 	"\tTentative\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
 	"\aoutputs\x18\x03 \x01(\v2\x18.reprise.mesh.v1.OutputsR\aoutputs\x12,\n" +
-	"\x05offer\x18\x04 \x01(\v2\x16.reprise.mesh.v1.OfferR\x05offer\x12\x12\n" +
-	"\x04lane\x18\x05 \x01(\rR\x04lane\x12\x12\n" +
-	"\x04node\x18\x06 \x01(\rR\x04node\"Q\n" +
-	"\tForwarded\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\rR\x06worker\x12,\n" +
-	"\x05offer\x18\x02 \x01(\v2\x16.reprise.mesh.v1.OfferR\x05offerB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x05offer\x18\x04 \x01(\v2\x16.reprise.mesh.v1.OfferR\x05offerB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_ahead_proto_rawDescOnce sync.Once
@@ -191,22 +116,20 @@ func file_reprise_mesh_v1_ahead_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_ahead_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_ahead_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_reprise_mesh_v1_ahead_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_reprise_mesh_v1_ahead_proto_goTypes = []any{
 	(*Tentative)(nil), // 0: reprise.mesh.v1.Tentative
-	(*Forwarded)(nil), // 1: reprise.mesh.v1.Forwarded
-	(*Outputs)(nil),   // 2: reprise.mesh.v1.Outputs
-	(*Offer)(nil),     // 3: reprise.mesh.v1.Offer
+	(*Outputs)(nil),   // 1: reprise.mesh.v1.Outputs
+	(*Offer)(nil),     // 2: reprise.mesh.v1.Offer
 }
 var file_reprise_mesh_v1_ahead_proto_depIdxs = []int32{
-	2, // 0: reprise.mesh.v1.Tentative.outputs:type_name -> reprise.mesh.v1.Outputs
-	3, // 1: reprise.mesh.v1.Tentative.offer:type_name -> reprise.mesh.v1.Offer
-	3, // 2: reprise.mesh.v1.Forwarded.offer:type_name -> reprise.mesh.v1.Offer
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 0: reprise.mesh.v1.Tentative.outputs:type_name -> reprise.mesh.v1.Outputs
+	2, // 1: reprise.mesh.v1.Tentative.offer:type_name -> reprise.mesh.v1.Offer
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_ahead_proto_init() }
@@ -221,7 +144,7 @@ func file_reprise_mesh_v1_ahead_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_ahead_proto_rawDesc), len(file_reprise_mesh_v1_ahead_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

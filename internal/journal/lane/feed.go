@@ -19,9 +19,6 @@ const (
 	nearEntries = 256
 )
 
-// confirmWithin is how long a feed may wait for company if it only says that a marker has committed.
-const confirmWithin = 10 * time.Millisecond
-
 // feeds are the copies that this replica feeds.
 type feeds struct {
 	subscribers []*subscriber
@@ -47,7 +44,7 @@ type subscriber struct {
 	stateEpoch uint64
 	// live is the fanout that fills out, if one does.
 	live *fanout
-	// ahead says that it gets entries before they commit, and unconfirmed are the markers that it has had so.
+	// ahead says that it gets entries before they commit, and unconfirmed holds the last entry of each feed that it has had so.
 	ahead       bool
 	unconfirmed []uint64
 	// owed says that a renewal awaits its answer.
@@ -183,7 +180,7 @@ func (l *Lane) feedEntry(live *fanout, index uint64, entry []byte) {
 			continue
 		}
 		if s.out.Next = index + 1; len(s.out.Inputs) >= feedBytes {
-			l.sendFeed(s, 0)
+			l.sendFeed(s)
 		}
 	}
 }
@@ -201,9 +198,10 @@ func (l *Lane) sendFeeds() {
 		switch {
 		// The grid host must see every index, to know when a read barrier is behind it.
 		case s.owed, len(s.out.Inputs) > 0, l.ID == model.ControlLane && s.out.Next > s.out.From:
-			l.sendFeed(s, 0)
-		case len(s.unconfirmed) > 0 && s.unconfirmed[0] <= l.ledger.Index:
-			l.sendFeed(s, confirmWithin)
+			l.sendFeed(s)
+		// News of a commit goes with the next entry, if one is being filled.
+		case len(s.unconfirmed) > 0 && s.unconfirmed[0] <= l.ledger.Index && (l.leader == nil || len(l.leader.entry) == 0):
+			l.sendFeed(s)
 		}
 	}
 }
@@ -241,17 +239,19 @@ func (l *Lane) feedFromDisk(read *feedRead) {
 	if s.out.Gone {
 		s.limit = 0
 	}
-	l.sendFeed(s, 0)
+	l.sendFeed(s)
 	l.feeds.unsent = true
 }
 
-func (l *Lane) sendFeed(s *subscriber, within time.Duration) {
+func (l *Lane) sendFeed(s *subscriber) {
 	out := s.out
 	out.Session, out.Attempt = s.session, s.attempt
 	out.VerifiedEpoch, out.SettledEpoch = uint64(l.ledger.Verified), uint64(l.ledger.Seal.Settled)
 	out.Committed, out.CommittedTerm, out.FromTerm = l.ledger.Index, l.committedTerm(l.ledger.Index), l.committedTerm(out.From-1)
 	if s.ahead {
-		out.AheadTerm, s.unconfirmed = l.leader.term, append(s.unconfirmed, out.SealIndexes...)
+		if out.AheadTerm = l.leader.term; len(out.Inputs) > 0 {
+			s.unconfirmed = append(s.unconfirmed, out.Next-1)
+		}
 	}
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(index uint64) bool { return index <= out.Committed })
 	out.CheckpointEpoch = l.ledger.Checkpoints[s.shard].GetEpoch()
@@ -263,5 +263,5 @@ func (l *Lane) sendFeed(s *subscriber, within time.Duration) {
 	if s.sent += uint64(len(out.Inputs)); s.sent >= s.limit {
 		s.setLive(nil)
 	}
-	l.env.SendWithin(within, s.addr, out)
+	l.env.Send(s.addr, out)
 }

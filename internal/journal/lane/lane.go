@@ -48,13 +48,13 @@ type Config struct {
 // Lane is the actor at a LanePort.
 type Lane struct {
 	Config
-	env        actor.Env
-	raft       *replica.Group
-	ledger     *ledger.Ledger
-	feeds      feeds
-	tentatives tentatives
-	reach      reach
-	askers     askers
+	env     actor.Env
+	raft    *replica.Group
+	ledger  *ledger.Ledger
+	feeds   feeds
+	outputs heldOutputs
+	reach   reach
+	askers  askers
 	// told are the checkpoints that the store of packs last heard of.
 	told []*journalpb.CheckpointRef
 	// leader is set while this replica leads.
@@ -147,7 +147,6 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 		l.syncRole()
 		return
 	}
-	from, msg = unwrap(from, msg)
 	if from.Node == l.env.Self().Node && l.receiveLocal(from, msg) {
 		return
 	}
@@ -262,7 +261,7 @@ func (l *Lane) Flush() {
 		l.syncRole()
 		l.sendFeeds()
 	}
-	l.releaseTentatives()
+	l.releaseOutputs()
 	l.publish()
 }
 

@@ -203,6 +203,9 @@ func (p *Producer) due(lane model.LaneID, s *stream) bool {
 		return false
 	}
 	gap := min(time.Duration(len(p.routes)-1)*offerGapPerLane, longestGap)
+	if p.basis.term != 0 {
+		gap = offerGapPerLane // it sends to one lane alone
+	}
 	if p.env.Self().Node.Role() == model.Agent {
 		gap = max(gap, agentGap)
 	}
@@ -237,7 +240,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 		case o.request == nil && s.inFlight >= maxOffers:
 			return
 		case o.request == nil || o.request.Wanted():
-			p.transmit(lane, s, o)
+			p.transmit(lane, o)
 		}
 	}
 }
@@ -325,5 +328,5 @@ func (p *Producer) probe(lane model.LaneID, s *stream) {
 	p.lastID++
 	s.probes = append(s.probes[max(0, len(s.probes)-maxOffers):], p.lastID)
 	s.probeAt = p.env.Uptime() + s.backoff
-	p.transmit(lane, s, &offer{msg: &meshpb.Offer{Id: p.lastID}, basis: p.basis.index})
+	p.transmit(lane, &offer{msg: &meshpb.Offer{Id: p.lastID}, basis: p.basis.index})
 }

@@ -13,8 +13,8 @@ type basis struct {
 	term, index uint64
 }
 
-// Tentative returns the producer for inputs that rest on a lane's entries of one term, through that index.
-// Its offers go by way of that lane's leader. If an entry is lost, they are never saved, nor are those behind them.
+// Tentative returns the producer for a lane's inputs that rest on its own entries of one term, through that index.
+// If such an entry is lost, they are never saved, nor are those behind them.
 // It is served by the Receive and Flush of p.
 func (p *Producer) Tentative(lane model.LaneID, term, index uint64) *Producer {
 	at := slices.IndexFunc(p.tentative, func(t *Producer) bool { return t.basis.lane == lane && t.basis.term == term })
@@ -33,10 +33,10 @@ func (p *Producer) KeepTentative(used func(*Producer) bool) {
 	p.tentative = slices.DeleteFunc(p.tentative, func(t *Producer) bool { return !used(t) })
 }
 
-func (p *Producer) transmit(lane model.LaneID, s *stream, o *offer) {
+func (p *Producer) transmit(lane model.LaneID, o *offer) {
 	if p.basis.term == 0 {
 		p.Send(lane, o.msg)
-	} else if s.target.leader != 0 {
-		p.Send(p.basis.lane, &meshpb.Tentative{Term: p.basis.term, Index: o.basis, Offer: o.msg, Lane: uint32(lane), Node: uint32(s.target.leader)})
+	} else {
+		p.Send(lane, &meshpb.Tentative{Term: p.basis.term, Index: o.basis, Offer: o.msg})
 	}
 }

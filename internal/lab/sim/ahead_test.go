@@ -66,7 +66,7 @@ func TestEachRuleOfRunningAheadIsNeeded(t *testing.T) {
 				m.Index = 0
 			}
 		}, "sent out"},
-		"crossings reach other lanes before the commit": {func(msg any) {
+		"a leader takes crossings that rest on another's entries": {func(msg any) {
 			if m, ok := msg.(*meshpb.Tentative); ok && m.Offer != nil {
 				m.Index = 0
 			}

@@ -186,8 +186,9 @@ func (m *Manager) copies() (n int) {
 }
 
 func (m *Manager) tick() {
+	// A worker without lanes keeps asking, in case the roster that gave it some was lost.
 	m.overload.due = true
-	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted {
+	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted || len(m.lanes) == 0 {
 		if !m.enlisted && m.enlistAt > 0 {
 			m.producer.Suspect(model.ControlLane)
 			m.producer.Refresh()

@@ -44,6 +44,8 @@ type Catalog struct {
 	savedAt time.Time
 	// deriving says that the catalog's own grid is running.
 	deriving bool
+	// saving says that the store must not change, as it is being written without the lock.
+	saving bool
 	// changed is closed and replaced at each seal.
 	changed chan struct{}
 	// abandon ends the use of the present files.
@@ -149,7 +151,7 @@ func (c *Catalog) derived(seal model.Seal, outcome *grid.Outcome) error {
 
 // takeLive is called with the lock held, like the three methods after it.
 func (c *Catalog) takeLive() {
-	if c.store == nil || c.deriving {
+	if c.store == nil || c.deriving || c.saving {
 		return
 	}
 	if batch, ok := c.live.Take(c.seal.Epoch); ok {
@@ -173,13 +175,21 @@ func (c *Catalog) wake() {
 	c.changed = make(chan struct{})
 }
 
+// saveIfDue gives up the lock while it writes, since submissions wait for answers.
 func (c *Catalog) saveIfDue() error {
 	few := len(c.store.jobs)+len(c.store.faults) < maxUnsaved && c.store.bulkBytes < maxUnsavedBytes
 	if c.seal.Epoch == 0 || few && time.Since(c.savedAt) < saveEvery {
 		return nil
 	}
-	c.savedAt = time.Now()
-	return c.store.save(c.seal)
+	c.savedAt, c.saving = time.Now(), true
+	c.mu.Unlock()
+	err := c.store.save(c.seal)
+	c.mu.Lock()
+	if c.saving = false; err == nil {
+		c.store.forgetSaved()
+	}
+	c.wake()
+	return err
 }
 
 // Query answers a query for a job, jobs or faults as the grid would if it forgot

@@ -19,7 +19,8 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 		}
 	case *journalpb.Query_RequestId:
 		wanted := func(job *reprisev1.Job) bool { return job.GetOwner() == viewer && job.GetRequestId() == kind.RequestId }
-		for id := range v.descending(submittedAs(viewer, kind.RequestId), v.unsavedJobs(wanted), 0) {
+		table := submittedAs(viewer, kind.RequestId)
+		for id := range v.descending(table, v.requests[table], 0) {
 			if job := v.job(id); job != nil && wanted(job) {
 				answer.Jobs = append(answer.Jobs, job)
 				break

@@ -60,7 +60,16 @@ type store struct {
 	// bulk holds rows of argsTable and resultsTable, and bulkBytes is their size.
 	bulk      map[runs.Key][]byte
 	bulkBytes int
+	// requests holds the rows of submittedAs that jobs will add.
+	requests map[uint64][]uint64
+
+	// indexed says how much of each fault in the last save is in the indexes. An outage's
+	// fault changes in every epoch, and to index a job that has ended is to read it again.
+	indexed map[uint64]scopeSize
 }
+
+// scopeSize holds the lengths of a fault's lists of jobs, which only grow.
+type scopeSize struct{ affected, joined, heirs int }
 
 func openStore(fs disk.FS) (*store, error) {
 	// The first release's catalog has no checksums over its keys and pages, so nothing can be taken from it.
@@ -73,6 +82,7 @@ func openStore(fs disk.FS) (*store, error) {
 	s := &store{
 		Table: table, opened: model.Seal{Epoch: model.Epoch(mark[0]), Time: model.Time(mark[1])},
 		jobs: map[uint64]*reprisev1.Job{}, faults: map[uint64]*reprisev1.Fault{}, bulk: map[runs.Key][]byte{},
+		requests: map[uint64][]uint64{},
 	}
 	v := &view{store: s}
 	for ids, id := v.value(runs.Key{Table: liveTable}), uint64(0); len(ids) > 0 && v.err == nil; {
@@ -100,11 +110,15 @@ func (s *store) noteJob(job *reprisev1.Job) {
 	if short.ResultOmitted {
 		keep(resultsTable, model.Marshal(job.Result))
 	}
+	if s.jobs[job.Id] == nil {
+		table := submittedAs(job.Owner, job.RequestId)
+		s.requests[table] = append(s.requests[table], job.Id)
+	}
 	s.jobs[job.Id] = short
 	s.live.note(short)
 }
 
-// save stores the changes, which reach through that seal.
+// save stores the changes, which reach through that seal. Views may read meanwhile, until forgetSaved.
 func (s *store) save(seal model.Seal) error {
 	v, rows := &view{store: s}, maps.Clone(s.bulk)
 	for id, job := range s.jobs {
@@ -128,7 +142,7 @@ func (s *store) save(seal model.Seal) error {
 	}
 	for id, fault := range s.faults {
 		rows[runs.Key{Table: faultsTable, ID: id}] = model.Marshal(fault)
-		for _, job := range scope(fault) {
+		for _, job := range scopeBeyond(fault, s.indexed[id]) {
 			rows[runs.Key{Table: faultsOfJob(job), ID: id}] = nil
 			for _, reader := range readers(v.job(job)) {
 				rows[runs.Key{Table: faultsOf(reader), ID: id}] = nil
@@ -145,20 +159,31 @@ func (s *store) save(seal model.Seal) error {
 	for key, value := range rows {
 		list = append(list, runs.Row{Key: key, Value: value})
 	}
-	err := s.Write(list, runs.Mark{uint64(seal.Epoch), uint64(seal.Time)})
-	if err == nil {
-		clear(s.jobs)
-		clear(s.faults)
-		clear(s.bulk)
-		s.bulkBytes = 0
-	}
-	return err
+	return s.Write(list, runs.Mark{uint64(seal.Epoch), uint64(seal.Time)})
 }
 
-func scope(fault *reprisev1.Fault) []uint64 {
-	jobs := slices.Concat(fault.Joined, fault.Heirs)
-	for _, a := range fault.Affected {
+// forgetSaved drops the changes that save has just stored.
+func (s *store) forgetSaved() {
+	s.indexed = make(map[uint64]scopeSize, len(s.faults))
+	for id, fault := range s.faults {
+		s.indexed[id] = scopeSize{len(fault.Affected), len(fault.Joined), len(fault.Heirs)}
+	}
+	clear(s.jobs)
+	clear(s.requests)
+	clear(s.faults)
+	clear(s.bulk)
+	s.bulkBytes = 0
+}
+
+func scope(fault *reprisev1.Fault) []uint64 { return scopeBeyond(fault, scopeSize{}) }
+
+// scopeBeyond returns the jobs that have entered a fault's scope since it had that size.
+func scopeBeyond(fault *reprisev1.Fault, size scopeSize) []uint64 {
+	jobs := slices.Concat(beyond(fault.Joined, size.joined), beyond(fault.Heirs, size.heirs))
+	for _, a := range beyond(fault.Affected, size.affected) {
 		jobs = append(jobs, a.Job)
 	}
 	return jobs
 }
+
+func beyond[T any](list []T, length int) []T { return list[min(length, len(list)):] }

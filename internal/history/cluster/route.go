@@ -92,9 +92,10 @@ func (s *Source) replicas(lane model.LaneID) []replica {
 			}
 		}
 	}
-	// Starting each lane at another node spreads a full replay over the cluster.
+	// Starting each lane at another node spreads a full replay over the cluster, and
+	// starting each node at another spreads the catalog's queries, which would all go to the control lane's leader.
 	if len(urls) > 0 {
-		turn := int(lane) % len(urls)
+		turn := (int(lane) + int(s.self)) % len(urls)
 		urls = slices.Concat(urls[turn:], urls[:turn])
 	}
 	for _, url := range append(urls, s.seeds...) {

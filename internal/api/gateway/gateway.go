@@ -68,6 +68,7 @@ type Gateway struct {
 	door     *door
 	programs *programs
 	known    *knownJobs
+	effects  effects
 
 	largestPartMiB uint32
 	records        *recordReaders
@@ -82,7 +83,7 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, stuck: config.Stuck, signer: config.SigningKey,
 		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
-		door: newDoor(), programs: newPrograms(), known: newKnownJobs(),
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
 	}
@@ -179,13 +180,18 @@ func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb
 
 // control saves control inputs, in order. They have no numbers, so each must be harmless to repeat.
 func (g *Gateway) control(ctx context.Context, controls ...*journalpb.Control) error {
+	_, err := g.saveControls(ctx, controls...)
+	return err
+}
+
+// saveControls is control, and returns an epoch by whose seal the inputs take effect.
+func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Control) (model.Epoch, error) {
 	var packed []byte
 	for _, control := range controls {
 		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(g.node.ID(), 0), Body: model.Marshal(control)}
 		packed = in.Append(packed)
 	}
-	_, err := g.uplink.Save(ctx, map[model.LaneID][]byte{model.ControlLane: packed})
-	return err
+	return g.uplink.Save(ctx, map[model.LaneID][]byte{model.ControlLane: packed})
 }
 
 // respond wraps an answer, unless there is an error.

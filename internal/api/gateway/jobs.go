@@ -60,7 +60,8 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 	for err == nil && !final(job) && time.Now().Before(deadline) {
 		endTurn(ctx)
 		select {
-		case job = <-pushed:
+		case state := <-pushed:
+			job = state.Job
 		case <-time.After(min(time.Until(deadline), recheckEvery)):
 			job, err = g.job(ctx, r.Msg.Job)
 		case <-ctx.Done():
@@ -80,10 +81,14 @@ func (g *Gateway) change(ctx context.Context, id uint64, control *journalpb.Cont
 	if _, err := g.outline(ctx, id); err != nil {
 		return nil, err
 	}
-	if err := g.control(ctx, control); err != nil {
+	pushed, stop := g.uplink.Jobs.Await(uplink.JobKey{ID: id})
+	defer stop()
+	saved, err := g.saveControls(ctx, control)
+	if err != nil {
 		return nil, err
 	}
-	return g.job(ctx, id)
+	return g.effects.await(ctx, pushed, func(s uplink.State) bool { return s.Epoch >= saved },
+		func(ctx context.Context) (*reprisev1.Job, error) { return g.job(ctx, id) })
 }
 
 // Cancel stops a job.

@@ -23,10 +23,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
-// pushWait is how long a saved submission waits for its job to be pushed, before it
-// asks. No push comes for a retry, since that changes nothing.
-const pushWait = 50 * time.Millisecond
-
 // Submit compiles a program and returns its job, admitted or refused.
 func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
 	if r.Msg.GetSpec().GetContinues() != 0 {
@@ -132,14 +128,8 @@ func (g *Gateway) admit(ctx context.Context, submit *journalpb.Submit) (*reprise
 		}
 		return nil, err
 	}
-	select {
-	case job := <-pushed:
-		if job.Reason != reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
-			return job, nil
-		}
-	case <-time.After(pushWait):
-	}
-	return g.admitted(ctx, submit)
+	return g.effects.await(ctx, pushed, func(s uplink.State) bool { return s.Job.Reason != reprisev1.Reason_REASON_UNKNOWN_PROGRAM },
+		func(ctx context.Context) (*reprisev1.Job, error) { return g.admitted(ctx, submit) })
 }
 
 // admitted asks the grid for a submission's job, and returns nil if it has none.

@@ -30,6 +30,12 @@ type JobKey struct {
 	Owner, Request string
 }
 
+// State is a job as an epoch left it.
+type State struct {
+	Job   *reprisev1.Job
+	Epoch model.Epoch
+}
+
 // Feed is the stream of changed jobs. It is safe for concurrent use.
 type Feed struct {
 	tokensChanged func()
@@ -45,7 +51,7 @@ type Feed struct {
 	sealed time.Time
 	// grown is closed and replaced whenever there is news for After.
 	grown   chan struct{}
-	waiters map[JobKey][]chan *reprisev1.Job
+	waiters map[JobKey][]chan State
 }
 
 type update struct {
@@ -55,7 +61,7 @@ type update struct {
 }
 
 func newFeed(tokensChanged func()) *Feed {
-	return &Feed{tokensChanged: tokensChanged, advanced: time.Now(), sealed: time.Now(), grown: make(chan struct{}), waiters: map[JobKey][]chan *reprisev1.Job{}}
+	return &Feed{tokensChanged: tokensChanged, advanced: time.Now(), sealed: time.Now(), grown: make(chan struct{}), waiters: map[JobKey][]chan State{}}
 }
 
 // Epoch returns the latest epoch heard of. It trails the grid's by up to half a second.
@@ -134,33 +140,33 @@ func (f *Feed) add(msg *meshpb.GridUpdate) bool {
 	close(f.grown)
 	f.grown = make(chan struct{})
 	for _, job := range msg.Jobs {
-		f.notify(JobKey{ID: job.Id}, job)
-		f.notify(JobKey{Owner: job.Owner, Request: job.RequestId}, job)
+		f.notify(JobKey{ID: job.Id}, State{job, model.Epoch(msg.Epoch)})
+		f.notify(JobKey{Owner: job.Owner, Request: job.RequestId}, State{job, model.Epoch(msg.Epoch)})
 	}
 	return true
 }
 
 // notify replaces any state that a waiter has yet to take.
-func (f *Feed) notify(key JobKey, job *reprisev1.Job) {
+func (f *Feed) notify(key JobKey, state State) {
 	for _, waiter := range f.waiters[key] {
 		select {
 		case <-waiter:
 		default:
 		}
-		waiter <- job
+		waiter <- state
 	}
 }
 
 // Await passes on a job's latest state as it changes, until stop is called. A change can be missed.
-func (f *Feed) Await(key JobKey) (states <-chan *reprisev1.Job, stop func()) {
-	waiter := make(chan *reprisev1.Job, 1)
+func (f *Feed) Await(key JobKey) (states <-chan State, stop func()) {
+	waiter := make(chan State, 1)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.waiters[key] = append(f.waiters[key], waiter)
 	return waiter, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.waiters[key] = slices.DeleteFunc(f.waiters[key], func(w chan *reprisev1.Job) bool { return w == waiter })
+		f.waiters[key] = slices.DeleteFunc(f.waiters[key], func(w chan State) bool { return w == waiter })
 		if len(f.waiters[key]) == 0 {
 			delete(f.waiters, key)
 		}

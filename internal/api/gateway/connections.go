@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,8 +20,10 @@ import (
 )
 
 const (
-	// Handshakes at this rate take about half a core.
-	acceptsPerSecond, acceptBurst = 1000, 256
+	// Handshakes at this rate take about a third of a core.
+	acceptsPerSecond, acceptBurst = 500, 64
+	// Of the connections that wait for a handshake, the newest goes first. A flood then holds up only itself.
+	maxWaiting = 8192
 	// With maxUnclaimed connections that nobody has shown a token on, each new one closes the oldest.
 	maxUnclaimed = 4096
 	// refusalDelay keeps a caller who has too many connections from making new ones in a loop.
@@ -30,8 +35,12 @@ type connections struct {
 	net.Listener
 	door    *door
 	accepts *rate.Limiter
+	// arrived has a value while some may be waiting. failed passes on the listener's errors, and is closed with it.
+	arrived chan struct{}
+	failed  chan error
 
 	mu        sync.Mutex
+	waiting   []net.Conn
 	unclaimed list.List
 }
 
@@ -47,15 +56,63 @@ type connection struct {
 type connectionKey struct{}
 
 func newConnections(listener net.Listener, door *door) *connections {
-	return &connections{Listener: listener, door: door, accepts: rate.NewLimiter(acceptsPerSecond, acceptBurst)}
+	all := &connections{
+		Listener: listener, door: door, accepts: rate.NewLimiter(acceptsPerSecond, acceptBurst), arrived: make(chan struct{}, 1), failed: make(chan error),
+	}
+	go all.gather()
+	return all
+}
+
+// gather empties the system's queue, which serves the oldest first.
+func (all *connections) gather() {
+	defer close(all.failed)
+	for {
+		conn, err := all.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			for conn := all.newest(); conn != nil; conn = all.newest() {
+				conn.Close()
+			}
+			return
+		} else if err != nil {
+			select {
+			case all.failed <- err:
+			case <-time.After(time.Second):
+			}
+			continue
+		}
+		all.mu.Lock()
+		if all.waiting = append(all.waiting, conn); len(all.waiting) > maxWaiting {
+			all.waiting[0].Close()
+			all.waiting = all.waiting[1:]
+		}
+		all.mu.Unlock()
+		select {
+		case all.arrived <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (all *connections) newest() (conn net.Conn) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if last := len(all.waiting) - 1; last >= 0 {
+		conn = all.waiting[last]
+		all.waiting = slices.Delete(all.waiting, last, last+1)
+	}
+	return conn
 }
 
 func (all *connections) Accept() (net.Conn, error) {
-	accepted, err := all.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
 	time.Sleep(all.accepts.Reserve().Delay())
+	accepted := all.newest()
+	for ; accepted == nil; accepted = all.newest() {
+		select {
+		case <-all.arrived:
+		case err := <-all.failed:
+			return nil, cmp.Or(err, net.ErrClosed)
+		}
+	}
 	c := &connection{Conn: accepted, all: all}
 	all.mu.Lock()
 	c.place = all.unclaimed.PushBack(c)

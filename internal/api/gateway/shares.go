@@ -74,22 +74,35 @@ func (s *share) enter(ctx context.Context) error {
 	return awaitWeight(ctx, s.pace, callWeight)
 }
 
-func takeTurn(ctx context.Context, turns *semaphore.Weighted, lease time.Duration) (end func(), _ error) {
+// turn is one of a few. Once its lease has started, it ends by itself.
+type turn struct {
+	release func()
+	lease   *time.Timer
+}
+
+// takeTurn waits for a turn, and then for the pace.
+func (s *share) takeTurn(ctx context.Context, turns *semaphore.Weighted, lease time.Duration) (turn, error) {
 	if err := turns.Acquire(ctx, 1); err != nil {
-		return func() {}, err
+		return turn{}, err
 	}
 	release := sync.OnceFunc(func() { turns.Release(1) })
-	timer := time.AfterFunc(lease, release)
-	return func() { timer.Stop(); release() }, nil
+	err := s.enter(ctx)
+	return turn{release, time.AfterFunc(lease, release)}, err
+}
+
+func (t turn) end() {
+	if t.lease != nil {
+		t.lease.Stop()
+		t.release()
+	}
 }
 
 type turnKey struct{}
 
 // endTurn is for a call that goes on to wait.
 func endTurn(ctx context.Context) {
-	if end, has := ctx.Value(turnKey{}).(func()); has {
-		end()
-	}
+	t, _ := ctx.Value(turnKey{}).(turn)
+	t.end()
 }
 
 // takeReplayTurn waits for one of a node's turns, of which a researcher can hold half.
@@ -139,18 +152,17 @@ func (i shares) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if cost == heavy {
 			turns, weight = s.heavy, listWeight
 		}
-		if err := s.enter(ctx); err != nil {
-			return nil, err
-		}
-		end, err := takeTurn(ctx, turns, workLease)
-		defer end()
+		t, err := s.takeTurn(ctx, turns, workLease)
+		defer t.end()
 		if err != nil {
 			return nil, err
 		}
-		response, err := next(context.WithValue(ctx, turnKey{}, end), req)
+		response, err := next(context.WithValue(ctx, turnKey{}, t), req)
 		if err != nil {
 			return nil, err
 		}
+		// The turn lasts until the answer is paid for, or more would be made meanwhile.
+		t.lease.Stop()
 		return response, awaitWeight(ctx, s.pace, weight*proto.Size(response.Any().(proto.Message)))
 	}
 }
@@ -160,13 +172,14 @@ func (i shares) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.
 		s, cost := i.door.shareOf(ctx, conn.Spec())
 		if s == nil {
 			return next(ctx, conn)
-		} else if err := s.enter(ctx); err != nil {
-			return err
 		} else if cost != heavy {
+			if err := s.enter(ctx); err != nil {
+				return err
+			}
 			return next(ctx, conn)
 		}
-		stream := &heavyStream{StreamingHandlerConn: conn, ctx: ctx, share: s, endTurn: func() {}}
-		defer func() { stream.endTurn() }()
+		stream := &heavyStream{StreamingHandlerConn: conn, ctx: ctx, share: s}
+		defer func() { stream.turn.end() }()
 		return next(ctx, stream)
 	}
 }
@@ -178,9 +191,9 @@ func (shares) WrapStreamingClient(next connect.StreamingClientFunc) connect.Stre
 // heavyStream holds a turn while it makes a response, but not while its client reads one.
 type heavyStream struct {
 	connect.StreamingHandlerConn
-	ctx     context.Context
-	share   *share
-	endTurn func()
+	ctx   context.Context
+	share *share
+	turn  turn
 }
 
 func (s *heavyStream) Receive(msg any) error {
@@ -190,16 +203,16 @@ func (s *heavyStream) Receive(msg any) error {
 		if logs, ok := msg.(*reprisev1.LogsRequest); ok && logs.Follow {
 			lease = followLease
 		}
-		s.endTurn, err = takeTurn(s.ctx, s.share.heavy, lease)
+		s.turn, err = s.share.takeTurn(s.ctx, s.share.heavy, lease)
 	}
 	return err
 }
 
 func (s *heavyStream) Send(msg any) error {
-	s.endTurn()
+	s.turn.end()
 	err := s.StreamingHandlerConn.Send(msg)
 	if err == nil && proto.Size(msg.(proto.Message)) >= busyResponse {
-		s.endTurn, err = takeTurn(s.ctx, s.share.heavy, workLease)
+		s.turn, err = s.share.takeTurn(s.ctx, s.share.heavy, workLease)
 	}
 	return err
 }

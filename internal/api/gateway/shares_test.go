@@ -47,7 +47,7 @@ func TestATurnThatOnlyWaitsRunsOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, began := newShare(), time.Now()
 		for time.Since(began) == 0 {
-			defer must(takeTurn(t.Context(), s.heavy, workLease))()
+			defer must(s.takeTurn(t.Context(), s.heavy, workLease)).end()
 		}
 		if waited := time.Since(began); waited != workLease {
 			t.Errorf("the first call past the turns waited %v", waited)
@@ -55,18 +55,56 @@ func TestATurnThatOnlyWaitsRunsOut(t *testing.T) {
 	})
 }
 
-// pipes is a listener whose every Accept gives a new connection.
-type pipes struct{ net.Listener }
+// pipes is a listener that is dialled by sending it a connection.
+type pipes struct {
+	net.Listener
+	dialled chan net.Conn
+}
 
-func (pipes) Accept() (net.Conn, error) {
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, open := <-p.dialled; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) dial() net.Conn {
 	conn, _ := net.Pipe()
-	return conn, nil
+	p.dialled <- conn
+	synctest.Wait()
+	return conn
+}
+
+func listen(t *testing.T) (pipes, *connections) {
+	port := pipes{dialled: make(chan net.Conn)}
+	t.Cleanup(func() { close(port.dialled) })
+	return port, newConnections(port, newDoor())
+}
+
+func TestANewcomerDoesNotQueueBehindAFloodOfConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		port, all := listen(t)
+		for range 2000 {
+			port.dial()
+		}
+		began := time.Now()
+		for range 1000 {
+			must(all.Accept())
+		}
+		if took, want := time.Since(began), (1000-acceptBurst)*time.Second/acceptsPerSecond; (took - want).Abs() > time.Millisecond {
+			t.Errorf("the handshakes were spread over %v", took)
+		}
+		if newcomer := port.dial(); must(all.Accept()).(*connection).Conn != newcomer {
+			t.Error("the newcomer waits")
+		}
+	})
 }
 
 func TestConnectionsAreBoundedForEachCallerAndForStrangers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := newConnections(pipes{}, newDoor())
+		port, all := listen(t)
 		connect := func(user string) (net.Conn, bool) {
+			port.dial()
 			conn := must(all.Accept())
 			r := httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionKey{}, conn), http.MethodPost, "/", nil)
 			return conn, claim(httptest.NewRecorder(), r, &access.Caller{User: user})
@@ -80,6 +118,7 @@ func TestConnectionsAreBoundedForEachCallerAndForStrangers(t *testing.T) {
 			t.Errorf("past ada's limit, she is allowed: %t, and bob: %t", allowed, other)
 		}
 		for range maxUnclaimed {
+			port.dial()
 			must(all.Accept())
 		}
 		if open := func(c net.Conn) bool { return c.SetDeadline(time.Time{}) == nil }; open(surplus) || !open(first) {

@@ -12,28 +12,25 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// run is some consecutive messages of one stream.
+// run is some consecutive messages of one stream, in one request.
 type run struct {
 	stream *partStream
 	// It follows the message with that number. At the time, acknowledged was the highest known to be saved.
 	after, acknowledged uint64
 	messages            []queuedMessage
 	bytes               int
-	// interrupt ends the present attempt to send it. Like settled, it needs the session's lock.
-	interrupt context.CancelFunc
-	settled   bool
 }
 
 // offer lists a stream that can send, and sees that somebody does. It needs the lock, as recruit does.
 func (s *Session) offer(stream *partStream) {
-	if !stream.listed && len(stream.waiting) > 0 && s.maySend(stream) {
+	if !stream.listed && stream.maySend() {
 		stream.listed, s.ready = true, append(s.ready, stream)
 		s.recruit()
 	}
 }
 
-func (s *Session) maySend(stream *partStream) bool {
-	return len(stream.underWay) == 0 || stream.bytes <= maxAheadBytes && s.overtakers == 0
+func (p *partStream) maySend() bool {
+	return len(p.waiting) > 0 && (len(p.underWay) == 0 || p.bytes <= maxAheadBytes && !p.rewound)
 }
 
 func (s *Session) recruit() {
@@ -51,11 +48,10 @@ func (s *Session) recruit() {
 func (s *Session) request(wait time.Duration) {
 	time.Sleep(wait)
 	now, err := s.client.recent(s.ctx)
-	if runs := s.take(); err != nil {
+	if runs, alone := s.take(max(now.passed(), s.epoch.Load(), 1)); err != nil {
 		s.settle(runs, cmp.Or(s.Err(), err))
-	} else {
-		// Every attempt states the same epoch, or a retry could pass for a new message.
-		s.send(runs, max(now.passed(), s.epoch.Load()))
+	} else if len(runs) > 0 {
+		s.send(runs, alone)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -63,79 +59,69 @@ func (s *Session) request(wait time.Duration) {
 	s.recruit()
 }
 
-func (s *Session) take() (runs []*run) {
+// take gives the epoch to those messages that are sent for the first time.
+func (s *Session) take(epoch uint64) (runs []*run, alone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.starting, s.startedAt = false, time.Now()
 	for size := 0; len(s.ready) > 0 && size < maxRequestBytes; s.ready = s.ready[1:] {
 		stream := s.ready[0]
-		if stream.listed = false; len(stream.waiting) == 0 || !s.maySend(stream) {
+		if stream.listed = false; !stream.maySend() {
 			continue
 		}
 		r, n := &run{stream: stream, after: stream.numbered, acknowledged: stream.acknowledged}, 0
 		for ; n < len(stream.waiting) && size+r.bytes < maxRequestBytes; n++ {
-			r.bytes += stream.waiting[n].size()
+			m := &stream.waiting[n]
+			m.epoch, r.bytes = cmp.Or(m.epoch, epoch), r.bytes+m.size()
 		}
 		r.messages, stream.waiting = stream.waiting[:n:n], stream.waiting[n:]
 		stream.underWay, stream.bytes, stream.numbered = append(stream.underWay, r), stream.bytes+r.bytes, stream.numbered+uint64(n)
-		runs, size = append(runs, r), size+r.bytes
+		runs, size, s.sending[stream] = append(runs, r), size+r.bytes, true
 	}
 	if len(runs) > 0 {
 		s.offer(runs[len(runs)-1].stream)
 	}
 	s.recruit()
-	return runs
+	return runs, s.requests == 1
 }
 
-func (s *Session) send(runs []*run, epoch uint64) {
-	ctx, interrupt := context.WithCancel(s.ctx)
-	defer interrupt()
-	s.mu.Lock()
-	runs = slices.DeleteFunc(runs, func(r *run) bool { return r.settled })
-	for _, r := range runs {
-		r.interrupt = interrupt
-	}
-	// HTTP/1.1 costs less, but takes a connection for each request, and others would overtake one that has to make it.
-	call := callPlain[reprisev1.SendRequest, reprisev1.SendResponse]
-	if s.requests > 1 {
-		call = Call
-	}
-	s.mu.Unlock()
-	if len(runs) == 0 {
-		return
-	}
-	switch err := s.save(ctx, call, runs, epoch); {
+func (s *Session) send(runs []*run, alone bool) {
+	switch err := s.save(runs, alone); {
 	case err != nil && s.ctx.Err() != nil:
 		s.settle(runs, s.Err())
-	case err != nil && ctx.Err() != nil:
-		s.send(runs, epoch)
 	case errors.Is(err, errOvertook):
-		s.sendInTurn(runs, epoch)
+		s.rewind(runs)
 	case err == nil || len(runs) == 1 || !connect.IsWireError(err) || transient(err):
 		s.settle(runs, err)
 	default:
 		// One refused job must not fail the messages to others.
-		for _, r := range runs {
-			s.send([]*run{r}, epoch)
+		for i := range runs {
+			s.send(runs[i:i+1], alone)
 		}
 	}
 }
 
-// sendInTurn sends runs again once all before them are saved. Sending ahead meanwhile would only make more gaps.
-func (s *Session) sendInTurn(runs []*run, epoch uint64) {
+// rewind follows a request that came before an earlier one. Those behind it will have done so too, so
+// all that is under way goes again in one round, and the cluster drops what it has.
+func (s *Session) rewind(early []*run) {
 	s.mu.Lock()
-	s.overtakers++
-	for _, r := range runs {
-		for !r.settled && r.stream.underWay[0] != r {
-			s.room.Wait()
-		}
-		r.acknowledged = r.after
+	defer s.mu.Unlock()
+	if !slices.ContainsFunc(early, func(r *run) bool { return slices.Contains(r.stream.underWay, r) }) {
+		return
 	}
-	s.mu.Unlock()
-	s.send(runs, epoch)
-	s.mu.Lock()
-	s.overtakers--
-	s.mu.Unlock()
+	for stream := range s.sending {
+		if stream.rewound && !slices.Contains(early, stream.underWay[0]) {
+			continue // It is being sent again already.
+		}
+		var again []queuedMessage
+		for _, r := range stream.underWay {
+			again = append(again, r.messages...)
+		}
+		stream.waiting, stream.underWay, stream.bytes = append(again, stream.waiting...), nil, 0
+		stream.numbered, stream.rewound = stream.acknowledged, true
+		delete(s.sending, stream)
+		s.offer(stream)
+	}
 }
 
 var errOvertook = connect.NewError(connect.CodeFailedPrecondition, errors.New("a request came before an earlier one"))
@@ -149,25 +135,35 @@ func sendAhead(api API, ctx context.Context, req *connect.Request[reprisev1.Send
 	return response, err
 }
 
-type sendCall = func(context.Context, *Client, Method[reprisev1.SendRequest, reprisev1.SendResponse], *reprisev1.SendRequest) (*reprisev1.SendResponse, error)
-
-func (s *Session) save(ctx context.Context, call sendCall, runs []*run, epoch uint64) error {
-	req := &reprisev1.SendRequest{Session: s.name, AfterEpoch: epoch}
-	method := API.Send
+func (s *Session) save(runs []*run, alone bool) error {
+	req, method := &reprisev1.SendRequest{Session: s.name}, API.Send
 	for _, r := range runs {
 		if r.after > r.acknowledged {
 			method = sendAhead
 		}
+		for i := range r.messages {
+			req.AfterEpoch = max(req.AfterEpoch, r.messages[i].epoch)
+		}
+	}
+	for _, r := range runs {
 		messages := make([]reprisev1.ClientMessage, len(r.messages))
 		for i, m := range r.messages {
 			messages[i] = reprisev1.ClientMessage{
 				Job: m.Job, Part: m.Part, Seq: r.after + uint64(i) + 1, Acknowledged: r.acknowledged,
 				Key: m.Key, Tag: m.Tag, WantReply: m.WantReply, Payload: m.Payload,
 			}
+			if m.epoch < req.AfterEpoch {
+				messages[i].AfterEpoch = m.epoch
+			}
 			req.Messages = append(req.Messages, &messages[i])
 		}
 	}
-	response, err := call(ctx, s.client, method, req)
+	// HTTP/1.1 costs less, but takes a connection for each request, and others would overtake one that has to make it.
+	call := Call[reprisev1.SendRequest, reprisev1.SendResponse]
+	if alone {
+		call = callPlain
+	}
+	response, err := call(s.ctx, s.client, method, req)
 	raise(&s.epoch, response.GetEpoch())
 	return err
 }
@@ -189,14 +185,12 @@ func (s *Session) settle(runs []*run, err error) {
 			stream.acknowledged = r.after + uint64(len(r.messages))
 		}
 		for _, over := range stream.underWay[from:to] {
-			settled, over.settled = append(settled, over.messages), true
+			settled = append(settled, over.messages)
 			stream.bytes, s.queued = stream.bytes-over.bytes, s.queued-over.bytes
-			// It can never be saved, and would hold up the rest of its request.
-			if err != nil && over != r && over.interrupt != nil {
-				over.interrupt()
-			}
 		}
-		stream.underWay = slices.Delete(stream.underWay, from, to)
+		if stream.underWay, stream.rewound = slices.Delete(stream.underWay, from, to), false; len(stream.underWay) == 0 {
+			delete(s.sending, stream)
+		}
 		if err != nil {
 			for i := range stream.waiting {
 				s.queued -= stream.waiting[i].size()

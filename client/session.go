@@ -73,8 +73,8 @@ type Session struct {
 	// starting says that one of those requests has yet to take its messages.
 	starting  bool
 	startedAt time.Time
-	// overtakers counts the requests that came too early. While there are any, no part sends ahead.
-	overtakers int
+	// sending has the streams with runs under way.
+	sending map[*partStream]bool
 }
 
 // partStream holds the unacknowledged messages for one part.
@@ -86,6 +86,8 @@ type partStream struct {
 	numbered, acknowledged uint64
 	// listed is set while the stream is in the ready list.
 	listed bool
+	// rewound says that its messages are being sent again. It sends nothing ahead until they are saved.
+	rewound bool
 	// failed is final: whether the failed messages were saved is unknown, so numbering cannot go on.
 	failed error
 }
@@ -93,13 +95,15 @@ type partStream struct {
 type queuedMessage struct {
 	Message
 	saved func(error)
+	// epoch is its first attempt's. With a later one, a retry could pass for a new message.
+	epoch uint64
 }
 
 // OpenSession starts a session. With onReply it listens on two nodes, returns
 // once they listen, and calls onReply once for each reply, never concurrently.
 // The context bounds only the opening.
 func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)) (*Session, error) {
-	s := &Session{client: c, name: rand.Text(), streams: map[uint64]map[uint32]*partStream{}}
+	s := &Session{client: c, name: rand.Text(), streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
 	s.room.L = &s.mu
 	s.ctx, s.close = context.WithCancelCause(context.WithoutCancel(ctx))
 	if onReply != nil {
@@ -154,7 +158,7 @@ func (s *Session) Post(m Message, saved func(error)) error {
 	if stream.failed != nil {
 		return fmt.Errorf("an earlier message to job %d failed, so open a new session: %w", m.Job, stream.failed)
 	}
-	stream.waiting = append(stream.waiting, queuedMessage{m, saved})
+	stream.waiting = append(stream.waiting, queuedMessage{Message: m, saved: saved})
 	s.queued += m.size()
 	s.offer(stream)
 	return nil

@@ -742,10 +742,12 @@ type ClientMessage struct {
 	// The highest seq of that stream that has been acknowledged.
 	Acknowledged uint64 `protobuf:"varint,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// Picks one of the part's listening processes.
-	Key           uint64   `protobuf:"varint,5,opt,name=key,proto3" json:"key,omitempty"`
-	Tag           int64    `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
-	WantReply     bool     `protobuf:"varint,7,opt,name=want_reply,json=wantReply,proto3" json:"want_reply,omitempty"`
-	Payload       *Payload `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
+	Key       uint64   `protobuf:"varint,5,opt,name=key,proto3" json:"key,omitempty"`
+	Tag       int64    `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	WantReply bool     `protobuf:"varint,7,opt,name=want_reply,json=wantReply,proto3" json:"want_reply,omitempty"`
+	Payload   *Payload `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
+	// For a message that is repeated beside newer ones: the after_epoch of its first request.
+	AfterEpoch    uint64 `protobuf:"varint,9,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +836,13 @@ func (x *ClientMessage) GetPayload() *Payload {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *ClientMessage) GetAfterEpoch() uint64 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
 }
 
 type SendRequest struct {
@@ -3822,7 +3831,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"2\n" +
 	"\rShareResponse\x12!\n" +
-	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"\xdd\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"\xfe\x01\n" +
 	"\rClientMessage\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x10\n" +
@@ -3832,7 +3841,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12\x1d\n" +
 	"\n" +
 	"want_reply\x18\a \x01(\bR\twantReply\x12-\n" +
-	"\apayload\x18\b \x01(\v2\x13.reprise.v1.PayloadR\apayload\"\x98\x01\n" +
+	"\apayload\x18\b \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12\x1f\n" +
+	"\vafter_epoch\x18\t \x01(\x04R\n" +
+	"afterEpoch\"\x98\x01\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x125\n" +
 	"\bmessages\x18\x02 \x03(\v2\x19.reprise.v1.ClientMessageR\bmessages\x12\x1f\n" +

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -38,6 +39,9 @@ func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, 
 	if saved.Repeated {
 		// The reply may have been sent long ago.
 		from, quiet = req.AfterEpoch, 0
+		for _, m := range req.Messages {
+			from = min(from, cmp.Or(m.AfterEpoch, from))
+		}
 	}
 	timer := time.NewTimer(quiet)
 	defer timer.Stop()

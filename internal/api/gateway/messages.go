@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +26,8 @@ const (
 	epochSlack = 100
 	// parallelLookups bounds the questions that one request puts to the grid at once.
 	parallelLookups = 64
+	// lookupPatience is how long the messages to known jobs wait for those.
+	lookupPatience = 2 * time.Millisecond
 )
 
 // sessionAddress includes the caller, so nobody can use or listen to another's session.
@@ -56,29 +61,29 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 			return nil, futureEpoch(req.AfterEpoch, now.Epoch)
 		}
 	}
-	jobs, err := g.outlines(ctx, req.Messages)
+	jobs, unknown := g.knownOutlines(ctx, req.Messages)
+	if len(unknown) > 0 {
+		var ahead *time.Timer
+		if len(jobs) > 0 && req.WaitMs == 0 {
+			// A look-up can be slow, and the other jobs' messages do not wait for it. They are repeats afterwards.
+			known := maps.Clone(jobs)
+			ahead = time.AfterFunc(lookupPatience, func() {
+				if inputs, _, err := pack(req, source, known); err == nil {
+					_, _ = g.save(ctx, inputs) // The whole request's outcome is the one that counts.
+				}
+			})
+		}
+		err := g.lookUp(ctx, unknown, jobs)
+		if ahead != nil {
+			ahead.Stop()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	inputs, questions, err := pack(req, source, jobs)
 	if err != nil {
 		return nil, err
-	}
-	var inputs pieces
-	var body []byte
-	var questions []uplink.Question
-	for i, m := range req.Messages {
-		job := jobs[m.Job]
-		item, err := itemOf(m, job)
-		if err != nil {
-			return nil, invalid("message %d of the request, to job %d: %w", i+1, m.Job, err)
-		}
-		if m.WantReply && req.WaitMs > 0 {
-			item.Reservation = model.OwnAddress(source, int(m.Part), m.Seq)
-			questions = append(questions, uplink.Question{Job: m.Job, Address: item.Reservation})
-		}
-		body = item.Append(body[:0])
-		in := model.Input{
-			Kind: model.KindClient, Cell: model.CellOf(model.JobID(m.Job), int(m.Part), job.lanes),
-			Source: source, Seq: m.Seq, Prev: m.Acknowledged, Epoch: max(model.Epoch(req.AfterEpoch), job.start), Body: body,
-		}
-		inputs.add(&in)
 	}
 	if len(questions) > 0 {
 		return respond(g.saveAndAnswer(ctx, req, inputs, questions))
@@ -89,10 +94,35 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	return respond(&reprisev1.SendResponse{Epoch: uint64(saved.Last)}, err)
 }
 
-// outlines returns the job of each message, if the caller may use them all.
-func (g *Gateway) outlines(ctx context.Context, messages []*reprisev1.ClientMessage) (map[uint64]*outline, error) {
+// pack turns the messages to those jobs into inputs.
+func pack(req *reprisev1.SendRequest, source uint64, jobs map[uint64]*outline) (inputs pieces, questions []uplink.Question, _ error) {
+	var body []byte
+	for i, m := range req.Messages {
+		job := jobs[m.Job]
+		if job == nil {
+			continue
+		}
+		item, err := itemOf(m, job)
+		if err != nil {
+			return nil, nil, invalid("message %d of the request, to job %d: %w", i+1, m.Job, err)
+		}
+		if m.WantReply && req.WaitMs > 0 {
+			item.Reservation = model.OwnAddress(source, int(m.Part), m.Seq)
+			questions = append(questions, uplink.Question{Job: m.Job, Address: item.Reservation})
+		}
+		body = item.Append(body[:0])
+		after := min(cmp.Or(m.AfterEpoch, req.AfterEpoch), req.AfterEpoch)
+		inputs.add(&model.Input{
+			Kind: model.KindClient, Cell: model.CellOf(model.JobID(m.Job), int(m.Part), job.lanes),
+			Source: source, Seq: m.Seq, Prev: m.Acknowledged, Epoch: max(model.Epoch(after), job.start), Body: body,
+		})
+	}
+	return inputs, questions, nil
+}
+
+// knownOutlines returns those of the messages' jobs that the caller is known to be allowed, and the ids of the others.
+func (g *Gateway) knownOutlines(ctx context.Context, messages []*reprisev1.ClientMessage) (jobs map[uint64]*outline, unknown []uint64) {
 	jobs, caller := map[uint64]*outline{}, access.CallerOf(ctx)
-	var unknown []uint64
 	for _, m := range messages {
 		if _, seen := jobs[m.Job]; !seen {
 			if jobs[m.Job] = g.known.get(caller, m.Job); jobs[m.Job] == nil {
@@ -100,9 +130,14 @@ func (g *Gateway) outlines(ctx context.Context, messages []*reprisev1.ClientMess
 			}
 		}
 	}
-	if len(unknown) == 0 {
-		return jobs, nil
+	for _, id := range unknown {
+		delete(jobs, id)
 	}
+	return jobs, unknown
+}
+
+// lookUp adds jobs, if the caller may use them all.
+func (g *Gateway) lookUp(ctx context.Context, unknown []uint64, jobs map[uint64]*outline) error {
 	found := make([]*outline, len(unknown))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(parallelLookups)
@@ -118,7 +153,7 @@ func (g *Gateway) outlines(ctx context.Context, messages []*reprisev1.ClientMess
 	for i, id := range unknown {
 		jobs[id] = found[i]
 	}
-	return jobs, err
+	return err
 }
 
 func itemOf(m *reprisev1.ClientMessage, job *outline) (model.Item, error) {

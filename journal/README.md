@@ -67,6 +67,7 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [replay](replay.md) | Replay that trusts no carried bytes, in stretches side by side or on several machines |
 | [debugger](debugger.md) | Deriving causes on demand |
+| [rerun](rerun.md) | Changed programs on recorded results, borrowed outcomes, and device settings |
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
 | [archive](archive.md) | Receipts, compression, and where a restore ends |

@@ -43,22 +43,23 @@ func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.Con
 	if err != nil {
 		return err
 	}
-	switch size := proto.Size(result.Loan); {
+	loan := result.Loan()
+	switch size := proto.Size(loan); {
 	case recorder.RunsFreely():
 		return refuse(connect.CodeFailedPrecondition, "job %d took results from a free-running device, and only the outcomes of commands can be borrowed", recorder.job.Id)
 	case size > maxLoanBytes:
 		return refuse(connect.CodeFailedPrecondition, "the %d outcomes that match take %d bytes, and a job can borrow %d; rerun without continuing, or submit afresh",
-			len(result.Loan.Outcomes), size, maxLoanBytes)
+			len(loan.Outcomes), size, maxLoanBytes)
 	}
 	submission := &reprisev1.SubmitRequest{
 		RequestId: r.Msg.RequestId, Filename: program.Filename, Source: program.Source,
 		Spec: continuation(recorder.job, program, access.CallerOf(ctx).User),
 	}
-	submitted, err := g.submit(ctx, submission, r.Header().Get(NewSinceHeader), result.Loan)
+	submitted, err := g.submit(ctx, submission, r.Header().Get(NewSinceHeader), loan)
 	if err != nil {
 		return err
 	}
-	return stream.Send(&reprisev1.ContinueResponse{Continuation: &reprisev1.Continuation{Job: submitted.Msg.Job, Borrowable: uint32(len(result.Loan.Outcomes))}})
+	return stream.Send(&reprisev1.ContinueResponse{Continuation: &reprisev1.Continuation{Job: submitted.Msg.Job, Borrowable: uint32(len(loan.Outcomes))}})
 }
 
 // continuation returns the spec of a job that continues another. It does not take over that job's service or its readers.

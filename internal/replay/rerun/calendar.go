@@ -3,6 +3,7 @@ package rerun
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -31,6 +32,8 @@ type calendar struct {
 	decided map[uint64]bool
 	// awaited holds the granted twins that may have commands still to come.
 	awaited map[uint64]*window
+	// soonest is at most the earliest end among those.
+	soonest model.Time
 }
 
 func newCalendar() calendar {
@@ -104,6 +107,9 @@ func (p *part) applies(d *journalpb.Decision) bool {
 	} else if moved := d.GetMoved(); moved != nil && w.granted != nil {
 		w.granted.Start, w.granted.End = moved.Start, moved.End
 	}
+	if end := cmp.Or(d.GetGranted().GetEnd(), d.GetMoved().GetEnd()); end != 0 {
+		p.soonest = min(p.soonest, model.Time(end))
+	}
 	return true
 }
 
@@ -118,6 +124,10 @@ func (p *part) release(set *journalpb.ReservationSet) {
 
 // lengthenWindows keeps open, once, each window that would end by that time with recorded commands still to come.
 func (p *part) lengthenWindows(by model.Time) (lengthened bool) {
+	if by < p.soonest {
+		return false
+	}
+	p.soonest = math.MaxInt64
 	maps.DeleteFunc(p.awaited, func(id uint64, _ *window) bool { return p.leftIn[id] == 0 })
 	for _, id := range slices.Sorted(maps.Keys(p.awaited)) {
 		if w := p.awaited[id]; model.Time(w.granted.End) <= by {
@@ -125,6 +135,8 @@ func (p *part) lengthenWindows(by model.Time) (lengthened bool) {
 			p.decisions = append(p.decisions, &journalpb.Decision{Kind: &journalpb.Decision_Moved{Moved: moved}})
 			w.lengthened, lengthened = true, true
 			delete(p.awaited, id)
+		} else {
+			p.soonest = min(p.soonest, model.Time(w.granted.End))
 		}
 	}
 	return lengthened

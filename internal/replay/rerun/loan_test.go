@@ -17,7 +17,7 @@ func (l lab) continued(job *reprisev1.Job, source string) model.JobID {
 	program, hash, err := cell.CompileUnder(l.Rules, "new.star", []byte(source))
 	l.must(err)
 	l.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
-		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: 1}, ProgramHash: hash, Program: program, Loan: l.rerun(job, source).Loan,
+		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: 1}, ProgramHash: hash, Program: program, Loan: l.rerun(job, source).Loan(),
 	}}})
 	return model.JobID(len(l.Jobs) + 1)
 }

@@ -2,13 +2,11 @@ package rerun
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"maps"
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -126,7 +124,7 @@ func (p *part) command(out *meshpb.Output) {
 	p.open[asked.id], p.latest[asked.reservation] = &match{asked, c}, c
 	// A failure that was the last word of its process is what a continuation is there to try again.
 	if c.outcome != nil && (p.states[c].after != nil || !c.failed()) {
-		p.lend(c)
+		p.result.taken = append(p.result.taken, takenOutcome{p.id, c})
 	}
 }
 
@@ -155,17 +153,6 @@ func (p *part) answer(asked, recorded *command, agent model.NodeID) {
 		in.Body = item.Append(in.Body)
 	}
 	p.arrivals = append(p.arrivals, in)
-}
-
-func (p *part) lend(c *command) {
-	loan, from, request := p.result.Loan, c.source(p.id), sha256.Sum256([]byte(c.request))
-	if c.settings != "" && !slices.Contains(loan.Settings, c.settings) {
-		loan.Settings = append(loan.Settings, c.settings)
-	}
-	loan.Outcomes = append(loan.Outcomes, &journalpb.Loan_Outcome{
-		Part: uint32(p.id.Part()), Job: from.job, Command: from.command, Device: c.device.name, Domain: c.device.domain,
-		Request: request[:], Items: slices.Concat(c.streamed, c.outcome), Settings: uint32(1 + slices.Index(loan.Settings, c.settings)),
-	})
 }
 
 func (p *part) stopAtOpenCommand() {

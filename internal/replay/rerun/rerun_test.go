@@ -47,6 +47,11 @@ func TestItStopsWhereTheRecordHasNoAnswer(t *testing.T) {
 	})
 }
 
+func TestAJobOfTheFirstRulesTakesAProgramInTheLatestLanguage(t *testing.T) {
+	l := newLab(t, 1, rules.All()[0])
+	l.wantSame(l.wait(l.submit(sampling, nil)), l.changed(sampling, `emit("got", got[-1])`, `print(f"got {got}")`))
+}
+
 func TestBadPrograms(t *testing.T) {
 	l := newLab(t, 1, rules.Latest())
 	job := l.wait(l.submit(sampling, nil))

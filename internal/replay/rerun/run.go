@@ -53,8 +53,7 @@ type Program struct {
 // Result is the outcome of Run.
 type Result struct {
 	*reprisev1.Rerun
-	// Loan holds the devices' outcomes that the program took.
-	Loan *journalpb.Loan
+	taken []takenOutcome
 }
 
 // world plays the grid, the devices and the clients for the parts of a rerun.
@@ -79,15 +78,11 @@ type world struct {
 // that does not compile gives a *vm.CompileError; one that fails or is stopped gives a Result.
 func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 	epochs := r.epochs()
-	inForce, err := rules.For(r.parts[0].start.Semantics)
+	code, hash, err := r.compile(&program)
 	if err != nil {
 		return Result{}, err
 	}
-	code, hash, err := cell.CompileUnder(*cmp.Or(program.Rules, &inForce), program.Filename, []byte(program.Source))
-	if err != nil {
-		return Result{}, err
-	}
-	w := &world{rules: program.Rules, result: Result{&reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}, new(journalpb.Loan)}}
+	w := &world{rules: program.Rules, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
 	w.set = shard.New(new(cell.Programs), w)
 	w.set.SkipCheckpoints()
 	for _, recorded := range r.parts {
@@ -99,6 +94,21 @@ func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 	}
 	err = w.play(ctx, epochs)
 	return w.result, err
+}
+
+// compile keeps to the job's own rules, unless the program needs a later language.
+func (r *Recording) compile(program *Program) (code *journalpb.Program, hash []byte, err error) {
+	if program.Rules == nil {
+		own, err := rules.For(r.parts[0].start.Semantics)
+		if err != nil {
+			return nil, nil, err
+		}
+		if code, hash, err = cell.CompileUnder(own, program.Filename, []byte(program.Source)); err == nil {
+			return code, hash, nil
+		}
+		program.Rules = new(rules.Latest())
+	}
+	return cell.CompileUnder(*program.Rules, program.Filename, []byte(program.Source))
 }
 
 func (w *world) done() bool { return w.result.State != "" }

@@ -1,0 +1,46 @@
+# Reruns, continuations and settings
+
+A mistake in a program's last line cost its device time again, although the journal held every result. The log had only
+fingerprints of commands and outcomes. And when an operator raised `readout_error`, half the shots were wrong and no record said why.
+
+## How a rerun is fed
+
+| Option | For | Against |
+|---|---|---|
+| Play the job's tape to the new program | Exact: the same `now()`, faults, clients and order | One more `sleep`, or a longer booking, and results arrive before their commands and are rejected |
+| A made-up grid that grants at once and answers from a table | Timing cannot matter | An unchanged program gives another result if it met a fault, a window's end, a client or a free-running device |
+| **The tape while the program keeps to it, and the table where it does not** | Both | Each window and command must be put in one class or the other |
+
+Only the third was built; the first two were ruled out on paper. A booking is the tape's if it equals the recorded request and is made before
+the tape's answer. A command is the tape's if it has the same place in such a window and none of its results has gone by.
+
+Commands are matched in the order of their recorded process, and in any order among processes. One order for the whole part would
+stop a sweep whose two devices interleave differently. No order at all would let a program skip a command, or swap two, unnoticed.
+
+The danger is an answer that nobody measured: the cell itself ends a command when its window does. So the rerun reads its own records,
+and stops if the program was given an error that the job never got. The first version found a free-running window that was held too long by
+the agent's closing item. A test showed that a released window may have none on the tape, and the rerun then succeeded on a short
+stream. It now asks whether the recorded window ran its time.
+
+## How a continuation borrows
+
+| Option | Against |
+|---|---|
+| Wrap `book` and `run` in Starlark, with the outcomes as arguments | Another program hash and traceback, and the marks in the log would be the program's own word |
+| The gateway sends the outcomes as inputs | A gateway that dies leaves the job waiting for ever |
+| The cell reads the old job's tape | Its replay and evidence would need another job's history |
+| **The outcomes are part of the submission** | They must fit in one: 7 MiB, which is about 50,000 commands with small counts |
+
+The gateway does a rerun first, and lends only what that took. Booking real time at the start would have been simpler than stand-ins, but
+the job would queue and pay for a window that it may never use. The loan names commands by SHA-256, as circuits are often larger than their counts.
+
+## Where settings go
+
+Adding them to the outcome's value would change what programs see and return. A new flag would reach a cell of the first release, during
+an upgrade, as a streamed result. Such a cell passes over the close of an unknown reservation without a record, so settings travel in that form, and the
+agent need not know which rules are in force. They are sent once for each window and after each change: 200 bytes, which would be several times a small outcome.
+
+## Cost
+
+On a local cluster, with the machine's 32 cores at a load of about 45, a job of 20,000 commands took 28.5 s. Three reruns took 0.49, 0.34 and
+0.33 s, and three listings as 12 MB of JSON 1.2, 1.1 and 1.1 s. A continuation that borrowed them all and ran 500 more took 1.3 s, once.

@@ -36,6 +36,8 @@ type dueResults struct {
 	reservation *reservation
 	command     *command
 	items       []byte
+	// cause is that of the step which sent the command.
+	cause *Cause
 }
 
 func (c *Cell) takeLoan(l *journalpb.Loan) {
@@ -111,7 +113,7 @@ func (c *Cell) lend(r *reservation, cmd *command, index int) {
 		borrowed.Settings = jsonPayload(c.loan.settings[o.settings-1])
 	}
 	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Borrowed{Borrowed: borrowed}})
-	c.loan.due = append(c.loan.due, dueResults{r, cmd, o.items})
+	c.loan.due = append(c.loan.due, dueResults{r, cmd, o.items, c.cause})
 }
 
 func jsonPayload(text string) *reprisev1.Payload {
@@ -132,6 +134,7 @@ func (c *Cell) takeBorrowed() {
 	if err != nil {
 		item = model.Item{Flags: model.FlagError, Payload: []byte("the borrowed outcome is malformed")}
 	}
+	c.cause = due.cause
 	c.paceInput()
 	due.items, item.Reservation, item.Tag = due.items[size:], r.id, int64(cmd.id)
 	m, format := c.resultMessage(lender, &item)

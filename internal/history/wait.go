@@ -11,6 +11,9 @@ import (
 // ErrBehind says that a replica has not got as far as the question. Another may have.
 var ErrBehind = errors.New("this replica has not got that far")
 
+// ErrDamaged marks an object of the archive that is not as it was written. Asking again does not mend it.
+var ErrDamaged = errors.New("is damaged")
+
 // Current reports whether a replica whose latest seal has that time is keeping
 // up. A wrong clock only makes readers ask more replicas than they need.
 func Current(sealed model.Time) bool {

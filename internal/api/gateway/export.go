@@ -9,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
 	"github.com/reprise-grid/reprise/internal/replay/evidence/telemetry"
@@ -35,7 +36,9 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	out := bufio.NewWriterSize(&pieceWriter{send: func(offset uint64, data []byte) error {
 		return stream.Send(&reprisev1.ExportJobResponse{Offset: offset, Data: data})
 	}}, exportPieceBytes)
-	if err := evidence.Write(ctx, out, g.history, job, g.signer()); err != nil {
+	if err := evidence.Write(ctx, out, g.history, job, g.signer()); cluster.Damaged(err) {
+		return connect.NewError(connect.CodeDataLoss, err)
+	} else if err != nil {
 		return err
 	}
 	return out.Flush()

@@ -61,7 +61,7 @@ func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*
 	}
 	if err = g.records.logs.Stream(replay.WithRoom(ctx, g.records.room), query, send); errors.Is(err, records.ErrBadQuery) {
 		return firstInvalid(err)
-	} else if errors.Is(err, records.ErrDiverged) {
+	} else if errors.Is(err, records.ErrDiverged) || cluster.Damaged(err) {
 		return connect.NewError(connect.CodeDataLoss, err)
 	} else if errors.Is(err, cluster.ErrUnavailable) {
 		return connect.NewError(connect.CodeUnavailable, err)
@@ -139,6 +139,8 @@ func lacksRoom(err error) bool {
 func replayError(err error) error {
 	_, diverged := errors.AsType[replay.DivergedError](err)
 	switch {
+	case cluster.Damaged(err):
+		return connect.NewError(connect.CodeDataLoss, err)
 	case errors.Is(err, cluster.ErrUnavailable), connect.CodeOf(err) == connect.CodeUnavailable:
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, records.ErrBadQuery):

@@ -33,6 +33,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
@@ -48,7 +49,7 @@ const (
 var ErrMissing = errors.New("not in the archive")
 
 // errDamaged marks an object that is not as it was written.
-var errDamaged = errors.New("is damaged")
+var errDamaged = history.ErrDamaged
 
 // Archive is an open archive. It is safe for concurrent use.
 type Archive struct {

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -173,6 +174,21 @@ func TestHeadIsTheFurthestReplicasAndReadsWait(t *testing.T) {
 	times, err := src.Times(t.Context(), 24, 26)
 	if want := []model.Time{historytest.TimeOf(24), historytest.TimeOf(25), historytest.TimeOf(26)}; err != nil || !slices.Equal(times, want) {
 		t.Fatalf("got times %v, %v; want %v", times, err, want)
+	}
+}
+
+func TestADamagedArchiveEndsTheCallOnlyIfNoReplicaCanAnswer(t *testing.T) {
+	nodes, src := startNodes(t)
+	damaged := func(context.Context, int) error { return history.ErrDamaged }
+	for _, n := range nodes {
+		n.load(t, bigScript(), 1)
+	}
+	nodes[0].fault, nodes[1].fault = damaged, damaged
+	checkLane(t, src)
+	nodes[2].fault = damaged
+	err := src.Lane(t.Context(), 1, 1, lastEpoch, true, func([]byte) error { return nil })
+	if !Damaged(err) || errors.Is(err, ErrUnavailable) {
+		t.Fatalf("got %v", err)
 	}
 }
 

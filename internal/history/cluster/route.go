@@ -21,8 +21,10 @@ const (
 	// giveUpAfter is how long a call goes on while every replica of its lane fails.
 	giveUpAfter = 15 * time.Second
 	// avoidFor is how long a replica that failed or was behind is asked last.
-	avoidFor   = 5 * time.Second
-	roundPause = 20 * time.Millisecond
+	avoidFor = 5 * time.Second
+	// damagedAfter is how long it goes on while the archive is damaged, in case a mended object has just been written.
+	damagedAfter = time.Second
+	roundPause   = 20 * time.Millisecond
 )
 
 // ErrUnavailable marks the failure of every replica of a lane.
@@ -124,6 +126,16 @@ func (s *Source) read(ctx context.Context, r replica, request *historypb.ReadReq
 // callerError is an error of the caller's own callback, which no other replica would cure.
 type callerError struct{ error }
 
+// damageError is the failure of a lane whose every replica finds the archive damaged.
+type damageError struct{ error }
+
+func (e damageError) Unwrap() error { return e.error }
+
+// Damaged reports whether a read failed, here or on another node, because of a damaged object in the archive.
+func Damaged(err error) bool {
+	return errors.Is(err, history.ErrDamaged) || connect.CodeOf(err) == connect.CodeDataLoss
+}
+
 // hopeless reports whether every replica would fail in the same way.
 func hopeless(err error) bool {
 	switch connect.CodeOf(err) {
@@ -155,6 +167,8 @@ func (s *Source) round(ctx context.Context, lane model.LaneID, try func(replica)
 	}
 	if len(failures) == 0 {
 		return false, errors.New("no journal node is known to hold it")
+	} else if !slices.ContainsFunc(failures, func(err error) bool { return !Damaged(err) }) {
+		return false, damageError{failures[0]}
 	}
 	return false, errors.Join(failures...)
 }
@@ -175,6 +189,8 @@ func (s *Source) persist(ctx context.Context, lane model.LaneID, try func(r repl
 			return err
 		case progressed || errors.Is(err, history.ErrBehind):
 			hopeAt = time.Now()
+		case errors.As(err, new(damageError)) && time.Since(hopeAt) > damagedAfter:
+			return err
 		case time.Since(hopeAt) > giveUpAfter:
 			return fmt.Errorf("%w: no replica of lane %d could answer; see `reprise cluster`: %w", ErrUnavailable, lane, err)
 		}

@@ -91,6 +91,8 @@ func (s service) Read(ctx context.Context, request *connect.Request[historypb.Re
 		return nil
 	case errors.Is(err, history.ErrBehind):
 		return connect.NewError(connect.CodeOutOfRange, err)
+	case errors.Is(err, history.ErrDamaged):
+		return connect.NewError(connect.CodeDataLoss, err)
 	case errors.Is(err, ErrBadRequest):
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}

@@ -151,7 +151,7 @@ func (l *Lane) readSection(ctx context.Context, s *historypb.Summary, section *h
 	}
 	data, err := l.Archive.ReadIndex(ctx, l.Lane, s.Number, section.GetOffset(), section.GetSize())
 	if err == nil && Checksum(data) != section.GetChecksum() {
-		err = fmt.Errorf("the archive's index of lane %d, segment %d is damaged; restore that object from a backup", l.Lane, s.Number)
+		err = fmt.Errorf("the archive's index of lane %d, segment %d %w; restore that object from a backup", l.Lane, s.Number, history.ErrDamaged)
 	}
 	return data, err
 }

@@ -122,13 +122,15 @@ func (f *fetcher) sources(w *want) (sources []actor.Addr) {
 func (f *fetcher) ask() {
 	now := f.env.Uptime()
 	if !f.idle && len(f.transfers) < packsAtOnce && f.log.Writable() {
-		for _, w := range f.queue {
-			if now < w.holdEnds {
-				f.begin(w)
+		for _, shard := range f.shards {
+			for _, p := range shard.hold.GetPacks() {
+				if w := f.wants[IDOf(p)]; w != nil && now < w.holdEnds {
+					f.begin(w)
+				}
 			}
 		}
-		for _, w := range slices.Backward(f.queue) {
-			f.begin(w)
+		for i := len(f.queue) - 1; i >= 0 && len(f.transfers) < packsAtOnce; i-- {
+			f.begin(f.queue[i])
 		}
 		f.idle = len(f.transfers) < packsAtOnce
 	}

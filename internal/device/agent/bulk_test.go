@@ -78,3 +78,18 @@ func TestLargeResultsFillALongLinkButNotTheQueueOfASlowOne(t *testing.T) {
 		t.Errorf("%d MiB were on a long link at once, and %d on a slow one", long, slow)
 	}
 }
+
+func TestAFullBatchDoesNotPassItsJobsEarlierWindow(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grant(1, 0, 100*ms, 150*ms)
+	w.grant(2, 0, 150*ms, time.Minute)
+	w.driver.holding = true
+	w.runTo(200 * ms)
+	w.driver.holding = false
+	w.tell(func(r agent.Reporter) {
+		r.Result(0, &agent.Result{At: at(140 * ms), Tag: 1})
+		r.Result(0, &agent.Result{At: at(160 * ms), Tag: 2, Payload: make([]byte, 1<<20)})
+	})
+	w.runTo(300 * ms)
+	w.checkJournal("1:1 2:2 1:closed")
+}

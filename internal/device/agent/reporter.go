@@ -57,6 +57,14 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 	d := r.devices[w.Device]
 	d.fedStart = max(d.fedStart, w.Start)
 	if len(out.batch) >= batchBytes {
+		// A cell gets one device's results in order, and its job's earlier windows may still hold some.
+		for _, earlier := range d.begun {
+			if earlier == w {
+				break
+			} else if earlier.Cell.Job() == w.Cell.Job() {
+				r.outbox.results(earlier)
+			}
+		}
 		r.outbox.results(w)
 	}
 }

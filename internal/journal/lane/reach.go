@@ -15,6 +15,8 @@ const (
 	reachLife = 3 * time.Second
 	// strandedTicks in a row, another replica must be reached by more nodes before it is handed the lead.
 	strandedTicks = 2
+	// One node alone must say so for longer, as a single link may only have stalled.
+	loneTicks = 10
 )
 
 // reach holds the replicas that each worker and agent says that it cannot reach. Raft sees nothing of that.
@@ -77,10 +79,14 @@ func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 	if l.strandedFor++; best == 0 {
 		l.strandedFor = 0
 	}
-	if l.strandedFor == strandedTicks {
+	patience := strandedTicks
+	if own-fewest == 1 {
+		patience = loneTicks
+	}
+	if l.strandedFor == patience {
 		l.env.Log().Warn("workers or agents cannot reach this leader; handing over", "lane", l.ID, "stranded", own, "to", best)
 	}
-	if better == 0 && l.strandedFor >= strandedTicks {
+	if better == 0 && l.strandedFor >= patience {
 		better = best
 	}
 	unfit := model.NodeID(l.Topology.Lanes[l.ID].Replicas[0])

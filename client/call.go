@@ -40,7 +40,7 @@ func Call[Req, Res any](ctx context.Context, c *Client, method Method[Req, Res],
 
 // CallSlow is Call for a request that a healthy node may take that long to answer.
 func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
-	return callAny(ctx, c, c.apis(), expected, method, req)
+	return callAny(ctx, c, c.apis(), nil, expected, method, req)
 }
 
 // callPlain is Call over HTTP/1.1. That cannot tell a slow answer from a dead connection, and
@@ -48,7 +48,7 @@ func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Durati
 func callPlain[Req, Res any](ctx context.Context, c *Client, method Method[Req, Res], req *Req) (*Res, error) {
 	patience, cancel := context.WithTimeout(ctx, plainPatience)
 	defer cancel()
-	response, err := callAny(patience, c, c.endpoints.Load().plain, 0, method, req)
+	response, err := callAny(patience, c, c.endpoints.Load().plain, nil, 0, method, req)
 	if err == nil || patience.Err() == nil || ctx.Err() != nil {
 		return response, err
 	}
@@ -56,7 +56,9 @@ func callPlain[Req, Res any](ctx context.Context, c *Client, method Method[Req, 
 	return Call(ctx, c, method, req)
 }
 
-func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
+func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered answerTimes, expected time.Duration,
+	method Method[Req, Res], req *Req,
+) (*Res, error) {
 	type answer struct {
 		endpoint int
 		took     time.Duration
@@ -78,12 +80,17 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected 
 	)
 	defer launch.Stop()
 	c.watchGateways(apis)
+	patientUntil := time.Now().Add(maxHedge)
 	if rand.N(probeOneIn) == 0 {
-		hedge = expected + minHedge
+		hedge, patientUntil = expected+minHedge, time.Time{}
 	}
 	for {
 		select {
 		case <-launch.C:
+			if busy[first%n] && time.Now().Before(patientUntil) && answered.working(first%n) {
+				launch.Reset(minHedge)
+				continue
+			}
 			for range n {
 				endpoint := next % n
 				next++
@@ -103,6 +110,7 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, expected 
 		case a := <-answers:
 			busy[a.endpoint] = false
 			if a.err == nil {
+				answered.note(a.endpoint)
 				// A late answer from a node that other calls have since left must not bring them back.
 				if a.endpoint != first%n {
 					c.preferred.Store(int32(a.endpoint))

@@ -47,6 +47,7 @@ type Client struct {
 type cluster struct {
 	config    Config
 	transport *http.Transport
+	bursts    *spread
 	// plainTransport speaks HTTP/1.1, which costs both ends a fraction of what HTTP/2 does for each small call.
 	plainTransport *http.Transport
 	endpoints      atomic.Pointer[endpoints]
@@ -68,10 +69,8 @@ func New(config Config) (*Client, error) {
 	if !roots.AppendCertsFromPEM([]byte(config.CA)) {
 		return nil, errors.New(`"ca" in the client configuration holds no PEM certificate; copy it from the cluster's client.json`)
 	}
-	shared := &cluster{config: config, transport: newTransport(roots), plainTransport: newTransport(roots)}
-	shared.transport.ForceAttemptHTTP2 = true
-	// Pings are how a stream learns that its node is paused or cut off.
-	shared.transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
+	bursts := newSpread(roots)
+	shared := &cluster{config: config, transport: bursts.transports[0], bursts: bursts, plainTransport: newTransport(roots)}
 	shared.plainTransport.MaxIdleConnsPerHost, shared.plainTransport.IdleConnTimeout = idleConnections, time.Minute
 	c := &Client{cluster: shared, retryFor: defaultRetryFor}
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, ""}}
@@ -131,7 +130,7 @@ func (c *Client) API() API {
 
 // Close drops the idle connections of this client and of those that share them.
 func (c *Client) Close() {
-	c.transport.CloseIdleConnections()
+	c.bursts.closeIdle()
 	c.plainTransport.CloseIdleConnections()
 }
 
@@ -149,7 +148,7 @@ func request[T any](c *Client, message *T) *connect.Request[T] {
 // authorizer adds the credentials to every request.
 type authorizer struct {
 	*cluster
-	next *http.Transport
+	next http.RoundTripper
 	user string
 }
 

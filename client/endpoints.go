@@ -20,10 +20,13 @@ type endpoints struct {
 	urls    []string
 	// apis share one connection to each node. plain ones take a connection for each call under way.
 	apis, plain []API
+	// control are for calls that change jobs.
+	control  []API
+	answered answerTimes
 }
 
 func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
-	over := func(transport *http.Transport) (apis []API) {
+	over := func(transport http.RoundTripper) (apis []API) {
 		operator := &http.Client{Transport: authorizer{c, transport, ""}}
 		for _, url := range urls {
 			apis = append(apis, reprisev1connect.NewRepriseServiceClient(operator, strings.TrimRight(url, "/"),
@@ -31,7 +34,10 @@ func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
 		}
 		return apis
 	}
-	return &endpoints{version: version, urls: urls, apis: over(c.transport), plain: over(c.plainTransport)}
+	return &endpoints{
+		version: version, urls: urls, apis: over(c.transport), plain: over(c.plainTransport),
+		control: over(c.bursts), answered: make(answerTimes, len(urls)),
+	}
 }
 
 func (c *cluster) apis() []API { return c.endpoints.Load().apis }

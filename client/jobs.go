@@ -35,7 +35,7 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 		c, fresh.newSince = &fresh, now.time
 	}
 	response, err := awaitRoom(ctx, c, func() (*reprisev1.SubmitResponse, error) {
-		return CallSlow(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)
+		return callControl(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)
 	})
 	if err != nil {
 		return nil, err
@@ -68,13 +68,13 @@ func (c *Client) Wait(ctx context.Context, job uint64) (*reprisev1.Job, error) {
 
 // Cancel asks for the job to be stopped. Its state is final only once it has.
 func (c *Client) Cancel(ctx context.Context, job uint64) (*reprisev1.Job, error) {
-	response, err := CallSlow(ctx, c, minHedge, API.Cancel, &reprisev1.CancelRequest{Job: job})
+	response, err := callControl(ctx, c, minHedge, API.Cancel, &reprisev1.CancelRequest{Job: job})
 	return response.GetJob(), err
 }
 
 // Finish makes the job refuse new inputs, drain, and receive "finish".
 func (c *Client) Finish(ctx context.Context, job uint64) (*reprisev1.Job, error) {
-	response, err := CallSlow(ctx, c, minHedge, API.Finish, &reprisev1.FinishRequest{Job: job})
+	response, err := callControl(ctx, c, minHedge, API.Finish, &reprisev1.FinishRequest{Job: job})
 	return response.GetJob(), err
 }
 

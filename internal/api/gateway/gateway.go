@@ -69,6 +69,7 @@ type Gateway struct {
 	programs *programs
 	known    *knownJobs
 	effects  effects
+	saving   savingControls
 
 	largestPartMiB uint32
 	records        *recordReaders
@@ -176,22 +177,6 @@ func (g *Gateway) Close() error {
 func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
 	query.Viewer = access.CallerOf(ctx).Viewer()
 	return g.uplink.Query(ctx, query)
-}
-
-// control saves control inputs, in order. They have no numbers, so each must be harmless to repeat.
-func (g *Gateway) control(ctx context.Context, controls ...*journalpb.Control) error {
-	_, err := g.saveControls(ctx, controls...)
-	return err
-}
-
-// saveControls is control, and returns an epoch by whose seal the inputs take effect.
-func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Control) (model.Epoch, error) {
-	var packed []byte
-	for _, control := range controls {
-		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(g.node.ID(), 0), Body: model.Marshal(control)}
-		packed = in.Append(packed)
-	}
-	return g.uplink.Save(ctx, map[model.LaneID][]byte{model.ControlLane: packed})
 }
 
 // respond wraps an answer, unless there is an error.

@@ -27,8 +27,8 @@ const (
 	busyResponse = 64 << 10
 	// Other calls have lightTurns. Until its answer is weighed, any may turn out to be large.
 	lightTurns = 32
-	// openControls of one researcher are half of what the grid takes in an epoch.
-	openControls = 128
+	// openControls of one researcher are the most that the control lane takes in an epoch.
+	openControls = 1024
 )
 
 // A cost says how a method draws on a share.
@@ -39,7 +39,7 @@ const (
 	paced cost = iota
 	// heavy ones have few turns.
 	heavy
-	// control calls wait for earlier ones, so that a burst does not lie ahead of everyone else's in the control lane.
+	// control calls wait for earlier ones, so that a burst does not fill the control lane's queue.
 	control
 	// free ones have limits of their own.
 	free

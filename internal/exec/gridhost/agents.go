@@ -126,7 +126,7 @@ func (h *Host) reportSilentAgents() {
 
 // askOthers goes through the control lane, which knows its replicas.
 func (h *Host) askOthers(agent model.NodeID) {
-	h.env.Send(actor.Addr{Node: h.env.Self().Node, Port: actor.LanePort(model.ControlLane)}, &meshpb.WhoHearsAgent{Agent: uint32(agent)})
+	h.toOwnLane(&meshpb.WhoHearsAgent{Agent: uint32(agent)})
 }
 
 func (h *Host) tellHeard(to model.NodeID, agent uint32) {

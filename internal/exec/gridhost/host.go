@@ -34,6 +34,8 @@ type Host struct {
 	seal model.Seal
 	// unsealed says that the grid holds inputs that wait for a seal.
 	unsealed bool
+	// controls counts the control inputs among them.
+	controls int
 
 	markers   markers
 	schedules schedules
@@ -55,6 +57,10 @@ func (h *Host) toLeader(msg any) {
 	if h.leader != 0 {
 		h.env.Send(actor.Addr{Node: h.leader, Port: actor.LanePort(model.ControlLane)}, msg)
 	}
+}
+
+func (h *Host) toOwnLane(msg any) {
+	h.env.Send(actor.Addr{Node: h.env.Self().Node, Port: actor.LanePort(model.ControlLane)}, msg)
 }
 
 func (h *Host) leading() bool { return h.leader == h.env.Self().Node }
@@ -124,7 +130,8 @@ func (h *Host) tick() {
 	if h.follower.Restored() {
 		h.upload()
 		h.reportSilentAgents()
-		h.env.Send(actor.Addr{Node: h.env.Self().Node, Port: actor.LanePort(model.ControlLane)}, lane.Congested(h.markers.congested()))
+		h.toOwnLane(lane.Congested(h.markers.congested()))
+		h.toOwnLane(lane.GridAt(h.seal.Epoch))
 	}
 }
 
@@ -140,7 +147,9 @@ func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint)
 // Push implements copies.Machine.
 func (h *Host) Push(in *model.Input) error {
 	h.grid.Apply(in)
-	h.unsealed = true
+	if h.unsealed = true; in.Kind == model.KindControl {
+		h.controls++
+	}
 	return nil
 }
 
@@ -149,6 +158,10 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	h.seal, h.unsealed = seal, false
 	h.markers.add(seal, h.grid.Decide(seal))
 	h.markers.push(h.env)
+	if h.controls > lane.SteadyRequests {
+		h.toOwnLane(lane.GridAt(seal.Epoch))
+	}
+	h.controls = 0
 	outcome := h.grid.Report()
 	h.pushSchedules(outcome.Schedules)
 	h.changes.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})

@@ -68,7 +68,7 @@ func (h *Host) answerQueries() {
 	}
 	if q.waiting[len(q.waiting)-1].token > q.token {
 		q.token++
-		h.env.Send(actor.Addr{Node: h.env.Self().Node, Port: actor.LanePort(model.ControlLane)}, lane.ReadBarrier{Token: q.token})
+		h.toOwnLane(lane.ReadBarrier{Token: q.token})
 	}
 	for i := range q.waiting {
 		if w := &q.waiting[i]; w.epoch == 0 && w.index != 0 && w.index < h.follower.Next() {

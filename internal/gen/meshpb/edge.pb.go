@@ -88,9 +88,11 @@ func (OfferReply_Status) EnumDescriptor() ([]byte, []int) {
 
 // To a lane: save these packed inputs.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Inputs        []byte                 `protobuf:"bytes,2,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Inputs []byte                 `protobuf:"bytes,2,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	// A gateway's request whose caller has many others under way. If it has to wait, it lets those of other callers pass.
+	Yields        bool `protobuf:"varint,3,opt,name=yields,proto3" json:"yields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *Offer) GetInputs() []byte {
 		return x.Inputs
 	}
 	return nil
+}
+
+func (x *Offer) GetYields() bool {
+	if x != nil {
+		return x.Yields
+	}
+	return false
 }
 
 type OfferReply struct {
@@ -1586,10 +1595,11 @@ var File_reprise_mesh_v1_edge_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"/\n" +
+	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"G\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\fR\x06inputs\"\xd1\x02\n" +
+	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
+	"\x06yields\x18\x03 \x01(\bR\x06yields\"\xd1\x02\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +

@@ -23,16 +23,12 @@ const (
 	maxHeldBytes    = 64 << 20
 	// holdFor is how long an offer waits for its epoch. Its sender offers it again.
 	holdFor = 2 * time.Second
-	// requestsPerEpoch from gateways are about what the grid can admit in an epoch. More would only make markers late.
-	requestsPerEpoch = 256
 )
 
 // heldOffers wait for their causal epoch.
 type heldOffers struct {
 	offers []heldOffer
 	bytes  int
-	// requests counts the control inputs that gateways have had admitted in this epoch.
-	requests int
 }
 
 type heldOffer struct {
@@ -43,10 +39,12 @@ type heldOffer struct {
 }
 
 func (h *heldOffers) expire(now time.Duration) {
-	for len(h.offers) > 0 && now > h.offers[0].expires {
-		h.bytes -= len(h.offers[0].offer.Inputs)
-		h.offers = slices.Delete(h.offers, 0, 1)
-	}
+	h.offers = slices.DeleteFunc(h.offers, func(held heldOffer) bool {
+		if now > held.expires {
+			h.bytes -= len(held.offer.Inputs)
+		}
+		return now > held.expires
+	})
 }
 
 func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
@@ -85,7 +83,7 @@ func (l *leader) admitOrHold(h heldOffer) {
 	wait := h.epoch > l.epoch
 	if h.from.Node.Role() == model.Journal {
 		// A gateway's offers belong to different clients, so they do not queue behind each other.
-		wait = wait || l.held.requests >= requestsPerEpoch
+		wait = wait || l.requests.spent()
 	} else {
 		wait = wait || slices.ContainsFunc(l.held.offers, func(earlier heldOffer) bool { return earlier.from == h.from })
 	}
@@ -99,8 +97,13 @@ func (l *leader) admitOrHold(h heldOffer) {
 func (l *leader) retryHeld() {
 	waiting := l.held.offers
 	l.held = heldOffers{}
-	for _, h := range waiting {
-		l.admitOrHold(h)
+	l.requests.beginEpoch(l.epoch, l.gridAt)
+	for _, yields := range [...]bool{false, true} {
+		for _, h := range waiting {
+			if h.offer.Yields == yields {
+				l.admitOrHold(h)
+			}
+		}
 	}
 }
 
@@ -125,7 +128,7 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 		l.streams.Note(in)
 		active = active || in.Kind.ForMachines()
 		if in.Kind == model.KindControl && from.Node.Role() == model.Journal {
-			l.held.requests++
+			l.requests.taken++
 		}
 		if l.entry = append(l.entry, packed...); len(l.entry) >= entryBytes {
 			l.propose()

@@ -74,6 +74,7 @@ type Lane struct {
 	chainNews bool
 	// congested is what the grid host last said; see Congested.
 	congested bool
+	gridAt    model.Epoch
 }
 
 type (
@@ -208,6 +209,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.toControlReplicas(actor.PortGrid, m)
 	case Congested:
 		l.congested = bool(m)
+	case GridAt:
+		l.gridAt = model.Epoch(m)
 	case Describe:
 		l.env.Send(from, l.describeReplica())
 	case ReadBarrier:

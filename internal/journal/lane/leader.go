@@ -51,6 +51,7 @@ type leader struct {
 	unproposed int
 
 	held      heldOffers
+	requests  requestBudget
 	busyUntil time.Duration
 	verifier  verifier
 	duties    duties

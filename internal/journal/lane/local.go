@@ -17,6 +17,10 @@ type BarrierPassed struct{ Token, Index uint64 }
 // unsettled epochs that no more jobs should start. It comes several times a second.
 type Congested bool
 
+// GridAt tells the control lane which epoch its node's grid has executed. It comes after each
+// epoch with more than SteadyRequests control inputs, and several times a second.
+type GridAt model.Epoch
+
 // Leadership tells the grid host who leads the control lane; 0 if nobody does.
 type Leadership struct{ Leader model.NodeID }
 

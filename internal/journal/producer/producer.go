@@ -188,7 +188,7 @@ func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
 		s.progressAt = p.env.Uptime()
 	}
 	p.lastID++
-	o.msg = &meshpb.Offer{Id: p.lastID, Inputs: inputs}
+	o.msg = &meshpb.Offer{Id: p.lastID, Inputs: inputs, Yields: o.request != nil && o.request.Yields}
 	s.offers = append(s.offers, o)
 }
 

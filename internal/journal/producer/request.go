@@ -42,6 +42,8 @@ type Request struct {
 	Lane model.LaneID
 	// Inputs are packed, and not empty.
 	Inputs []byte
+	// Yields lets other requests pass it, if the lane has no room for all at once.
+	Yields bool
 	// Wanted reports whether the caller still waits. Nothing is sent once it does not.
 	Wanted func() bool
 	// Done is called once: with an epoch that no input lies after, or with an error. It must not block, or use the producer.

@@ -35,11 +35,13 @@ func (s *Saved) Add(more Saved) {
 }
 
 // Offer sends packed inputs to their lanes, behind those of every earlier call. Wait must follow.
-func (u *Uplink) Offer(inputs map[model.LaneID][]byte) *Saving {
+func (u *Uplink) Offer(inputs map[model.LaneID][]byte) *Saving { return u.offer(inputs, false) }
+
+func (u *Uplink) offer(inputs map[model.LaneID][]byte, yields bool) *Saving {
 	s := &Saving{node: u.node, results: make(chan result, len(inputs))}
 	wanted := func() bool { return !s.unwanted.Load() }
 	for lane, packed := range inputs {
-		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted}
+		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Yields: yields}
 		request.Done = func(epoch model.Epoch, err error) { s.results <- result{Saved{epoch, epoch, request.Repeated}, err} }
 		u.node.Post(u.self, request)
 	}
@@ -66,11 +68,11 @@ func (s *Saving) Wait(ctx context.Context) (all Saved, _ error) {
 	return all, nil
 }
 
-// Save is Offer and Wait. It returns an epoch that no input is later than.
-func (u *Uplink) Save(ctx context.Context, inputs map[model.LaneID][]byte) (model.Epoch, error) {
+// SaveControls is Offer and Wait for the control lane. It returns an epoch that no input is later than. See producer.Request for yields.
+func (u *Uplink) SaveControls(ctx context.Context, packed []byte, yields bool) (model.Epoch, error) {
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
-	saved, err := u.Offer(inputs).Wait(ctx)
+	saved, err := u.offer(map[model.LaneID][]byte{model.ControlLane: packed}, yields).Wait(ctx)
 	return saved.Last, err
 }

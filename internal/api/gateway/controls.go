@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// promptControls of one caller at a time take their turn in the control lane. The rest of a burst yields to other callers.
+const promptControls = 16
+
+// savingControls counts each caller's control requests that are not saved yet.
+type savingControls struct {
+	mu sync.Mutex
+	of map[string]int
+}
+
+// add returns the new count.
+func (s *savingControls) add(user string, change int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.of == nil {
+		s.of = map[string]int{}
+	}
+	count := s.of[user] + change
+	if s.of[user] = count; count == 0 {
+		delete(s.of, user)
+	}
+	return count
+}
+
+// control saves control inputs, in order. They have no numbers, so each must be harmless to repeat.
+func (g *Gateway) control(ctx context.Context, controls ...*journalpb.Control) error {
+	_, err := g.saveControls(ctx, controls...)
+	return err
+}
+
+// saveControls is control, and returns an epoch by whose seal the inputs take effect.
+func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Control) (model.Epoch, error) {
+	var packed []byte
+	for _, control := range controls {
+		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(g.node.ID(), 0), Body: model.Marshal(control)}
+		packed = in.Append(packed)
+	}
+	user := access.CallerOf(ctx).User
+	defer g.saving.add(user, -1)
+	return g.uplink.SaveControls(ctx, packed, g.saving.add(user, 1) > promptControls)
+}

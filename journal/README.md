@@ -73,6 +73,7 @@ from, and *early trials* are the measurements behind it.
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
 | [archive](archive.md) | Receipts, compression, and where a restore ends |
+| [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |
 | [evidence](evidence.md) | What to sign, and what a file must not reveal |
 
 ## Ways in

@@ -126,7 +126,7 @@ def main(args):
 """
 
 
-@pytest.mark.parametrize("overrun", [[], [(-0.5, 100_000)]], ids=["quick commands", "a command of 100 s"])
+@pytest.mark.parametrize("overrun", [[], [(-0.5, 1900)]], ids=["quick commands", "a command of 1.9 s"])
 def test_work_at_a_windows_end_gets_one_outcome_and_the_next_owner_starts_on_time(cluster, client, admin, overrun):
     end = int(datetime.now(UTC).timestamp()) + 5
     commands = [(-2.0, 1), *overrun, *((n / 100, 5) for n in range(-6, 4)), (0.3, 1)]

@@ -24,8 +24,11 @@ const (
 	FlagClosed
 )
 
-// MaxPayload is the largest result or client message.
+// MaxPayload is the largest client message, or result that is not an outcome.
 const MaxPayload = 4 << 20
+
+// MaxOutcome is the largest outcome of a command. It leaves room in MaxBody for the items before it.
+const MaxOutcome = 15 << 20
 
 // Item is one device result or client message. The body of a results input is
 // a run of packed items, and that of a client input is one.

@@ -48,9 +48,13 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 		Flags: result.Flags &^ model.FlagClosed, Reservation: out.reservation, Command: command,
 		Key: result.Key, Tag: tag, Payload: result.Payload,
 	}
-	if len(item.Payload) > model.MaxPayload {
+	limit := model.MaxPayload
+	if item.Flags&model.FlagLast != 0 {
+		limit = model.MaxOutcome
+	}
+	if len(item.Payload) > limit {
 		item.Flags = item.Flags&^model.FlagJSON | model.FlagError
-		item.Payload = fmt.Appendf(nil, "the result has %d bytes, over the limit of %d: ask for less in one command", len(item.Payload), model.MaxPayload)
+		item.Payload = fmt.Appendf(nil, "the result has %d bytes, over the limit of %d: ask for less in one command", len(item.Payload), limit)
 	}
 	out.batch, out.large = item.Append(out.batch), out.large || len(item.Payload) >= largeBytes
 	w.results++

@@ -8,7 +8,6 @@ import (
 	"math"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/analog"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
@@ -28,6 +27,7 @@ type (
 		Bits string `json:"bits"`
 	}
 	quantumOutcome struct {
+		// Counts is null if the shots were streamed, and it would be too large.
 		Counts map[string]int `json:"counts"`
 	}
 	analogShot struct {
@@ -41,8 +41,6 @@ type (
 	}
 )
 
-var errResultTooLarge = fmt.Errorf("the result would be over the limit of %d bytes: take fewer shots in one command", model.MaxPayload)
-
 func decodeStrictly(data []byte, into any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
@@ -54,6 +52,15 @@ func (t *task) execute() (any, error) {
 	var r request
 	if err := decodeStrictly([]byte(t.command.Payload.GetJson()), &r); err != nil {
 		return nil, fmt.Errorf("a command is a JSON object with program, shots, inputs and stream: %w", err)
+	}
+	t.wanted = r.Shots
+	t.whole.Store(!r.Stream)
+	least := r.Shots
+	if r.Stream {
+		least = 1
+	}
+	if err := t.checkLength(least, t.settings.shotSeconds); err != nil {
+		return nil, err
 	}
 	if t.device.GetDomain() == reprisev1.Domain_DOMAIN_QUANTUM {
 		return t.runCircuit(r)
@@ -77,17 +84,18 @@ func (t *task) runCircuit(r request) (any, error) {
 	if circuit.Qubits > int(t.device.GetSize()) {
 		return nil, fmt.Errorf("the circuit's gates act on %d qubits, and %s has %d", circuit.Qubits, t.device.GetName(), t.device.GetSize())
 	}
-	counts := map[string]int{}
+	seen := tally{counts: map[string]int{}}
 	err = quantum.Sample(t.ctx, circuit, r.Shots, t.settings.noise, t.random, func(bits string) error {
-		if counts[bits]++; len(counts)*len(bits) > model.MaxPayload {
-			return errResultTooLarge
-		}
+		fits := seen.add(bits)
 		if r.Stream {
-			return t.finishShot(quantumShot{t.shots, bits})
+			return t.finishShot(quantumShot{int(t.shots.Load()), bits})
+		}
+		if !fits || seen.boundToOverflow(r.Shots) {
+			return tooLarge(seen.fit(bits))
 		}
 		return t.finishShot(nil)
 	})
-	return quantumOutcome{counts}, err
+	return quantumOutcome{seen.counts}, err
 }
 
 func (t *task) runOscillators(r request) (any, error) {
@@ -100,15 +108,15 @@ func (t *task) runOscillators(r request) (any, error) {
 	}
 	// Independent noises add in quadrature. A negative sigma stays, to be refused.
 	problem.Sigma = math.Copysign(math.Hypot(problem.Sigma, t.settings.phaseNoise), problem.Sigma)
-	const bytesPerPhase = 18 // at least, nearly always
-	if !r.Stream && float64(r.Shots)*float64(len(problem.Omega))*bytesPerPhase > model.MaxPayload {
-		return nil, errResultTooLarge
+	const bytesPerPhase = 25 // at most
+	if fit := resultRoom / (bytesPerPhase*len(problem.Omega) + len("[],")); !r.Stream && r.Shots > fit {
+		return nil, tooLarge(fit)
 	}
 	outcome := analogOutcome{Samples: [][]float64{}}
 	err = analog.Run(t.ctx, problem, r.Shots, t.random, func(phases []float64) error {
 		outcome.Phases = phases
 		if r.Stream {
-			return t.finishShot(analogShot{t.shots, phases})
+			return t.finishShot(analogShot{int(t.shots.Load()), phases})
 		}
 		outcome.Samples = append(outcome.Samples, phases)
 		return t.finishShot(nil)

@@ -125,6 +125,7 @@ func (d *Driver) Acquire(model.Time, *agent.Window) {}
 func (d *Driver) Release(now model.Time, window *agent.Window) {
 	dev := d.devices[window.Device]
 	if t := dev.task; t != nil {
+		t.failIfOverlong(now)
 		// What it finished before the window ended still counts.
 		d.news = append(d.news, func(report agent.Reporter) { t.report(report) })
 	}

@@ -32,6 +32,8 @@ type bench struct {
 	driver  *simulated.Driver
 	answers []agent.Result
 	news    []string
+	// A command starts late into a window of that length.
+	window, late time.Duration
 }
 
 func withBench(t *testing.T, settings map[string]float64, test func(*bench)) {
@@ -43,7 +45,7 @@ func withBench(t *testing.T, settings map[string]float64, test func(*bench)) {
 			t.Fatal(err)
 		}
 		defer driver.Close()
-		test(&bench{T: t, driver: driver})
+		test(&bench{T: t, driver: driver, window: time.Hour})
 	})
 }
 
@@ -90,7 +92,7 @@ func (b *bench) start(device int, request object) *agent.Window {
 	if err != nil {
 		b.Fatal(err)
 	}
-	window := &agent.Window{Device: device}
+	window := &agent.Window{Device: device, Start: now() - model.Time(b.late), End: now() + model.Time(b.window-b.late)}
 	b.answers = nil
 	b.driver.Start(now(), &agent.Command{Window: window, Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: string(text)}}})
 	return window

@@ -1,10 +1,13 @@
 package simulated
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -30,7 +33,13 @@ type task struct {
 	// The task began at startAt on the agent's clock, and at began on the monotonic one.
 	startAt model.Time
 	began   time.Time
-	shots   int // finished so far
+	shots   atomic.Int64 // finished so far
+
+	// whole says that the shots are not streamed, and so are lost unless all that are wanted finish.
+	whole       atomic.Bool
+	wanted      int
+	firstShot   time.Time
+	paceChecked bool
 
 	// An answer gets its time and joins the queue in one step. Otherwise a poll
 	// could miss an answer older than itself, and the window close without it.
@@ -74,6 +83,16 @@ func (t *task) answer(flags model.Flags, key int, payload []byte) (waiting int) 
 	return len(t.answers)
 }
 
+// finishAt stops a command, and fails it unless it has an answer from before that time.
+func (t *task) finishAt(at model.Time, err error) {
+	t.cancel()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !slices.ContainsFunc(t.answers, func(answer agent.Result) bool { return answer.At <= at }) {
+		t.answers = []agent.Result{{At: at, Flags: model.FlagLast | model.FlagError, Payload: []byte(err.Error())}}
+	}
+}
+
 func (t *task) answerValue(flags model.Flags, key int, value any) (waiting int, err error) {
 	payload, err := json.Marshal(value)
 	if err != nil {
@@ -105,18 +124,19 @@ func (t *task) run() {
 // finishShot keeps the simulator from outrunning the device that it stands
 // for, and streams the shot's value unless that is nil.
 func (t *task) finishShot(streamed any) error {
-	t.shots++
+	shot := int(t.shots.Add(1)) - 1
 	if ahead := t.ahead(); ahead >= time.Duration(pollInterval) {
 		t.sleep(ahead)
 	}
-	if streamed != nil {
-		waiting, err := t.answerValue(0, t.shots-1, streamed)
-		if err != nil {
-			return err
-		}
-		for ; waiting >= maxUnreported && t.ctx.Err() == nil; waiting = t.waiting() {
-			t.sleep(time.Duration(pollInterval))
-		}
+	if streamed == nil {
+		return cmp.Or(t.ctx.Err(), t.checkPace())
+	}
+	waiting, err := t.answerValue(0, shot, streamed)
+	if err != nil {
+		return err
+	}
+	for ; waiting >= maxUnreported && t.ctx.Err() == nil; waiting = t.waiting() {
+		t.sleep(time.Duration(pollInterval))
 	}
 	return t.ctx.Err()
 }
@@ -129,7 +149,7 @@ func (t *task) waiting() int {
 
 // ahead is how much longer the shots so far would have taken on the device.
 func (t *task) ahead() time.Duration {
-	return seconds(float64(t.shots)*t.settings.shotSeconds) - time.Since(t.began)
+	return seconds(float64(t.shots.Load())*t.settings.shotSeconds) - time.Since(t.began)
 }
 
 func (t *task) sleep(d time.Duration) {

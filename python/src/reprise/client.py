@@ -10,11 +10,12 @@ from importlib.resources import files
 from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack
 
+from ._bookings import OwnBookings, booking_rules
 from ._replays import result_of
 from ._shapes import fill
 from ._text import read_program
 from ._transport import Transport
-from ._wire import Json, Seconds, encode_json, in_utc, seconds_of
+from ._wire import Json, Seconds, encode_json, seconds_of
 from .admin import Admin
 from .config import Config
 from .errors import DeviceError, JobFailed, NotFound
@@ -63,6 +64,7 @@ class Client:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
+        self._bookings = OwnBookings(self)
         self.admin = Admin(transport)
 
     def __enter__(self) -> Self:
@@ -147,7 +149,7 @@ class Client:
         The session keeps that one window to its end, used or not. After a device fault it takes back
         what is left of it.
         """
-        rules = {"renew": False, "at": at and in_utc(at).timestamp(), "expire": seconds_of(expire)}
+        rules = booking_rules(at, expire)
         session = self._open_session(device, seconds, rules, options)
         try:
             session.hold()
@@ -168,7 +170,7 @@ class Client:
         """Books several devices for the same time, all or none, and returns a session like ``book``'s for each."""
         if isinstance(devices, str) or not devices:
             raise ValueError("book_together takes a list of devices, such as ['alpha/q0', 'analog']")
-        rules = {"renew": False, "at": at and in_utc(at).timestamp(), "expire": seconds_of(expire)}
+        rules = booking_rules(at, expire)
         job = self._submit_session(seconds, rules | {"together": [self._target(name) for name in devices]}, options)
         sessions = Together(Session(self._transport, job, reattached=False, key=key) for key in range(len(devices)))
         with ExitStack() as on_failure:

@@ -65,5 +65,6 @@ _ADVICE = {
     "late": "the stated time has passed, or is less than 50 ms away",
     "no_such_device": "see Client.devices()",
     "window_ended": "the window closed first; book more seconds",
+    "cancelled": "its batch was cancelled",
     "revoked": "a device fault took the window; see Client.faults()",
 }

@@ -2,6 +2,7 @@
 
 import secrets
 import threading
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -76,6 +77,7 @@ class _Answers:
         self.outcomes: dict[int, Outcome] = {}
         self.hold: Json | None = None
         self._shots: dict[int, list[Any]] = {}
+        self._parts: dict[int, list[Json]] = {}
 
     @property
     def complete(self) -> bool:
@@ -85,18 +87,37 @@ class _Answers:
         if "index" not in body:
             self.hold = body
         elif "shots" in body:
-            # A command that is tried again starts from shot 0.
+            # A command that moves to another device starts from shot 0.
+            self._parts.pop(body["index"], None)
             self._shots.setdefault(body["index"], [])[body["from"] :] = body["shots"]
+        elif "part" in body:
+            self._parts.setdefault(body["index"], []).append(body["part"])
         else:
+            shots = self._shots.pop(body["index"], [])
             self.total = body["total"]
             self.outcomes[body["index"]] = Outcome(
-                value=body.get("value"),
+                value=_whole(body.get("value"), self._parts.pop(body["index"], []), shots),
                 error=body["error"],
                 device=body.get("device"),
                 noisy=body.get("noisy", False),
                 label=body["label"],
-                shots=self._shots.pop(body["index"], []),
+                shots=shots,
             )
+
+
+def _whole(value: Any, parts: list[Json], shots: list[Any]) -> Any:
+    """Puts back into a value what came ahead of it."""
+    ahead: Json = {}
+    if shots and isinstance(shots[0], str):
+        ahead["counts"] = Counter(shots)
+    for part in parts:
+        if "counts" in part:
+            ahead.setdefault("counts", Counter()).update(part["counts"])
+        else:
+            ahead.setdefault("samples", []).extend(part["samples"])
+    if "counts" in ahead:
+        ahead["counts"] = dict(sorted(ahead["counts"].items()))
+    return (value or {}) | ahead if ahead else value
 
 
 class Batch:
@@ -104,11 +125,17 @@ class Batch:
 
     def __init__(self, session: "Session", tag: int, answers: _Answers) -> None:
         self._answers = answers
+        self._tag = tag
         self.session = session
         self.id = f"{session.id}-{tag:x}"
 
     def __repr__(self) -> str:
         return f"<Batch {self.id}>"
+
+    @property
+    def total(self) -> int | None:
+        """How many commands it has. One that was found again knows that from its first outcome on."""
+        return self._answers.total
 
     def done(self) -> bool:
         """Says whether every command has its outcome, without waiting. Raises JobEnded if some never will."""
@@ -121,6 +148,11 @@ class Batch:
         self.session._await(self._answers, timeout)
         return list(self.so_far().values())
 
+    def cancel(self) -> None:
+        """Gives each unfinished command the error ``cancelled``. The session and its other batches go on."""
+        if not self.done():
+            self.session._connection.send({"cancel": True}, key=self.session._key, tag=self._tag)
+
     def so_far(self) -> dict[int, Outcome]:
         """The outcomes that there are now, by position. It works on a cancelled session too."""
         with suppress(JobEnded):
@@ -131,7 +163,8 @@ class Batch:
 class Session:
     """Holds device time across many calls. It is safe for concurrent use.
 
-    Leaving its ``with`` block closes it; leaving by an exception also abandons unfinished commands.
+    Leaving its ``with`` block closes it; leaving by an exception other than a timeout also abandons
+    unfinished commands.
     """
 
     def __init__(self, transport: Transport, job: Job, reattached: bool, key: int = 0) -> None:
@@ -158,7 +191,10 @@ class Session:
         else:
             # The cluster may be what failed, and the first error is the one to show.
             with suppress(RepriseError):
-                self.cancel()
+                if issubclass(failure, TimeoutError):
+                    self.close()
+                else:
+                    self.cancel()
 
     def hold(self, timeout: Seconds | None = None) -> Window:
         """Returns the session's window, booking one if it has none. The window may not have opened yet."""
@@ -188,12 +224,15 @@ class Session:
 
     def submit(self, commands: Iterable[Command | Program], *, shots: int = 1024, stream: bool = False) -> Batch:
         """Queues commands, and returns once they are saved. They run even if this process ends."""
+        return self._submit(commands, shots, {"stream": stream})
+
+    def _submit(self, commands: Iterable[Command | Program], shots: int, rules: Json) -> Batch:
         if isinstance(commands, str | Mapping):
             raise TypeError("submit takes a list of programs; use run for one")
         encoded = [_encode(each if isinstance(each, Command) else Command(each), shots) for each in commands]
         if not encoded:
             raise ValueError("there is nothing to run; give at least one program")
-        return Batch(self, *self._request(list(_messages(encoded, stream)), len(encoded)))
+        return Batch(self, *self._request(list(_messages(encoded, rules)), len(encoded)))
 
     def batches(self) -> list[Batch]:
         """Reads from the job's log every batch that has an outcome so far, oldest first."""
@@ -276,14 +315,14 @@ def _encode(command: Command, default_shots: int) -> Json:
     }
 
 
-def _messages(commands: list[Json], stream: bool) -> Iterator[Json]:
+def _messages(commands: list[Json], rules: Json) -> Iterator[Json]:
     sizes = [len(encode_json(command)) for command in commands]
     if sum(sizes) > _MAX_BATCH_BYTES:
         raise ValueError(f"a batch of {sum(sizes)} bytes is over the limit of {_MAX_BATCH_BYTES}; split it")
     first = size = 0
     for end, next_size in enumerate([*sizes, _MESSAGE_BYTES + 1]):
         if end > first and size + next_size > _MESSAGE_BYTES:
-            yield {"commands": commands[first:end], "first": first, "total": len(commands), "stream": stream}
+            yield {"commands": commands[first:end], "first": first, "total": len(commands), **rules}
             first, size = end, 0
         size += next_size
 
@@ -301,6 +340,8 @@ class Together(tuple[Session, ...]):
         for session in self[1:]:
             if failure is None:
                 session.close()
+            elif issubclass(failure, TimeoutError):
+                session.__exit__(failure)
             else:
                 session._closed = True
                 session._connection.close()

@@ -6,13 +6,18 @@
 #   {"commands": [...], "first", "total", "stream"}    for each command: {"index", "total", "label",
 #                                                        "device", "noisy", "value" or "error"};
 #                                                        before it, if streamed: {"index", "from", "shots"}
+#                                                        or if split or large: {"index", "part"}
+#   {"cancel": true}, under a batch's tag              the error "cancelled", for each command that is left
 #   {"close": true}                                    none
 #
+# Commands with "then", a number of seconds, go on in windows of that length if they outlast a booking.
 # Devices that were booked together have a session each. A request's key says which it is for.
 
 ATTEMPTS = 3
 IN_FLIGHT = 256
 MAX_REPLY_BYTES = 4000000
+PART_BYTES = 1000000
+STREAMED_IN_FLIGHT = 65536
 SHOTS_REPLY_BYTES = 500000
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
@@ -21,6 +26,15 @@ REQUESTS = ("client", "message")
 
 # These errors say that the window is gone, and nothing about the command.
 WINDOW_LOST = ("revoked", "window_ended", "window_missed", "outcome_unknown")
+
+# These say that another try may work.
+TRANSIENT = WINDOW_LOST + ("device_timeout", "mailbox_full")
+
+# A device that refuses a command as too long or too large ends its error with this, and a number.
+SHOTS_THAT_FIT = "shots that fit: "
+
+# A piece takes this fraction of what fits, since the one that meets a window's end is lost.
+PIECES = 8
 
 def log(event, **details):
     emit("session", dict(event = event, **details))
@@ -55,7 +69,7 @@ def hold(state, args):
     if not window:
         if state["lost"] and not args["renew"]:
             return state["lost"]
-        window = book(args["device"], args["seconds"], at = args["at"])
+        window = book(state["stay"] or args["device"], args["seconds"], at = args["at"])
     return adopt(state, window)
 
 def adopt(state, window):
@@ -84,16 +98,44 @@ def note_open(state):
     early = max(state["start"] - now(), 0.0)
     state.update(start = state["start"] - early, end = state["end"] - early)
 
-def answer(request, task, **outcome):
-    body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], **outcome)
+def new_state(backlog):
+    return {"window": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "active": now()}
+
+def tasks_of(request):
+    """A task has "done" of its command's shots, and asks for at "most" so many at once."""
+    return [
+        dict(index = request.value["first"] + i, command = c, attempts = 0, most = c["shots"], done = 0, device = None, noisy = False, shots = [], size = 0)
+        for i, c in enumerate(request.value["commands"])
+    ]
+
+def answer(request, task, value = None, error = None):
+    flush_shots(request, task)
+    body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], device = task["device"], noisy = task["noisy"], value = value, error = error)
     if len(json.encode(body)) > MAX_REPLY_BYTES:
         body.update(value = None, error = "limit: the result is too large; take fewer shots")
     reply(request.origin, body, tag = request.tag)
 
+def send_parts(request, task, value, always):
+    """Sends counts or samples ahead of the outcome, if they are large or one piece's. Returns the rest of the value."""
+    for key in ("counts", "samples"):
+        if type(value) != "dict" or type(value.get(key)) not in ("dict", "list"):
+            continue
+        whole = value[key]
+        parts = 1 + len(json.encode(whole)) // PART_BYTES
+        if parts == 1 and not always:
+            continue
+        entries = list(whole.items()) if type(whole) == "dict" else whole
+        step = 1 + len(entries) // parts
+        for i in range(0, len(entries), step):
+            some = entries[i:i + step]
+            reply(request.origin, {"index": task["index"], "part": {key: dict(some) if type(whole) == "dict" else some}}, tag = request.tag)
+        value = {name: each for name, each in value.items() if name != key}
+    return value
+
 def flush_shots(request, task):
     if task["shots"]:
-        reply(request.origin, {"index": task["index"], "from": task["sent"], "shots": task["shots"]}, tag = request.tag)
-        task.update(sent = task["sent"] + len(task["shots"]), shots = [], size = 0)
+        reply(request.origin, {"index": task["index"], "from": task["done"] - len(task["shots"]), "shots": task["shots"]}, tag = request.tag)
+        task.update(shots = [], size = 0)
 
 def take_shot(request, task, shot):
     if "bits" in shot:
@@ -102,66 +144,141 @@ def take_shot(request, task, shot):
     else:
         task["shots"].append(shot["phases"])
         task["size"] += 25 * len(shot["phases"])
+    task["done"] += 1
     if task["size"] >= SHOTS_REPLY_BYTES:
         flush_shots(request, task)
 
-def run_round(state, args, request, tasks):
-    """Runs tasks in the present window, and returns those to try again."""
-    window, running = state["window"], {}
-    for task in tasks:
-        command = task["command"]
-        task.update(sent = 0, shots = [], size = 0)
-        id = run(
-            window,
-            command["program"],
-            shots = command["shots"],
-            inputs = command["inputs"],
-            stream = request.value["stream"],
-            wait = False,
-        )
-        running[id] = task
+def start_piece(request, task, window):
+    """Runs the next piece of a task."""
+    command, stream = task["command"], request.value["stream"]
+    if task["done"] and task["device"] != window.device:  # one result never mixes two devices
+        reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
+        task.update(done = 0, noisy = False, shots = [], size = 0)
+    asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
+    task.update(device = window.device, asked = asked, before = task["done"])
+    return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False)
 
-    again, lost = [], None
+def split(args, request, task, error):
+    """Makes a task's pieces smaller if the device asks for that, and says whether it did."""
+    _, found, fit = error.rpartition(SHOTS_THAT_FIT)
+    if not found or not fit.isdigit() or task["asked"] == 1:
+        return False
+    if "its window" in error and not args["renew"] and "then" not in request.value:
+        return False  # a booking has no more time to give
+    task["most"] = max(min(int(fit), task["asked"]) // PIECES, 1)
+    log("split", tag = request.tag, index = task["index"], shots = task["most"])
+    return True
+
+def take_outcome(args, request, task, m, error, began):
+    """Answers a task, or returns True if it is to run again."""
+    wanted, value = task["command"]["shots"], m.value
+    task["noisy"] = task["noisy"] or m.noisy
+    if request.value["stream"]:
+        if type(value) == "dict" and "counts" in value and task["done"]:
+            value = dict(value, counts = None)  # the client counts the shots
+    elif not error:
+        task["done"] += task["asked"]
+        value = send_parts(request, task, value, always = task["asked"] < wanted)
+
+    if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again
+        flush_shots(request, task)
+        task["done"] -= 1
+    if task["done"] > task["before"]:
+        task["attempts"] = 0
+    elif began:
+        task["attempts"] += 1
+    if not error:
+        if task["before"] < task["done"] and task["done"] < wanted:
+            return True
+        if task["done"] and task["done"] < wanted:
+            error = "device_error: it gave %d of %d shots" % (task["done"], wanted)
+    elif split(args, request, task, error):
+        task["attempts"] = 0
+        return True
+    elif error in TRANSIENT and task["attempts"] < ATTEMPTS:
+        log("retry", error = error, tag = request.tag, index = task["index"])
+        return True
+    answer(request, task, value, error)
+    return False
+
+def is_commands(m):
+    return m.kind in REQUESTS and type(m.value) == "dict" and "commands" in m.value
+
+def cancel_queued(state, tag):
+    queued = list(state["backlog"])
+    state["backlog"].clear()
+    for m in queued:
+        if is_commands(m) and m.tag == tag:
+            for task in tasks_of(m):
+                answer(m, task, error = "cancelled")
+        else:
+            state["backlog"].append(m)
+
+def run_round(state, args, request, tasks):
+    """Runs the first tasks in the present window, and returns all that are left."""
+    window, running, streamed = state["window"], {}, 0
+    for task in tasks[:IN_FLIGHT]:
+        running[start_piece(request, task, window)] = task
+        streamed += task["asked"] if request.value["stream"] else 0
+        if streamed >= STREAMED_IN_FLIGHT:
+            break
+
+    again, later, lost = [], tasks[len(running):], None
+    is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
     while running:
         m = recv()
         if m.kind in REQUESTS and m.value == {"hold": True} and not lost:
             answer_hold(state, m, None)  # the commands may wait for days
+        elif m.kind in REQUESTS and m.value == {"cancel": True}:
+            cancel_queued(state, m.tag)
+            if m.tag == request.tag:
+                for task in again + list(running.values()) + later:
+                    answer(request, task, error = "cancelled")
+                again, later, running = [], [], {}
+                lost = lost or ("cancelled" if args["renew"] else None)  # only that stops the device
         elif m.kind != "result" and m.kind != "timeout":
             state["backlog"].append(m)
+        elif m.command not in running:
+            continue
         elif not m.last:
-            if m.command in running:
-                take_shot(request, running[m.command], m.value)
+            take_shot(request, running[m.command], m.value)
         else:
             task = running.pop(m.command)
             if m.error not in WINDOW_LOST:
                 note_open(state)
             error = "device_timeout" if m.kind == "timeout" else m.error
+            if is_remnant and error and "its window" in error:
+                error = "window_ended"
 
             # The commands behind the one that met the window's end never began.
-            if not (lost and error in WINDOW_LOST):
-                task["attempts"] += 1
+            if take_outcome(args, request, task, m, error, began = not (lost and error in WINDOW_LOST)):
+                again.append(task)
             if error in WINDOW_LOST:
                 lost = error
-            if (error in WINDOW_LOST or error == "device_timeout") and task["attempts"] < ATTEMPTS:
-                log("retry", error = error, tag = request.tag, index = task["index"])
-                again.append(task)
-            else:
-                flush_shots(request, task)
-                answer(request, task, device = window.device, noisy = m.noisy, value = m.value, error = error)
     if lost:
         let_go(state, args, lost)
-    return again
+    state["stay"] = window.device if lost in (None, "window_ended") and any([task["done"] for task in again]) else None
+    return again + later
 
-def run_batch(state, args, request):
-    commands = request.value["commands"]
-    tasks = [{"index": request.value["first"] + i, "command": c, "attempts": 0} for i, c in enumerate(commands)]
+def run_tasks(state, args, request, tasks):
+    """Returns the tasks for which there was no window, and why."""
     while tasks:
         error = hold(state, args)
         if error:
-            for task in tasks:
-                answer(request, task, error = error)
-            return
-        tasks = run_round(state, args, request, tasks[:IN_FLIGHT]) + tasks[IN_FLIGHT:]
+            state["stay"] = None
+            return tasks, error
+        tasks = run_round(state, args, request, tasks)
+    return [], None
+
+def run_batch(state, args, request):
+    tasks, error = run_tasks(state, args, request, tasks_of(request))
+    if tasks and "then" in request.value:
+        after, renewing = new_state(state["backlog"]), dict(args, renew = True, at = None, seconds = request.value["then"])
+        tasks, error = run_tasks(after, renewing, request, tasks)
+        if after["window"] or after["revoked"]:
+            let_go(after, renewing, "idle")
+    for task in tasks:
+        answer(request, task, error = error)
 
 def next_message(state, args):
     """Waits for a message, and applies the rules for a silent client. None ends the session."""
@@ -178,7 +295,7 @@ def next_message(state, args):
     return recv(timeout = max(state["active"] + args["expire"] - now(), 0.0))
 
 def serve(args, window):
-    state = {"window": None, "lost": None, "revoked": None, "start": 0.0, "end": 0.0, "backlog": [], "active": now()}
+    state = new_state([])
     if window:
         adopt(state, window)
     while True:
@@ -194,7 +311,11 @@ def serve(args, window):
         if type(m.value) != "dict":
             reply(m.origin, {"error": "not a request of a session"}, tag = m.tag)
         elif "close" in m.value:
-            return "closed"
+            if not any([is_commands(queued) for queued in state["backlog"]]):
+                return "closed"
+            state["backlog"].append(m)  # another client's came after it
+        elif "cancel" in m.value:
+            cancel_queued(state, m.tag)
         elif "commands" in m.value:
             run_batch(state, args, m)
         else:

@@ -6,31 +6,47 @@ from contextlib import contextmanager
 from typing import Any, Self, Unpack
 
 from qiskit import QuantumCircuit
-from qiskit.circuit import get_control_flow_name_mapping
+from qiskit.circuit import BreakLoopOp, ContinueLoopOp, get_control_flow_name_mapping
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.providers import BackendV2, Options
+from qiskit.providers.exceptions import QiskitBackendNotFoundError
 from qiskit.transpiler import Target
 
-from .._wire import Seconds
+from .._wire import Json, Seconds, seconds_of
 from ..client import Client, JobOptions, connect
 from ..errors import NotFound
 from ..session import Session
 from .export import command_of
-from .job import RepriseJob
+from .job import JobNotFound, RepriseJob
 
 
 def get_backend(
-    device: str = "quantum", *, client: Client | None = None, seconds: Seconds = 60, **options: Unpack[JobOptions]
+    device: str | Session = "quantum",
+    *,
+    client: Client | None = None,
+    seconds: Seconds = 60,
+    **options: Unpack[JobOptions],
 ) -> "RepriseBackend":
-    """Returns a backend for one quantum device, or for whichever is free first.
+    """Returns a backend for one quantum device, for whichever is free first, or for a booking or session.
 
-    It books windows of ``seconds``, and gives back what it does not use. ``options`` apply to its jobs.
+    It runs in its owner's booking of the device, if one is in the way. Otherwise it books windows of
+    ``seconds``, and gives back what it does not use. ``options`` apply to its jobs.
     """
-    return RepriseBackend(client or connect(), device, seconds, options)
+    if not isinstance(device, Session):
+        return RepriseBackend(client or connect(), device, seconds, options)
+    if options:
+        raise TypeError(f"{min(options)} belongs to the session's job; give it when you book")
+    backend = RepriseBackend(client or Client(device._transport), device.hold().device, seconds, options)
+    backend.held = device
+    return backend
+
+
+class BackendNotFound(NotFound, QiskitBackendNotFoundError):
+    """There is no such quantum device."""
 
 
 class RepriseBackend(BackendV2):
-    """Each ``run`` books its own time, unless the backend comes from :meth:`session`."""
+    """Each ``run`` books its own time, unless its owner has a booking or it comes from :meth:`session`."""
 
     def __init__(self, client: Client, device: str, seconds: Seconds, job_options: JobOptions) -> None:
         super().__init__(
@@ -40,7 +56,7 @@ class RepriseBackend(BackendV2):
             each.size for each in client.devices() if each.domain == "quantum" and device in ("quantum", each.name)
         ]
         if not sizes:
-            raise NotFound("not_found", f"there is no quantum device {device!r}; Client.devices() lists them")
+            raise BackendNotFound("not_found", f"there is no quantum device {device!r}; Client.devices() lists them")
         self._target = _target(min(sizes))
         self._device = device
         self._seconds = seconds
@@ -70,6 +86,9 @@ class RepriseBackend(BackendV2):
     @contextmanager
     def session(self, *, idle: Seconds = 30, expire: Seconds = 3600) -> Iterator[Self]:
         """Yields a backend whose runs share one reservation; see ``Client.session``."""
+        if self.held or self._own_booking():
+            yield copy.deepcopy(self)
+            return
         with self.client.session(self._device, self._seconds, idle=idle, expire=expire, **self._job_options) as session:
             bound = copy.deepcopy(self)
             bound.held = session
@@ -84,17 +103,28 @@ class RepriseBackend(BackendV2):
             raise ValueError("a device cannot be seeded; to see the same samples again, use retrieve_job")
         circuits = [run_input] if isinstance(run_input, QuantumCircuit) else list(run_input)
         commands = [command_of(circuit) for circuit in circuits]
-        session = self.held or self.client.session(self._device, self._seconds, expire=60, **self._job_options)
+        rules: Json = {"stream": bool(chosen["memory"])}
+        metadata = [circuit.metadata for circuit in circuits]
+        if self.held:
+            return RepriseJob(self, self.held._submit(commands, chosen["shots"], rules), metadata)
+        if booking := self._own_booking():
+            rules["then"] = seconds_of(self._seconds)
+            return RepriseJob(self, booking._submit(commands, chosen["shots"], rules), metadata)
+        session = self.client.session(self._device, self._seconds, expire=60, **self._job_options)
         try:
-            batch = session.submit(commands, shots=chosen["shots"], stream=bool(chosen["memory"]))
+            return RepriseJob(self, session._submit(commands, chosen["shots"], rules), metadata, alone=True)
         finally:
-            if session is not self.held:
-                session.close()
-        return RepriseJob(self, batch, [circuit.metadata for circuit in circuits])
+            session.close()
+
+    def _own_booking(self) -> Session | None:
+        return self.client._bookings.in_the_way(self._device, self._seconds, self._job_options.get("project"))
 
     def retrieve_job(self, job_id: str) -> RepriseJob:
-        """Finds a job again by its ``job_id()``. The circuits' ``metadata`` is not kept."""
-        return RepriseJob(self, self.client.batch(job_id))
+        """Finds a job again by its ``job_id()``, with those of its circuits' ``metadata`` that are JSON."""
+        try:
+            return RepriseJob(self, self.client.batch(job_id))
+        except NotFound as error:
+            raise JobNotFound(error.code, error.message) from error
 
 
 def _target(qubits: int) -> Target:
@@ -105,4 +135,6 @@ def _target(qubits: int) -> Target:
             target.add_instruction(gate, name=name)
     for name, operation in get_control_flow_name_mapping().items():
         target.add_instruction(operation, name=name)
+    target.add_instruction(BreakLoopOp, name="break_loop")
+    target.add_instruction(ContinueLoopOp, name="continue_loop")
     return target

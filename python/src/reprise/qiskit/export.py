@@ -1,10 +1,15 @@
 """Turns a circuit into a command."""
 
+import json
+
+import numpy as np
 from qiskit import QuantumCircuit, qasm3
 from qiskit.circuit import ControlFlowOp, ForLoopOp
 
-from .._wire import Json
+from .._wire import Json, encode_json
 from ..session import Command
+
+_METADATA_BYTES = 64 << 10
 
 
 def command_of(circuit: QuantumCircuit) -> Command:
@@ -23,10 +28,25 @@ def command_of(circuit: QuantumCircuit) -> Command:
         "creg_sizes": [[register.name, register.size] for register in circuit.cregs],
         "memory_slots": circuit.num_clbits,
     }
+    if metadata := {key: value for key, value in circuit.metadata.items() if _is_json({key: value})}:
+        label["metadata"] = metadata
     declared = _declaration_order(circuit)
     if declared != sorted(declared):
         label["declared"] = declared
     return Command(text, label=label)
+
+
+def _is_json(value: object) -> bool:
+    """Whether a value is small, and comes back from a job as it went."""
+    try:
+        text = encode_json(value)
+        return len(text) <= _METADATA_BYTES and json.loads(text, parse_int=_int64) == value
+    except (TypeError, ValueError, OverflowError):
+        return False
+
+
+def _int64(digits: str) -> int:
+    return int(np.int64(int(digits)))
 
 
 def _declaration_order(circuit: QuantumCircuit) -> list[int]:

@@ -4,54 +4,81 @@ from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 from qiskit.exceptions import QiskitError
-from qiskit.providers import BackendV2, JobStatus, JobTimeoutError, JobV1
+from qiskit.providers import BackendV2, JobError, JobStatus, JobTimeoutError, JobV1
 from qiskit.result import Result
 from qiskit.result.models import ExperimentResult, ExperimentResultData
 
 from .._wire import Json
-from ..errors import JobEnded
+from ..errors import JobEnded, NotFound, RepriseError
 from ..session import Batch, Outcome
 from ..views import State
+
+
+class JobTimeout(JobTimeoutError, TimeoutError):
+    """The wait is over, and the work goes on."""
+
+
+class JobNotFound(NotFound, JobError):
+    """There is no such job, or it is another researcher's."""
 
 
 class RepriseJob(JobV1):
     """The circuits of one ``run``. ``batch.session.job`` is the Reprise job that runs them."""
 
-    def __init__(self, backend: BackendV2, batch: Batch, metadata: Sequence[Json] = ()) -> None:
+    def __init__(self, backend: BackendV2, batch: Batch, metadata: Sequence[Json] = (), alone: bool = False) -> None:
         super().__init__(backend, batch.id)
         self._circuit_metadata = metadata
+        self._alone = alone
         self.batch = batch
 
     def submit(self) -> NoReturn:
         raise QiskitError("the job was submitted by backend.run")
 
     def cancel(self) -> None:
-        """Cancels the session in which the circuits run, unless they have finished."""
+        """Cancels the circuits that have not finished. A session or booking in which they run goes on."""
         if not self.in_final_state():
-            self.batch.session.cancel()
+            (self.batch.session if self._alone else self.batch).cancel()
 
     def status(self) -> JobStatus:
         """DONE even if some circuits failed. Qiskit has no "cancelling", so that is RUNNING."""
         try:
             if self.batch.done():
-                return JobStatus.DONE
+                cancelled = any(outcome.error == "cancelled" for outcome in self.batch.result())
+                return JobStatus.CANCELLED if cancelled else JobStatus.DONE
         except JobEnded as ended:
             return JobStatus.CANCELLED if ended.status.state == State.CANCELLED else JobStatus.ERROR
         return JobStatus.QUEUED if self.batch.session.job.status().waiting_for else JobStatus.RUNNING
 
-    def result(self, timeout: float | None = None) -> Result:
-        """Waits for every circuit. One that failed raises QiskitError only when its own data is read."""
+    def result(self, timeout: float | None = None, *, partial: bool = False) -> Result:
+        """Waits for every circuit, or with ``partial``, for none.
+
+        One that failed or has not finished raises QiskitError only when its own data is read.
+        """
+        missing = "it has not finished"
         try:
-            outcomes = self.batch.result(timeout)
+            if not partial:
+                self.batch.result(timeout)
         except TimeoutError as error:
-            raise JobTimeoutError(str(error)) from error
-        metadata = self._circuit_metadata or [{} for _ in outcomes]
+            raise JobTimeout(f"{error}; job {self.job_id()} goes on") from error
+        except JobEnded as ended:
+            missing = str(ended)
+        except RepriseError as error:
+            raise JobError(str(error)) from error
+        finished = self.batch.so_far()
+        if not finished and not partial:
+            raise JobError(missing)
+        outcomes = [
+            finished.get(n) or Outcome(None, missing, None, False, {"name": f"number {n}"}, [])
+            for n in range(self.batch.total or 0)
+        ]
+        metadata = self._circuit_metadata or [outcome.label.get("metadata", {}) for outcome in outcomes]
+        success = bool(outcomes) and all(outcome.ok for outcome in outcomes)
         return Result(
             backend_name=self.backend().name,
             backend_version=self.backend().backend_version,
             job_id=self.job_id(),
-            success=all(outcome.ok for outcome in outcomes),
-            status="COMPLETED" if all(outcome.ok for outcome in outcomes) else "PARTIAL COMPLETED",
+            success=success,
+            status="COMPLETED" if success else "PARTIAL COMPLETED",
             results=[_experiment(*each) for each in zip(outcomes, metadata, strict=True)],
         )
 

@@ -1,0 +1,72 @@
+"""Finds the caller's own booking of a device, so that other work runs in it and does not queue behind it."""
+
+import json
+import threading
+from datetime import UTC, datetime, timedelta
+from functools import cached_property
+from typing import TYPE_CHECKING
+
+from ._wire import Json, Seconds, in_utc, seconds_of
+from .session import Session
+
+if TYPE_CHECKING:
+    from .client import Client
+
+# Tells a booking's job from any other that holds a window.
+_MARK = "takes_own_commands"
+_ABOUT_NOW = timedelta(seconds=1)
+
+
+def booking_rules(at: datetime | None, expire: Seconds) -> Json:
+    """The arguments that make session.star a booking."""
+    return {"renew": False, "at": at and in_utc(at).timestamp(), "expire": seconds_of(expire), _MARK: True}
+
+
+class OwnBookings:
+    def __init__(self, client: "Client") -> None:
+        self._client = client
+        self._lock = threading.Lock()
+        self._sessions: dict[tuple[int, int], Session] = {}
+
+    @cached_property
+    def _user(self) -> str:
+        return str(self._client._transport.call("WhoAmI", {})["user"])
+
+    def in_the_way(self, device: str, seconds: Seconds, project: str | None) -> Session | None:
+        """Returns a booking that is open on a quantum device, or that a window of ``seconds`` there would wait for."""
+        jobs = list(self._client._pages("ListJobs", "jobs", {"owner": self._user, "liveOnly": True}))
+        live = {int(job["id"]) for job in jobs}
+        with self._lock:
+            self._sessions = {place: session for place, session in self._sessions.items() if place[0] in live}
+            for job in reversed(jobs):
+                spec = job.get("spec", {})
+                if _MARK in spec.get("argsJson", "") and project in (None, spec.get("project")):
+                    key = self._key(int(job["id"]), json.loads(spec["argsJson"]), device, seconds)
+                    if key is not None:
+                        return self._session(int(job["id"]), key)
+        return None
+
+    def _key(self, job: int, args: Json, device: str, seconds: Seconds) -> int | None:
+        """Which of a booking's sessions serves the device, if one does."""
+        now = datetime.now(UTC)
+        targets = args.get("together", [args])
+        for window in self._client.reservations(job=job):
+            if device == "quantum":  # another device may be free
+                in_time = window.start <= now + _ABOUT_NOW
+            else:
+                in_time = args["at"] is None or window.start <= now + timedelta(seconds=seconds_of(seconds))
+            if not in_time or window.end <= now or device not in ("quantum", window.device):
+                continue
+            domain = self._client.device(window.device).domain
+            names = [target["device"] for target in targets]
+            if domain == "quantum" and window.device in names:
+                return names.index(window.device)
+            # Of several sessions that asked for any device, only the job knows which got this one.
+            if domain == "quantum" and "quantum" in names and (device == "quantum" or names.count("quantum") == 1):
+                return names.index("quantum")
+        return None
+
+    def _session(self, job: int, key: int) -> Session:
+        if (job, key) not in self._sessions:
+            self._sessions[job, key] = Session(self._client._transport, self._client.job(job), False, key)
+        return self._sessions[job, key]

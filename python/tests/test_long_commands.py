@@ -1,0 +1,77 @@
+"""Commands that are longer than a window, and results that are larger than a message."""
+
+from collections import Counter
+
+import pytest
+from cluster import events, granted
+from programs import BELL
+
+import reprise
+
+
+def coins(bits, random=40):
+    return f"qubit q; bit[{bits}] c; for int i in [0:{random - 1}] {{ h q; c[i] = measure q; }}"
+
+
+@pytest.fixture
+def slow(admin):
+    admin.tune("beta/q0", shot_s=0.001)
+    yield "beta/q0"
+    admin.tune("beta/q0", shot_s=0.000002)
+
+
+def test_a_command_longer_than_its_booking_is_refused_and_spends_nothing(client, slow):
+    with client.book(slow, 30) as booking:
+        with pytest.raises(reprise.DeviceError, match=r"needs 100 s, and its window is 30 s long; shots that fit"):
+            booking.run(BELL, shots=100_000, timeout=20)
+        assert booking.run(BELL, shots=10, timeout=20).ok
+    assert (len(granted(booking.job)), events(booking.job, "retry")) == (1, [])
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_session_splits_a_command_over_its_windows(client, slow, stream):
+    with client.session(slow, 1) as session:
+        outcome = session.run(BELL, shots=2000, stream=stream, timeout=60)
+    assert sum(outcome.counts.values()) == 2000
+    assert Counter(outcome.shots) == (outcome.counts if stream else {})
+    assert len(granted(session.job)) >= 3
+
+
+COUNT = """
+def work(args):
+    run(book("alpha/q0", 60.0), args["program"], shots = 100000, stream = args["stream"], wait = False)
+    streamed = 0
+    while True:
+        m = recv()
+        if m.last:
+            return [streamed, m.error or sum(m.value["counts"].values())]
+        streamed += 1
+
+def main(args):
+    spawn(work, args, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+"""
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_program_gets_100_000_shots_of_100_bits(client, stream):
+    job = client.submit(source=COUNT, args={"program": coins(100), "stream": stream})
+    assert job.result(60) == [100_000 * stream, 100_000]
+    assert job.replay().identical
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_result_larger_than_any_message_arrives_whole(client, stream):
+    with client.session("alpha/q0") as session:
+        batch = session.submit([coins(1000), BELL], shots=17_000, stream=stream)
+    large, small = batch.result(60)
+    assert sum(large.counts.values()) == sum(small.counts.values()) == 17_000
+    assert len(large.counts) > 16_990
+    assert client.batch(batch.id).result(60) == [large, small]
+
+
+def test_many_analog_samples_arrive_whole(client):
+    with client.session("analog") as session:
+        value = session.run({"omega": [0.1] * 1000, "duration": 0.01}, shots=700, timeout=60).value
+    assert len({tuple(phases) for phases in value["samples"]}) == 700
+    assert value["phases"] == value["samples"][-1]

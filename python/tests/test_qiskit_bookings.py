@@ -1,0 +1,103 @@
+"""Qiskit in booked windows, and what is left after a timeout or a cancellation."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from cluster import eventually, granted
+from qiskit import QuantumCircuit, transpile
+from qiskit.exceptions import QiskitError
+from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
+from qiskit.providers import JobError, JobStatus, JobTimeoutError
+from qiskit.providers.exceptions import QiskitBackendNotFoundError
+
+import reprise
+from reprise.qiskit import get_backend
+
+DEVICE = "beta/q0"
+
+
+def one(**metadata):
+    circuit = QuantumCircuit(1, metadata=metadata)
+    circuit.x(0)
+    return circuit.measure_all(inplace=False)
+
+
+@pytest.fixture
+def slow(admin, noiseless):
+    admin.tune(DEVICE, shot_s=0.001)
+    yield
+    admin.tune(DEVICE, shot_s=0.000002)
+
+
+def test_backends_and_primitives_run_in_their_owners_booking(cluster, client, user, noiseless):
+    with client.book(DEVICE, 3600) as booking, reprise.connect(cluster.config, user=user) as elsewhere:
+        for backend in get_backend(booking), get_backend(DEVICE, client=elsewhere), get_backend(client=client):
+            job = backend.run(one(), shots=5)
+            assert (job.result(30).get_counts(), job.batch.session.id) == ({"1": 5}, booking.id)
+            assert BackendSamplerV2(backend=backend).run([one()], shots=5).result()[0].data.meas.get_counts() == {
+                "1": 5
+            }
+            with backend.session() as held:
+                assert BackendEstimatorV2(backend=held).run([(QuantumCircuit(1), "Z")]).result()[0].data.evs == 1
+        assert get_backend("beta/q1", client=client).run(one()).batch.session.id != booking.id
+    assert len(granted(booking.job)) == 1
+
+
+def test_a_far_booking_is_used_only_when_named(client):
+    booking = client.book(DEVICE, 3600, at=datetime.now(UTC) + timedelta(days=2))
+    assert get_backend(DEVICE, client=client).run(one()).result(30).success
+    job = get_backend(booking).run(one())
+    eventually(lambda: job.status() == JobStatus.QUEUED)
+    job.cancel()
+    eventually(lambda: job.status() == JobStatus.CANCELLED)
+    assert len(client.reservations(job=booking.id)) == 1
+
+
+def test_circuits_that_outlast_the_booking_that_they_joined_still_run(client, slow):
+    with client.book(DEVICE, 2) as booking:
+        job = get_backend(DEVICE, client=client).run([one()] * 5, shots=500)
+        assert job.result(60).get_counts() == [{"1": 500}] * 5
+    assert job.batch.session.id == booking.id
+
+
+def test_a_timeout_cancels_nothing(client, slow):
+    backend = get_backend(DEVICE, client=client)
+    with pytest.raises(JobTimeoutError, match="goes on"), backend.session() as held:
+        job = held.run([one()] * 4, shots=300)
+        job.result(timeout=0.01)
+    assert backend.retrieve_job(job.job_id()).result(60).get_counts() == [{"1": 300}] * 4
+
+
+@pytest.mark.parametrize("in_session", [False, True])
+def test_finished_circuits_stay_readable(client, slow, in_session):
+    backend = get_backend(client.session(DEVICE)) if in_session else get_backend(DEVICE, client=client)
+    job = backend.run([one(n=n, odd={1}) for n in range(200)], shots=300)
+    eventually(job.batch.so_far)
+    assert job.result(partial=True).get_counts(0) == {"1": 300}
+    job.cancel()
+    eventually(lambda: job.status() == JobStatus.CANCELLED)
+    again = backend.retrieve_job(job.job_id()).result(60)
+    assert again.results[0].header["metadata"] == {"n": 0}
+    for result in job.result(60), again:
+        assert (result.success, result.get_counts(0)) == (False, {"1": 300})
+        with pytest.raises(QiskitError, match="cancelled"):
+            result.get_counts(199)
+    assert backend.run(one(), shots=1).result(20).success
+
+
+def test_errors_are_qiskits(client):
+    with pytest.raises(QiskitBackendNotFoundError, match="nowhere"):
+        get_backend("nowhere", client=client)
+    with pytest.raises(JobError):
+        get_backend(client=client).retrieve_job("999999-1")
+
+
+def test_a_loop_that_breaks_can_be_transpiled(client, noiseless):
+    circuit = QuantumCircuit(1, 1)
+    with circuit.for_loop(range(4)):
+        circuit.x(0)
+        circuit.measure(0, 0)
+        with circuit.if_test((0, True)):
+            circuit.break_loop()
+    backend = get_backend(client=client)
+    assert backend.run(transpile(circuit, backend), shots=5).result(60).get_counts() == {"1": 5}

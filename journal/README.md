@@ -61,6 +61,7 @@ from, and *early trials* are the measurements behind it.
 | [agent](agent.md) | One driver interface, late results, and commands that run at most once |
 | [circuits](circuits.md) | Running the OpenQASM that Qiskit really exports |
 | [analog](analog.md) | Integrating the oscillators |
+| [long-commands](long-commands.md) | Commands longer than a window, results larger than a message, and joining a booking |
 | [vqe-example](vqe-example.md) | Making the VQE example converge on noisy devices |
 
 ## Reading the past

@@ -22,6 +22,9 @@ SHOTS_REPLY_BYTES = 500000
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
 
+# A window moves by a second or more. A result that seems less early shows only that an epoch has one time.
+LEAST_MOVE = 0.1
+
 REQUESTS = ("client", "message")
 
 # These errors say that the window is gone, and nothing about the command.
@@ -95,8 +98,9 @@ def let_go(state, args, rule):
 
 def note_open(state):
     """A window opens early if the grid has brought it forward while its commands waited."""
-    early = max(state["start"] - now(), 0.0)
-    state.update(start = state["start"] - early, end = state["end"] - early)
+    early = state["start"] - now()
+    if early > LEAST_MOVE:
+        state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog):
     return {"window": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "active": now()}

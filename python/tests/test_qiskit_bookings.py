@@ -43,6 +43,14 @@ def test_backends_and_primitives_run_in_their_owners_booking(cluster, client, us
     assert len(granted(booking.job)) == 1
 
 
+@pytest.mark.parametrize("end", [reprise.Session.close, reprise.Session.cancel])
+def test_a_booking_that_is_ending_is_not_joined(client, end):
+    backend = get_backend(DEVICE, client=client)
+    for _ in range(3):
+        end(client.book(DEVICE, 600))
+        assert backend.run(one()).result(30).success
+
+
 def test_a_far_booking_is_used_only_when_named(client):
     booking = client.book(DEVICE, 3600, at=datetime.now(UTC) + timedelta(days=2))
     assert get_backend(DEVICE, client=client).run(one()).result(30).success

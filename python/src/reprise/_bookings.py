@@ -2,11 +2,13 @@
 
 import json
 import threading
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import cached_property
 from typing import TYPE_CHECKING
 
 from ._wire import Json, Seconds, in_utc, seconds_of
+from .errors import DeviceError, JobEnded
 from .session import Session
 
 if TYPE_CHECKING:
@@ -15,6 +17,7 @@ if TYPE_CHECKING:
 # Tells a booking's job from any other that holds a window.
 _MARK = "takes_own_commands"
 _ABOUT_NOW = timedelta(seconds=1)
+_PATIENCE_S = 5
 
 
 def booking_rules(at: datetime | None, expire: Seconds) -> Json:
@@ -38,12 +41,12 @@ class OwnBookings:
         live = {int(job["id"]) for job in jobs}
         with self._lock:
             self._sessions = {place: session for place, session in self._sessions.items() if place[0] in live}
-            for job in reversed(jobs):
-                spec = job.get("spec", {})
-                if _MARK in spec.get("argsJson", "") and project in (None, spec.get("project")):
-                    key = self._key(int(job["id"]), json.loads(spec["argsJson"]), device, seconds)
-                    if key is not None:
-                        return self._session(int(job["id"]), key)
+        for job in reversed(jobs):
+            spec = job.get("spec", {})
+            if _MARK in spec.get("argsJson", "") and project in (None, spec.get("project")):
+                key = self._key(int(job["id"]), json.loads(spec["argsJson"]), device, seconds)
+                if key is not None and _takes_commands(session := self._session(int(job["id"]), key)):
+                    return session
         return None
 
     def _key(self, job: int, args: Json, device: str, seconds: Seconds) -> int | None:
@@ -67,6 +70,17 @@ class OwnBookings:
         return None
 
     def _session(self, job: int, key: int) -> Session:
-        if (job, key) not in self._sessions:
-            self._sessions[job, key] = Session(self._client._transport, self._client.job(job), False, key)
-        return self._sessions[job, key]
+        with self._lock:
+            if (job, key) not in self._sessions:
+                self._sessions[job, key] = Session(self._client._transport, self._client.job(job), False, key)
+            return self._sessions[job, key]
+
+
+def _takes_commands(booking: Session) -> bool:
+    """A booking that was closed or cancelled a moment ago is still listed. One whose device is down answers late."""
+    try:
+        with suppress(TimeoutError):
+            booking.hold(_PATIENCE_S)
+    except (JobEnded, DeviceError):
+        return False
+    return True

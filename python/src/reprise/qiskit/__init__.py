@@ -2,5 +2,6 @@
 
 from .backend import RepriseBackend, get_backend
 from .job import RepriseJob
+from .primitives import Estimator, PrimitiveJob, Sampler
 
-__all__ = ["RepriseBackend", "RepriseJob", "get_backend"]
+__all__ = ["Estimator", "PrimitiveJob", "RepriseBackend", "RepriseJob", "Sampler", "get_backend"]

@@ -1,8 +1,9 @@
 """The BackendV2."""
 
 import copy
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any, Self, Unpack
 
 from qiskit import QuantumCircuit
@@ -15,7 +16,7 @@ from qiskit.transpiler import Target
 from .._wire import Json, Seconds, seconds_of
 from ..client import Client, JobOptions, connect
 from ..errors import NotFound
-from ..session import Session
+from ..session import Command, Session
 from .export import command_of
 from .job import JobNotFound, RepriseJob
 
@@ -102,17 +103,20 @@ class RepriseBackend(BackendV2):
         if chosen["seed_simulator"] is not None:
             raise ValueError("a device cannot be seeded; to see the same samples again, use retrieve_job")
         circuits = [run_input] if isinstance(run_input, QuantumCircuit) else list(run_input)
-        commands = [command_of(circuit) for circuit in circuits]
-        rules: Json = {"stream": bool(chosen["memory"])}
-        metadata = [circuit.metadata for circuit in circuits]
+        commands = [replace(command_of(circuit), shots=chosen["shots"]) for circuit in circuits]
+        return self.start(commands, bool(chosen["memory"]), [circuit.metadata for circuit in circuits])
+
+    def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
+        """Submits circuits that have been exported already."""
+        rules: Json = {"stream": stream}
         if self.held:
-            return RepriseJob(self, self.held._submit(commands, chosen["shots"], rules), metadata)
+            return RepriseJob(self, self.held._submit(commands, self.options.shots, rules), metadata)
         if booking := self._own_booking():
             rules["then"] = seconds_of(self._seconds)
-            return RepriseJob(self, booking._submit(commands, chosen["shots"], rules), metadata)
+            return RepriseJob(self, booking._submit(commands, self.options.shots, rules), metadata)
         session = self.client.session(self._device, self._seconds, expire=60, **self._job_options)
         try:
-            return RepriseJob(self, session._submit(commands, chosen["shots"], rules), metadata, alone=True)
+            return RepriseJob(self, session._submit(commands, self.options.shots, rules), metadata, alone=True)
         finally:
             session.close()
 

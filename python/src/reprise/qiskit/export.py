@@ -28,12 +28,17 @@ def command_of(circuit: QuantumCircuit) -> Command:
         "creg_sizes": [[register.name, register.size] for register in circuit.cregs],
         "memory_slots": circuit.num_clbits,
     }
-    if metadata := {key: value for key, value in circuit.metadata.items() if _is_json({key: value})}:
+    if metadata := plain_metadata(circuit):
         label["metadata"] = metadata
     declared = _declaration_order(circuit)
     if declared != sorted(declared):
         label["declared"] = declared
     return Command(text, label=label)
+
+
+def plain_metadata(circuit: QuantumCircuit) -> Json:
+    """The entries of a circuit's metadata that a label can hold."""
+    return {key: value for key, value in circuit.metadata.items() if _is_json({key: value})}
 
 
 def _is_json(value: object) -> bool:

@@ -1,0 +1,62 @@
+"""Sampler and Estimator, checked against Qiskit's exact ones."""
+
+import numpy as np
+import pytest
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
+from qiskit.circuit import Parameter
+from qiskit.exceptions import QiskitError
+from qiskit.primitives import StatevectorEstimator, StatevectorSampler
+from qiskit.providers import JobError, JobStatus
+from qiskit.quantum_info import SparsePauliOp
+
+from reprise.qiskit import Estimator, Sampler, get_backend
+
+
+@pytest.fixture
+def backend(client, noiseless):
+    return get_backend(client=client)
+
+
+def test_a_samplers_job_is_found_again(backend):
+    registers = ClassicalRegister(2, "low"), ClassicalRegister(9, "high")
+    circuit = QuantumCircuit(QuantumRegister(11), *registers, metadata={"run": 7})
+    circuit.x([0, 2, 3, 10])
+    circuit.rx(Parameter("a"), 5)
+    circuit.measure(range(11), range(11))
+    pubs = [(circuit, [[[0], [np.pi], [0]], [[np.pi], [np.pi], [0]]], 3), (circuit, [np.pi])]
+    job = Sampler(backend).run(pubs, shots=5)
+    exact = StatevectorSampler().run(pubs, shots=5).result()
+    for result in job.result(60), Sampler(backend).retrieve_job(job.job_id()).result(60):
+        for got, want in zip(result, exact, strict=True):
+            assert (got.data.low, got.data.high, got.metadata) == (want.data.low, want.data.high, want.metadata)
+    assert job.done()
+
+
+def test_an_estimators_job_is_found_again(backend):
+    circuit = QuantumCircuit(3, 2, metadata={"molecule": "none"})
+    circuit.ry(Parameter("a"), 0)
+    circuit.rx(0.9, 2)
+    circuit.cx(0, 1)
+    mixed = SparsePauliOp.from_list([("III", 0.5), ("IXX", -1), ("YIZ", 0.7), ("IZI", 0.3)])
+    pubs = [(circuit, [[mixed], ["YII"], ["IYY"]], [[0.4], [2.0]]), (circuit, "III", [1.0], 0.1)]
+    job = Estimator(backend).run(pubs, precision=0.01)
+    result, again = job.result(60), Estimator(backend).retrieve_job(job.job_id()).result(60)
+    (exact,) = StatevectorEstimator().run(pubs[:1]).result()
+    assert result[0].data.evs == pytest.approx(exact.data.evs, abs=0.08)
+    assert result[0].data.stds[1] == pytest.approx(np.cos(0.9) / 100, rel=0.1)
+    assert (result[1].data.evs, result[1].data.stds) == (1, 0)
+    assert np.array_equal(again[0].data.evs, result[0].data.evs)
+    assert again[0].metadata == {"target_precision": 0.01, "shots": 10_000, "circuit_metadata": {"molecule": "none"}}
+
+
+def test_a_primitives_failures_are_named(backend):
+    good, wide = QuantumCircuit(1), QuantumCircuit(30, name="wide")
+    wide.h(range(30))
+    for circuit in good, wide:
+        circuit.measure_all()
+    job = Sampler(backend).run([good, wide], shots=2)
+    with pytest.raises(QiskitError, match=r"wide.* failed"):
+        job.result(60)
+    assert (job.status(), job.circuits.result().get_counts(0)) == (JobStatus.ERROR, {"0": 2})
+    with pytest.raises(JobError, match="not a primitive's"):
+        Sampler(backend).retrieve_job(backend.run(good).job_id()).result(60)

@@ -95,6 +95,7 @@ from, and *early trials* are the measurements behind it.
 | [lanes-and-epochs](lanes-and-epochs.md) | One data lane against many, and the epoch length |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |
+| [running-ahead](running-ahead.md) | Running one copy before the commit, and why crossings to other lanes still wait |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [interpreter-and-overlap](interpreter-and-overlap.md) | A faster inner loop, overlapping the mixes of several cells, and new prices of fuel |
 | [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |

@@ -35,7 +35,7 @@ built. It sends five frames where one goes now, and the measurements below show 
 
 The twin runs committed entries only, and races as before, so it answers while the other copy starts again from its checkpoint. Copying the
 twin's state would be quicker, but needs a checkpoint on demand and a new path between workers. Losses turned out to be rare, as a slow leader
-[hands over](slow-leaders.md) with all its entries. None of the handovers at Corvane's load lost one, nor did a power loss at the leader.
+[hands over](slow-leaders.md) with all its entries. On separate machines no handover lost one, nor did a power loss at the leader. A leader whose network stalls for over 100 ms is voted out, and that does.
 
 A copy learns of a loss as a Raft follower does: each feed names the term of the entry before it, and the replica's commit. We first had the
 replica check the subscriber's position. That is unsound, since a renewal can cross a feed, and the replica then vouches for an older position.
@@ -44,6 +44,19 @@ The simulator checks that every command and reply that reached an agent follows 
 no planted wrong copy. Three planted bugs are caught. A fourth, reporting digests of unconfirmed epochs, was not: the twin never
 agrees with such a digest. It has a unit test. The first build passed every simulated seed although the relay dropped all held outputs, because the twin's
 covered for them. Only the planted bug's going unnoticed, and a route of four round trips, showed it.
+
+## Between sites
+
+`corvane` without its events for 15 s, five replicas, 20 ms between all machines, one unchecked run each. Medians in ms, and in round trips:
+
+| | Unlinked result | Linked result | Unlinked client message | Linked |
+|---|---|---|---|---|
+| The first release, one lane | 67.8 (3.4) | 164 (8.2) | 106 | 203 |
+| Running ahead, one lane | 46.5 (2.3) | 101 (5.1) | 66.5 | 122 |
+| Running ahead, two lanes | 42.1 (2.1) | 94 (4.7) | 58.4 | 106 |
+
+The single lane's leader was on a machine that lost time to its host. With `--round-trip 20ms` on one machine and a light load, the linked route took 4.4.
+The aim was 4, which is this design's floor before any sync, batching or work.
 
 ## Forwarding lost
 

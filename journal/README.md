@@ -73,7 +73,8 @@ from, and *early trials* are the measurements behind it.
 | [rerun](rerun.md) | Changed programs on recorded results, borrowed outcomes, and device settings |
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
-| [archive](archive.md) | Receipts, compression, and where a restore ends |
+| [archive](archive.md) | Receipts, compression, where a restore ends, and what follows an accepted loss |
+| [one-job](one-job.md) | Replaying and searching one job at a cost that follows its own work |
 | [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |
 | [evidence](evidence.md) | What to sign, and what a file must not reveal |
 

@@ -169,6 +169,21 @@ We also timed each station's thread, on a crowded machine. With enough cores, a 
 **Ten times is out of reach for a run with no checkpoint inside it whose heaviest cell uses over a tenth of a core.** That cell's steps are a chain, and only a saved state lets a second core
 begin in the middle. Checkpoints every few seconds would give the figure, and cost the live cluster more than they save.
 
+## Fifteen times
+
+**Not reached.** `corvane` costs 1.4 to 1.8 s of CPU for each second, so 30 threads allow 17 to 21 times. The wide cell needs 4.5 to 5 s for each stretch of 30 s, which allows about 22. Fifteen
+needs both nearly met at once. On a crowded machine that cell also waited 4 to 5 s for a thread, behind hundreds of light shares, so we tried to put it first.
+
+| 120 s without carried bytes, wall seconds | A virtual machine whose host took about a third of its processors | A machine with a load of 30 to 100 |
+|---|---|---|
+| The first release | 27.4, 20.9, 17.9 | 19.3, 30.3, 13.5 |
+| First come, first served, as now | | 15.7, 38.9, 31.5, 20.4 |
+| The station that has worked most | 27.8, 26.1, 25.3 | 33.3, 37.0, 28.7 |
+| The one with most work left ([patch](experiments/replay-busiest-first.patch)) | | 25.5, 20.4, 15.4, 26.7 |
+
+The first ranking is no better and probably worse, as it favours the stretch that is ahead and leaves the last to run alone. The second may help, but the noise hides it, so it is not in. It should be timed on a quiet machine.
+With 32 or 16 shares in place of 128, more mixes overlap, which saved 9% and 13% of the CPU in one run each, and no wall time.
+
 ## Several machines
 
 At ten times the load, the check took 14 to 17 minutes on one machine of 8 cores. Worker processes already shared nothing, but each had one thread and a pipe of its own.

@@ -46,16 +46,10 @@ func (o *outbox) put(m proto.Message, urgent bool) {
 	signal(o.filled)
 }
 
-func (o *outbox) take() (first proto.Message) {
+func (o *outbox) take() proto.Message {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for _, queue := range []*[]proto.Message{&o.urgent, &o.ordinary} {
-		if len(*queue) > 0 {
-			first, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
-			break
-		}
-	}
-	return first
+	return takeFirst(&o.urgent, &o.ordinary)
 }
 
 // drain returns when a write fails or the context ends.
@@ -120,7 +114,7 @@ func ServeWorker(in io.Reader, out io.Writer, open Opener) error {
 // startLocal runs a worker on a station, and returns the way to send it orders.
 func startLocal(s *scheduler, w *worker) func(*journalpb.ReplayOrder) {
 	st := s.add(w.step)
-	return func(order *journalpb.ReplayOrder) { st.post(func() { w.take(order) }) }
+	return func(order *journalpb.ReplayOrder) { st.enqueue(func() { w.take(order) }, len(order.Crossings) > 0) }
 }
 
 // link leads to the workers of another process. It ends with the scheduler.

@@ -1,36 +1,20 @@
 package replay
 
 import (
-	"container/heap"
 	"runtime"
 	"sync"
 )
 
-// pool is the threads that run the stations of a replay. A thread takes the ready station that has
-// worked most so far, and keeps it while it has work. A stretch goes no faster than its busiest
-// stations, which are its heaviest cells and the grid, so those must not queue behind the hundreds of others.
+// pool is the threads that run the stations of a replay. Any thread takes any ready
+// station, and keeps it while it has work, so a heavy cell gets a thread to itself.
 type pool struct {
 	running sync.WaitGroup
 
-	mutex  sync.Mutex
-	woken  sync.Cond
-	ready  busiestFirst
-	closed bool
-}
-
-// busiestFirst implements heap.Interface.
-type busiestFirst []*station
-
-func (b busiestFirst) Len() int           { return len(b) }
-func (b busiestFirst) Less(i, j int) bool { return b[i].rank > b[j].rank }
-func (b busiestFirst) Swap(i, j int)      { b[i], b[j] = b[j], b[i] }
-func (b *busiestFirst) Push(st any)       { *b = append(*b, st.(*station)) }
-
-func (b *busiestFirst) Pop() any {
-	last := len(*b) - 1
-	st := (*b)[last]
-	(*b)[last], *b = nil, (*b)[:last]
-	return st
+	mutex sync.Mutex
+	woken sync.Cond
+	// What others wait for goes ahead of new epochs.
+	urgent, ordinary []*station
+	closed           bool
 }
 
 func newPool(threads int) *pool {
@@ -52,10 +36,13 @@ func threadsFor(workers int) int {
 	return min(workers, cores-cores/16)
 }
 
-func (p *pool) put(st *station) {
+func (p *pool) put(st *station, urgent bool) {
 	p.mutex.Lock()
-	st.rank = st.worked.Load()
-	heap.Push(&p.ready, st)
+	if urgent {
+		p.urgent = append(p.urgent, st)
+	} else {
+		p.ordinary = append(p.ordinary, st)
+	}
 	p.mutex.Unlock()
 	p.woken.Signal()
 }
@@ -65,12 +52,23 @@ func (p *pool) take() *station {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for !p.closed {
-		if len(p.ready) > 0 {
-			return heap.Pop(&p.ready).(*station)
+		if st := takeFirst(&p.urgent, &p.ordinary); st != nil {
+			return st
 		}
 		p.woken.Wait()
 	}
 	return nil
+}
+
+// takeFirst removes the first item of the first queue that has one.
+func takeFirst[T any](queues ...*[]T) (first T) {
+	for _, queue := range queues {
+		if len(*queue) > 0 {
+			first, (*queue)[0], *queue = (*queue)[0], first, (*queue)[1:]
+			break
+		}
+	}
+	return first
 }
 
 // close ends the threads. Every scheduler that uses them must have stopped.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // scheduler runs stations, on a pool or all on the caller's goroutine. It counts
@@ -36,9 +35,6 @@ type station struct {
 	active bool
 
 	spare []func()
-	// worked is how long it has run, in nanoseconds, and rank what that was when it became ready.
-	worked atomic.Int64
-	rank   int64
 }
 
 func newScheduler(ctx context.Context, pool *pool) *scheduler {
@@ -62,7 +58,10 @@ func (s *scheduler) add(step func() bool) *station {
 	return st
 }
 
-func (st *station) post(task func()) {
+// post adds a task that others are likely to be waiting for.
+func (st *station) post(task func()) { st.enqueue(task, true) }
+
+func (st *station) enqueue(task func(), urgent bool) {
 	st.mutex.Lock()
 	st.inbox = append(st.inbox, task)
 	idle := !st.active
@@ -73,17 +72,15 @@ func (st *station) post(task func()) {
 	st.mutex.Unlock()
 	if idle && !st.scheduler.serial() {
 		st.scheduler.running.Add(1)
-		st.scheduler.pool.put(st)
+		st.scheduler.pool.put(st, urgent)
 	}
 }
 
 // run takes turns until the station has nothing to do.
 func (st *station) run() {
 	defer st.scheduler.running.Done()
-	began := time.Now()
 	for st.turn() {
 	}
-	st.worked.Add(int64(time.Since(began)))
 }
 
 func (st *station) turn() (more bool) {

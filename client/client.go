@@ -37,6 +37,7 @@ type Client struct {
 	*cluster
 	http     *http.Client
 	retryFor time.Duration
+	token    string
 	user     string
 	waiting  func(reason string)
 	// newSince is set for a submission whose request id is new.
@@ -72,8 +73,8 @@ func New(config Config) (*Client, error) {
 	bursts := newSpread(roots)
 	shared := &cluster{config: config, transport: bursts.transports[0], bursts: bursts, plainTransport: newTransport(roots)}
 	shared.plainTransport.MaxIdleConnsPerHost, shared.plainTransport.IdleConnTimeout = idleConnections, time.Minute
-	c := &Client{cluster: shared, retryFor: defaultRetryFor}
-	c.http = &http.Client{Transport: authorizer{shared, shared.transport, ""}}
+	c := &Client{cluster: shared, retryFor: defaultRetryFor, token: config.Token}
+	c.http = &http.Client{Transport: authorizer{shared, shared.transport, c}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
 	shared.now.Store(new(reading))
 	shared.preferred.Store(rand.Int32N(int32(len(config.Endpoints))))
@@ -93,8 +94,15 @@ func newTransport(roots *x509.CertPool) *http.Transport {
 func (c *Client) As(user string) *Client {
 	derived := *c
 	derived.user = user
-	derived.http = &http.Client{Transport: authorizer{c.cluster, c.transport, user}}
+	derived.http = &http.Client{Transport: authorizer{c.cluster, c.transport, &derived}}
 	return &derived
+}
+
+// WithToken returns a client for the holder of another token. It shares c's connections.
+func (c *Client) WithToken(token string) *Client {
+	derived := *c
+	derived.token = token
+	return derived.As("")
 }
 
 // RetryingFor returns a client that gives up on a call, or on resuming a
@@ -108,7 +116,7 @@ func (c *Client) RetryingFor(d time.Duration) *Client {
 // Config returns the configuration that the client was made from, with the endpoints as the cluster last gave them.
 func (c *Client) Config() Config {
 	config := c.config
-	config.Endpoints = c.endpoints.Load().urls
+	config.Endpoints, config.Token = c.endpoints.Load().urls, c.token
 	return config
 }
 
@@ -136,27 +144,32 @@ func (c *Client) Close() {
 
 func request[T any](c *Client, message *T) *connect.Request[T] {
 	r := connect.NewRequest(message)
-	if c.user != "" {
-		r.Header().Set(UserHeader, c.user)
-	}
+	c.identify(r.Header())
 	if c.newSince != "" {
 		r.Header().Set(newSinceHeader, c.newSince)
 	}
 	return r
 }
 
-// authorizer adds the credentials to every request.
+func (c *Client) identify(header http.Header) {
+	header.Set("Authorization", "Bearer "+c.token)
+	if c.user != "" {
+		header.Set(UserHeader, c.user)
+	}
+}
+
+// authorizer adds a caller's credentials to every request, and learns from every response.
 type authorizer struct {
 	*cluster
 	next http.RoundTripper
-	user string
+	// caller is nil where clients share it, and each request brings its own.
+	caller *Client
 }
 
 func (a authorizer) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.Header.Set("Authorization", "Bearer "+a.config.Token)
-	if a.user != "" {
-		r.Header.Set(UserHeader, a.user)
+	if a.caller != nil {
+		r = r.Clone(r.Context())
+		a.caller.identify(r.Header)
 	}
 	response, err := a.next.RoundTrip(r)
 	if err == nil {

@@ -27,9 +27,9 @@ type endpoints struct {
 
 func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
 	over := func(transport http.RoundTripper) (apis []API) {
-		operator := &http.Client{Transport: authorizer{c, transport, ""}}
+		shared := &http.Client{Transport: authorizer{c, transport, nil}}
 		for _, url := range urls {
-			apis = append(apis, reprisev1connect.NewRepriseServiceClient(operator, strings.TrimRight(url, "/"),
+			apis = append(apis, reprisev1connect.NewRepriseServiceClient(shared, strings.TrimRight(url, "/"),
 				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil)))
 		}
 		return apis

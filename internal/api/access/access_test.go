@@ -34,13 +34,13 @@ type fixture struct {
 func withTable(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{}
-		f.Tokens = NewTokens(pki.HashToken("boot"), func(context.Context) ([]*journalpb.Token, error) {
+		f.Tokens = NewTokens(pki.HashToken("boot"), func(context.Context) ([]*journalpb.Token, bool, error) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			if f.loads++; f.down {
-				return nil, connect.NewError(connect.CodeUnavailable, errors.New("no majority"))
+				return nil, false, connect.NewError(connect.CodeUnavailable, errors.New("no majority"))
 			}
-			return f.saved, nil
+			return f.saved, false, nil
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup

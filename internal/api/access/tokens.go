@@ -34,7 +34,7 @@ var ErrRevoked = errors.New("the token has been revoked; ask an operator for a n
 // Tokens is a node's copy of the grid's tokens. It is safe for concurrent use.
 type Tokens struct {
 	bootstrap pki.TokenHash
-	load      func(context.Context) ([]*journalpb.Token, error)
+	load      Load
 	wake      chan struct{}
 
 	mu     sync.Mutex
@@ -56,14 +56,17 @@ type refresh struct {
 	err  error
 }
 
-// NewTokens returns a table that Run keeps current. load must reflect all that was saved
-// before it was called. The bootstrap token holds until the grid lists it as revoked.
-func NewTokens(bootstrap pki.TokenHash, load func(context.Context) ([]*journalpb.Token, error)) *Tokens {
+// Load returns every token, or with partial, those that have changed since its last success.
+// It must reflect all that was saved before it was called, and is never called concurrently.
+type Load func(context.Context) (tokens []*journalpb.Token, partial bool, _ error)
+
+// NewTokens returns a table that Run keeps current. The bootstrap token holds until the grid lists it as revoked.
+func NewTokens(bootstrap pki.TokenHash, load Load) *Tokens {
 	t := &Tokens{
 		bootstrap: bootstrap, load: load, wake: make(chan struct{}, 1),
 		grants: map[pki.TokenHash]*grant{}, next: &refresh{done: make(chan struct{})},
 	}
-	t.adopt(nil)
+	t.adopt(nil, false)
 	return t
 }
 
@@ -103,11 +106,11 @@ func (t *Tokens) Run(ctx context.Context) {
 		t.next = &refresh{done: make(chan struct{})}
 		t.mu.Unlock()
 
-		tokens, err := t.load(ctx)
+		tokens, partial, err := t.load(ctx)
 		t.mu.Lock()
 		if current.err = err; err == nil {
 			t.loaded = began
-			t.adopt(tokens)
+			t.adopt(tokens, partial)
 		} else if t.changed.After(t.loaded) {
 			t.request()
 		}
@@ -117,8 +120,11 @@ func (t *Tokens) Run(ctx context.Context) {
 	}
 }
 
-func (t *Tokens) adopt(tokens []*journalpb.Token) {
-	grants := make(map[pki.TokenHash]*grant, len(tokens)+1)
+func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
+	grants := t.grants
+	if !partial {
+		grants = make(map[pki.TokenHash]*grant, len(tokens)+1)
+	}
 	for _, token := range append([]*journalpb.Token{t.Bootstrap()}, tokens...) {
 		if len(token.GetHash()) != len(pki.TokenHash{}) {
 			continue
@@ -132,6 +138,9 @@ func (t *Tokens) adopt(tokens []*journalpb.Token) {
 		if grants[hash] = g; token.Revoked {
 			g.revoke()
 		}
+	}
+	if partial {
+		return
 	}
 	for hash, g := range t.grants {
 		if grants[hash] == nil {

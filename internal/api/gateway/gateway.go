@@ -88,10 +88,7 @@ func Start(config Config) *Gateway {
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
 	}
-	g.tokens = access.NewTokens(config.Bootstrap, func(ctx context.Context) ([]*journalpb.Token, error) {
-		tokens, err := g.savedTokens(ctx)
-		return tokens, public(ctx, g.explain(err))
-	})
+	g.tokens = access.NewTokens(config.Bootstrap, g.tokenLoader())
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)

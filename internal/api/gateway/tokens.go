@@ -13,17 +13,26 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
-func (g *Gateway) savedTokens(ctx context.Context) ([]*journalpb.Token, error) {
-	answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}})
-	return answer.GetTokens(), err
+// tokenLoader asks only for changes, since a busy node asks every second.
+func (g *Gateway) tokenLoader() access.Load {
+	var mark uint64
+	return func(ctx context.Context) ([]*journalpb.Token, bool, error) {
+		answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokensSince: mark})
+		if err != nil {
+			return nil, false, public(ctx, g.explain(err))
+		}
+		mark = answer.GetTokensMark()
+		return answer.GetTokens(), answer.GetTokensPartial(), nil
+	}
 }
 
-// allTokens adds the bootstrap token, which the grid holds only once it is revoked.
-func (g *Gateway) allTokens(ctx context.Context) ([]*journalpb.Token, error) {
+// tokensWith returns every token, or given an id, perhaps no others. It adds the bootstrap token, which the grid holds only once it is revoked.
+func (g *Gateway) tokensWith(ctx context.Context, id string) ([]*journalpb.Token, error) {
 	if err := operatorOnly(ctx, "manage tokens"); err != nil {
 		return nil, err
 	}
-	tokens, err := g.savedTokens(ctx)
+	answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: id})
+	tokens := answer.GetTokens()
 	if bootstrap := g.tokens.Bootstrap(); bootstrap != nil && findToken(tokens, bootstrap.Id) == nil {
 		tokens = append([]*journalpb.Token{bootstrap}, tokens...)
 	}
@@ -54,8 +63,7 @@ func (g *Gateway) WhoAmI(ctx context.Context, _ *connect.Request[reprisev1.WhoAm
 // CreateToken grants a token. Only its hash is saved.
 func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.CreateTokenRequest]) (*connect.Response[reprisev1.CreateTokenResponse], error) {
 	req, response := r.Msg, &reprisev1.CreateTokenResponse{}
-	tokens, err := g.allTokens(ctx)
-	if err != nil {
+	if err := operatorOnly(ctx, "manage tokens"); err != nil {
 		return nil, err
 	}
 	if err := firstInvalid(access.CheckUser("user", req.User)); err != nil {
@@ -72,6 +80,10 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 		return nil, invalid("hash has %d bytes; give the token's SHA-256, or leave it out", len(req.Hash))
 	}
 	token := &journalpb.Token{Id: hash.ID(), User: req.User, Operator: req.Operator, Hash: hash[:]}
+	tokens, err := g.tokensWith(ctx, token.Id)
+	if err != nil {
+		return nil, err
+	}
 	if old := findToken(tokens, token.Id); old != nil && !proto.Equal(old, token) {
 		return nil, refuse(connect.CodeAlreadyExists, "token %s is revoked or is another user's; make a new one", token.Id)
 	}
@@ -81,7 +93,7 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 
 // ListTokens returns every token's id and holder.
 func (g *Gateway) ListTokens(ctx context.Context, _ *connect.Request[reprisev1.ListTokensRequest]) (*connect.Response[reprisev1.ListTokensResponse], error) {
-	tokens, err := g.allTokens(ctx)
+	tokens, err := g.tokensWith(ctx, "")
 	response := &reprisev1.ListTokensResponse{}
 	for _, token := range tokens {
 		response.Tokens = append(response.Tokens, g.tokenInfo(token))
@@ -91,7 +103,7 @@ func (g *Gateway) ListTokens(ctx context.Context, _ *connect.Request[reprisev1.L
 
 // RevokeToken ends a token.
 func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.RevokeTokenRequest]) (*connect.Response[reprisev1.RevokeTokenResponse], error) {
-	tokens, err := g.allTokens(ctx)
+	tokens, err := g.tokensWith(ctx, "")
 	if err != nil {
 		return nil, err
 	}

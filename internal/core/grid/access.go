@@ -73,7 +73,7 @@ func (g *Grid) grantToken(t *journalpb.Token) reprisev1.Reason {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
 	if _, taken := g.tokens.Get(t.Id); !taken {
-		g.tokens.Set(t.Id, t)
+		g.setToken(t)
 		g.out.tokensChanged = true
 	}
 	return accepted
@@ -84,7 +84,7 @@ func (g *Grid) revokeToken(id string) {
 		// Earlier answers to queries share the old message.
 		t = proto.CloneOf(t)
 		t.Revoked = true
-		g.tokens.Set(id, t)
+		g.setToken(t)
 		g.out.tokensChanged = true
 	}
 }

@@ -37,6 +37,8 @@ type Grid struct {
 	firstProjects map[string]string
 
 	tokens btree.Map[string, *journalpb.Token]
+	// tokenChanges serves only queries, and is not saved.
+	tokenChanges tokenChanges
 
 	faults  btree.Map[uint64, *fault] // overlay
 	omitted uint64

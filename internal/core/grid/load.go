@@ -45,7 +45,7 @@ func (g *Grid) load(state *journalpb.GridState) error {
 		g.keepProgram(p)
 	}
 	for _, t := range state.Tokens {
-		g.tokens.Set(t.Id, t)
+		g.setToken(t)
 	}
 	for _, project := range state.Projects {
 		if project.Quota == nil {

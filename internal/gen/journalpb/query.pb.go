@@ -40,7 +40,11 @@ type Query struct {
 	//	*Query_Usage
 	//	*Query_EndedAmong
 	//	*Query_WaitingAmong
-	Kind          isQuery_Kind `protobuf_oneof:"kind"`
+	Kind isQuery_Kind `protobuf_oneof:"kind"`
+	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
+	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
+	// With tokens: only the one with this id. A host may give all the same.
+	TokenId       string `protobuf:"bytes,21,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +192,20 @@ func (x *Query) GetWaitingAmong() *JobList {
 	return nil
 }
 
+func (x *Query) GetTokensSince() uint64 {
+	if x != nil {
+		return x.TokensSince
+	}
+	return 0
+}
+
+func (x *Query) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -322,7 +340,11 @@ type Answer struct {
 	Usage        []*Usage                 `protobuf:"bytes,9,rep,name=usage,proto3" json:"usage,omitempty"`
 	Ended        *JobList                 `protobuf:"bytes,10,opt,name=ended,proto3" json:"ended,omitempty"`
 	// From the catalog: the time of the epoch's seal.
-	Time          int64 `protobuf:"varint,11,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,11,opt,name=time,proto3" json:"time,omitempty"`
+	// Names the state of all tokens, on every host alike.
+	TokensMark uint64 `protobuf:"fixed64,20,opt,name=tokens_mark,json=tokensMark,proto3" json:"tokens_mark,omitempty"`
+	// The tokens are only those that changed, in the order of the changes.
+	TokensPartial bool `protobuf:"varint,21,opt,name=tokens_partial,json=tokensPartial,proto3" json:"tokens_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +456,20 @@ func (x *Answer) GetTime() int64 {
 	return 0
 }
 
+func (x *Answer) GetTokensMark() uint64 {
+	if x != nil {
+		return x.TokensMark
+	}
+	return 0
+}
+
+func (x *Answer) GetTokensPartial() bool {
+	if x != nil {
+		return x.TokensPartial
+	}
+	return false
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -498,7 +534,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xa2\x04\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xe0\x04\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -514,10 +550,12 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	" \x01(\bH\x00R\x05usage\x12>\n" +
 	"\vended_among\x18\v \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\n" +
 	"endedAmong\x12B\n" +
-	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmongB\x06\n" +
+	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmong\x12!\n" +
+	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
+	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
 	"\x04kind\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xb5\x03\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xfd\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -530,7 +568,10 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x05usage\x18\t \x03(\v2\x19.reprise.journal.v1.UsageR\x05usage\x121\n" +
 	"\x05ended\x18\n" +
 	" \x01(\v2\x1b.reprise.journal.v1.JobListR\x05ended\x12\x12\n" +
-	"\x04time\x18\v \x01(\x03R\x04time\"k\n" +
+	"\x04time\x18\v \x01(\x03R\x04time\x12\x1f\n" +
+	"\vtokens_mark\x18\x14 \x01(\x06R\n" +
+	"tokensMark\x12%\n" +
+	"\x0etokens_partial\x18\x15 \x01(\bR\rtokensPartial\"k\n" +
 	"\x05Usage\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x1d\n" +

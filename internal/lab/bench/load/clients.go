@@ -9,12 +9,20 @@ import (
 	"github.com/reprise-grid/reprise/client"
 )
 
-// clients sends every class's client messages through one session.
+// sendingResearchers is how many researchers send the client messages. With a session for every owner, nearly
+// each message would be a request of its own, which is more than one machine can make at large scales.
+const sendingResearchers = 8
+
+// senderOf returns the researcher who sends to an owner's jobs.
+func senderOf(owner int) int { return owner % sendingResearchers }
+
+// clients sends every class's client messages.
 type clients struct {
 	*books
-	session *client.Session
-	senders []*sender
-	stopped bool
+	// sessions has one for each sending researcher.
+	sessions []*client.Session
+	senders  []*sender
+	stopped  bool
 }
 
 // sender is the clients of one class.
@@ -25,7 +33,7 @@ type sender struct {
 	targets ranks
 	random  *rand.Rand
 	// latest holds the job that each slot's last message went to.
-	latest []uint64
+	latest []*tracked
 }
 
 func newClients(s *shared, slots [][]*slot) *clients {
@@ -33,11 +41,31 @@ func newClients(s *shared, slots [][]*slot) *clients {
 	for class, settings := range s.plan.Classes {
 		c.senders = append(c.senders, &sender{
 			arrivals: newArrivals(s.plan.Workload, s.plan.ClientSource(class), settings.ClientPerS),
-			class:    class, slots: slots[class], latest: make([]uint64, settings.Jobs),
+			class:    class, slots: slots[class], latest: make([]*tracked, settings.Jobs),
 			targets: newRanks(settings.Jobs, s.plan.Skew), random: draws(s.plan.Workload, drawTargets, class),
 		})
 	}
 	return c
+}
+
+// open gives each sending researcher a session until the context ends, with its own connections and choice of gateway.
+func (c *clients) open(ctx context.Context) error {
+	for _, researcher := range c.researchers[:min(sendingResearchers, len(c.researchers))] {
+		own, err := client.New(researcher.Config())
+		if err != nil {
+			return err
+		}
+		session, err := own.RetryingFor(retryFor).OpenSession(ctx, c.receive)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() {
+			session.Close()
+			own.Close()
+		})
+		c.sessions = append(c.sessions, session)
+	}
+	return nil
 }
 
 func (c *clients) receive(reply *reprisev1.Reply) {
@@ -70,18 +98,18 @@ func (c *clients) run(ctx context.Context) error {
 
 func (c *clients) post(s *sender) error {
 	target := s.targets.draw(s.random)
-	job := s.slots[target].current.Load().ID
-	if job != s.latest[target] {
-		c.session.Forget(s.latest[target])
-		s.latest[target] = job
+	job := s.slots[target].current.Load()
+	if old := s.latest[target]; old != nil && old != job {
+		c.sessions[senderOf(old.Owner)].Forget(old.ID)
 	}
+	s.latest[target] = job
 	in, payload := c.plan.Make(c.plan.ClientSource(s.class), s.ordinal, nil)
 	part, key := c.plan.ClientKey(in)
 	c.Lock()
-	c.offer(job, c.ledger(job), in, s.next)
+	c.offer(job.ID, c.ledger(job.ID), in, s.next)
 	c.Unlock()
-	return c.session.Post(client.Message{
-		Job: job, Part: part, Key: key, Tag: in.Tag, WantReply: c.plan.WantsReply(in),
+	return c.sessions[senderOf(job.Owner)].Post(client.Message{
+		Job: job.ID, Part: part, Key: key, Tag: in.Tag, WantReply: c.plan.WantsReply(in),
 		Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: payload}},
 	}, c.acknowledge)
 }

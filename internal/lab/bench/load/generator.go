@@ -38,6 +38,8 @@ type shared struct {
 	plan     *traffic.Plan
 	clock    clock
 	operator *client.Client
+	// researchers each have a token of their own, and share the operator's connections.
+	researchers []*client.Client
 	// reached holds the ids of the jobs that an outage has reached.
 	reached sync.Map
 	// sites are the other machines that run the providers, if any do.
@@ -121,6 +123,10 @@ func (g *Generator) prepare(ctx context.Context, hooks Hooks) error {
 	if err := g.awaitDevices(ctx); err != nil {
 		return err
 	}
+	var err error
+	if g.researchers, err = Enrol(ctx, g.operator, g.plan.Researchers); err != nil {
+		return err
+	}
 	status, err := client.Call(ctx, g.operator, client.API.GetCluster, &reprisev1.GetClusterRequest{})
 	if err != nil {
 		return err
@@ -132,10 +138,9 @@ func (g *Generator) prepare(ctx context.Context, hooks Hooks) error {
 			return err
 		}
 	}
-	if g.clients.session, err = g.operator.OpenSession(ctx, g.clients.receive); err != nil {
+	if err := g.clients.open(ctx); err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, g.clients.session.Close)
 	return hooks.Ready(ctx)
 }
 

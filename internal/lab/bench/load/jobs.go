@@ -85,7 +85,7 @@ func isOrdinary(c *workload.Class) bool { return c.Shape != workload.Service }
 
 // as returns the client of a job's researcher.
 func (r *roster) as(job *tracked) *client.Client {
-	return r.operator.As("researcher-" + strconv.Itoa(job.Owner+1))
+	return r.researchers[job.Owner]
 }
 
 // submit fills a slot. A replacement for a terminated job has the same owner.
@@ -98,6 +98,9 @@ func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
 	job := &tracked{Job: Job{Class: s.class, Slot: s.number, Owner: r.owners.draw(s.random)}, terminated: make(chan struct{})}
 	if replaces != nil {
 		job.Owner, job.Replaces, req.Spec.Replaces = replaces.Owner, replaces.ID, replaces.ID
+	}
+	if sender := senderOf(job.Owner); sender != job.Owner && r.plan.Classes[s.class].ClientPerS > 0 {
+		req.Spec.SharedWith = []string{researcherName(sender)}
 	}
 	r.mu.Lock()
 	req.RequestId = fmt.Sprintf("%s-%d", r.plan.Run, len(r.jobs))

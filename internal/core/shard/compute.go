@@ -53,6 +53,7 @@ type computing struct {
 	inRun bool
 	trips int
 	// These count since the last call of Loads.
+	taken          int
 	timedFuel      int64
 	timed          time.Duration
 	listedComputer bool // in Set.computers
@@ -135,6 +136,6 @@ func (s *Set) computeAway(sl *slot) (used int64) {
 		next := sl.inputs.pop()
 		s.backlog -= next.size()
 	}
-	sl.unsettled = !settled
+	sl.unsettled, sl.taken = !settled, sl.taken+taken
 	return used
 }

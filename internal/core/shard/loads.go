@@ -23,6 +23,8 @@ type Standing struct {
 	// Since the last call of Loads, it has been on other threads for AwayTime, and done AwayFuel there.
 	AwayTime time.Duration
 	AwayFuel int64
+	// Inputs counts those that it has taken meanwhile, apart from decisions.
+	Inputs int
 }
 
 // Standing describes any cell. One that the Set does not hold has nothing to do.
@@ -42,6 +44,7 @@ func (s *Set) Standing(id model.CellID) Standing {
 		load.Strained = time.Duration(load.At - sl.strainedSince)
 	}
 	load.Strain, load.Spilled, load.AwayTime, load.AwayFuel = sl.strain, sl.image != nil, sl.timed, sl.timedFuel
+	load.Inputs = sl.taken
 	return load
 }
 
@@ -52,7 +55,7 @@ func (s *Set) Loads() (loads []Standing) {
 		if s.byID[sl.id] == sl {
 			loads = append(loads, s.Standing(sl.id))
 		}
-		sl.timed, sl.timedFuel, sl.listedComputer = 0, 0, sl.inRun && s.byID[sl.id] == sl
+		sl.timed, sl.timedFuel, sl.taken, sl.listedComputer = 0, 0, 0, sl.inRun && s.byID[sl.id] == sl
 		return !sl.listedComputer
 	})
 	return loads

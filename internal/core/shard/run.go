@@ -170,7 +170,9 @@ func (s *Set) enter(sl *slot) {
 
 func (s *Set) apply(sl *slot) {
 	next := sl.inputs.first()
-	s.backlog -= next.size()
+	if s.backlog -= next.size(); next.input.Kind != model.KindDecision {
+		sl.taken++
+	}
 	if next.late != nil {
 		next.input.Body = next.late.bytes
 	}

@@ -39,6 +39,9 @@ func (t *timeline) Complete() model.Epoch {
 	return t.epoch
 }
 
+// Unfinished returns how many epochs have begun and are not complete.
+func (t *timeline) Unfinished() int { return len(t.markers) }
+
 // firstMarker returns the first marker after an epoch at which a wake time is due.
 func (t *timeline) firstMarker(after model.Epoch, wake model.Time) *marker {
 	if wake == 0 {

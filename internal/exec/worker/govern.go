@@ -37,7 +37,9 @@ type governor struct {
 	keep func(epoch model.Epoch) int
 
 	retrying bool
-	loadsAt  time.Duration
+	// current is the session in which the copy has caught up.
+	current uint64
+	loadsAt time.Duration
 	// errands counts the cells that are away.
 	errands int
 	// bytes is about what the cells would take in memory, were all there.

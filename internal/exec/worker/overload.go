@@ -15,13 +15,20 @@ import (
 // askOwnersEvery is how often the grid is asked again whose a job is.
 const askOwnersEvery = 500 * time.Millisecond
 
+// A copy that has come within currentEpochs of its feed has caught up.
+const currentEpochs = 5
+
 // loads goes from a copy to the manager while it has busy cells.
 type loads []shard.Standing
 
+// sendLoads leaves out a copy that is still catching up. Its lag says nothing of the present, and the lowest ceiling would hold on every copy.
 func (c *shardCopy) sendLoads() {
+	if session := c.follower.Session(); c.governor.current != session && c.cells.Complete() >= c.follower.News.Verified && c.cells.Unfinished() <= currentEpochs {
+		c.governor.current = session
+	}
 	if now := c.env.Uptime(); now >= c.governor.loadsAt {
 		c.governor.loadsAt = now - now%shares.Every + shares.Every
-		if busy := c.cells.Loads(); len(busy) > 0 {
+		if busy := c.cells.Loads(); len(busy) > 0 && c.governor.current == c.follower.Session() {
 			c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, loads(busy))
 		}
 	}
@@ -67,9 +74,15 @@ func (m *Manager) planShares() {
 	}
 	o.due, o.planAt = false, now+shares.Every/2
 	m.askOwners()
+	before := o.planner.Slowed()
 	var input journalpb.Overload
 	for _, c := range o.planner.Plan(now) {
 		input.Ceilings = append(input.Ceilings, &journalpb.Overload_Ceiling{Cell: uint64(c.Cell), Millicores: uint32(c.Millicores)})
+	}
+	if slowed := o.planner.Slowed(); before == 0 && slowed > 0 {
+		m.env.Log().Warn("the cores cannot keep up, so busy parts are being slowed", "parts", slowed, "first", model.CellID(input.Ceilings[0].Cell), "millicores", input.Ceilings[0].Millicores)
+	} else if before > 0 && slowed == 0 {
+		m.env.Log().Info("no part is being slowed any more")
 	}
 	if len(input.Ceilings) > 0 {
 		// A repeat is put right by the next renewal, so the input belongs to no stream.

@@ -26,6 +26,13 @@ const (
 	// One is not enough: a worker that was paused is behind, but catches up by itself.
 	toleratedLag = 20 * time.Millisecond
 	losingNotes  = 2
+	// A cell with an input for each drivenFuel is driven by them. Its work comes in bursts, as after an election, and a ceiling would only
+	// make its messages wait on every copy. It gets one only if it is over drivenLag behind, and has lost ground over all of drivenFor.
+	drivenFuel = 50e6
+	drivenLag  = 500 * time.Millisecond
+	drivenFor  = 5 * time.Second
+	// No cell counts as losing unless the cores, or the one that it can use, are this busy.
+	saturated = 0.6
 	// Ceilings are lowered so as to make up for the lag within catchUpWithin, but to no less than leastCut of a share.
 	catchUpWithin = time.Second
 	leastCut      = 1.0 / 3
@@ -59,7 +66,14 @@ type busyCell struct {
 	notedAt time.Duration
 	// cores is what it has used of late. Its fuel has taken that many nanoseconds.
 	cores, fuel, nanoseconds float64
+	inputs                   float64
 	losing                   int
+	// It has been over drivenLag behind since behindSince, when it was at behindAt. overrun says that it has not gained since.
+	behindSince time.Duration
+	behindAt    model.Time
+	overrun     bool
+	// short says that the worker cannot keep up with it.
+	short bool
 	// share is the cores that it is due.
 	share float64
 
@@ -85,6 +99,11 @@ func (p *Planner) Note(now time.Duration, load shard.Standing) {
 	}
 	kept := math.Exp(-float64(elapsed) / float64(memory))
 	c.fuel, c.nanoseconds = kept*c.fuel+float64(load.AwayFuel), kept*c.nanoseconds+float64(load.AwayTime)
+	c.inputs = kept*c.inputs + float64(load.Inputs)
+	if span := now - c.behindSince; load.Lag <= drivenLag || c.behindSince == 0 || span >= drivenFor {
+		c.overrun = load.Lag > drivenLag && c.behindSince != 0 && time.Duration(load.At-c.behindAt) < span
+		c.behindSince, c.behindAt = now, load.At
+	}
 	c.Standing, c.notedAt, c.cores = load, now, (c.cores+min(1, float64(load.AwayTime)/float64(elapsed)))/2
 }
 
@@ -108,18 +127,40 @@ func (p *Planner) Unowned() (jobs []model.JobID) {
 // Crowding lists the owners who should start no more jobs.
 func (p *Planner) Crowding() []string { return p.crowding }
 
-func (p *Planner) short() bool {
+// Slowed returns how many cells have a ceiling from this worker.
+func (p *Planner) Slowed() (n int) {
 	for _, c := range p.cells {
-		if c.sent > 0 || c.losing >= losingNotes {
-			return true
+		if c.sent > 0 {
+			n++
 		}
 	}
-	return false
+	return n
+}
+
+// short marks the cells that the worker cannot keep up with, and reports whether there are any, or any ceilings.
+func (p *Planner) short() (any bool) {
+	var millicores int // whole numbers, so that the order of a map does not matter
+	for _, c := range p.cells {
+		millicores += int(1000 * c.cores)
+	}
+	for _, c := range p.cells {
+		losing := c.overrun || c.losing >= losingNotes && !c.driven()
+		c.short = losing && (c.cores >= saturated || float64(millicores) >= 1000*saturated*p.cores)
+		any = any || c.short || c.sent > 0
+	}
+	return any
+}
+
+func (c *busyCell) driven() bool { return c.inputs*drivenFuel > c.fuel }
+
+// needsCeiling spares a driven cell that keeps up, whatever its share. The others make room for it.
+func (c *busyCell) needsCeiling() bool {
+	return c.share < c.demand() && (c.short || c.sent > 0 || !c.driven())
 }
 
 // demand is the cores that a cell would use.
 func (c *busyCell) demand() float64 {
-	if c.losing >= losingNotes || c.Hindered || c.sent > 0 && c.Lag > toleratedLag {
+	if c.short || c.Hindered && (c.sent > 0 || !c.driven()) || c.sent > 0 && c.Lag > toleratedLag {
 		return 1
 	}
 	return min(c.cores, busyShare)
@@ -135,14 +176,18 @@ func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
 	p.divide(cells)
 	var shares, owed float64
 	for _, c := range cells {
-		if c.share < c.demand() {
+		if c.needsCeiling() {
 			shares, owed = shares+c.share, owed+min(1, c.cores*c.Lag.Seconds()/catchUpWithin.Seconds())
 		}
 	}
 	for _, c := range cells {
 		wanted := c.sent
-		if c.share < c.demand() {
-			wanted, c.neededAt = c.millicores(c.share*max(leastCut, 1-owed/shares)), now
+		if c.needsCeiling() {
+			cut := max(leastCut, 1-owed/shares)
+			if c.driven() && c.overrun {
+				cut = max(cut, busyShare)
+			}
+			wanted, c.neededAt = c.millicores(c.share*cut), now
 		} else if now-c.neededAt > liftAfter {
 			wanted = 0
 		}
@@ -170,7 +215,7 @@ func (p *Planner) forget(now time.Duration) {
 			delete(p.cells, id)
 			continue
 		} else if quiet > 10*Every {
-			c.cores, c.losing, c.Hindered, c.Lag = 0, 0, false, 0
+			c.cores, c.losing, c.Hindered, c.Lag, c.overrun, c.behindSince = 0, 0, false, 0, false, 0
 		}
 		jobs[id.Job()] = true
 	}

@@ -16,6 +16,8 @@ type job struct {
 	owner string
 	// wants is in millicores, and cost in nanoseconds for each fuel.
 	wants, cost float64
+	// inputs come with each period's work.
+	inputs int
 	// paces holds its ceiling in each period of the past; 0 is none.
 	paces []int
 	// at is in periods.
@@ -83,6 +85,7 @@ func (w *worker) run(span time.Duration, paused bool) (cores map[string]float64,
 				Cell: model.CellOf(model.JobID(i+1), 0, 1), At: model.Time(math.Round(j.at * float64(Every))),
 				AwayTime: time.Duration(j.used * float64(Every)), AwayFuel: int64(j.used * float64(Every) / j.cost),
 			}
+			s.Inputs = j.inputs
 			s.Lag, s.Hindered = now-time.Duration(s.At), j.pace(min(int(j.at), len(j.paces)-1)) < j.wants
 			if lag = max(lag, s.Lag); !paused {
 				w.Note(now, s)
@@ -145,5 +148,29 @@ func TestOnlyTheOwnerWhoCrowdsTheWorkerMustWait(t *testing.T) {
 	w := newWorker(1, jobs(60, "many", 500, 1), jobs(2, "few", 500, 1))
 	if w.run(time.Second, false); !slices.Equal(w.Crowding(), []string{"many"}) {
 		t.Errorf("%v must wait", w.Crowding())
+	}
+}
+
+// After an election, a second's messages lie in one epoch, so the cell seems to stand still while it works through them.
+func TestABurstOfMessagesBringsNoCeiling(t *testing.T) {
+	p := New(1)
+	for now := Every; now < 2*time.Second; now += Every {
+		p.Note(now, shard.Standing{Cell: 1 << 20, At: 1, Lag: time.Second + now, AwayTime: Every, AwayFuel: int64(Every), Inputs: 10})
+		if changes := p.Plan(now); len(changes) > 0 || len(p.Unowned()) > 0 {
+			t.Fatalf("after %v, the worker asks for %v", now, changes)
+		}
+	}
+}
+
+func TestCellsThatAreFloodedWithMessagesAreSlowedInTheEnd(t *testing.T) {
+	w := newWorker(2, jobs(8, "owner", 500, 1))
+	for _, j := range w.jobs {
+		j.inputs = 10
+	}
+	if w.run(drivenFor, false); w.asked > 0 {
+		t.Errorf("%d ceilings were asked for at once", w.asked)
+	}
+	if _, lag := w.run(30*time.Second, false); lag > toleratedLag {
+		t.Errorf("the lag is %v", lag)
 	}
 }

@@ -50,7 +50,7 @@ So a cell must be slower than the clock twice in a row. In 30 s of `corvane` wit
 
 That was not enough. On separate machines the wide job twice fell 5 and 12 s behind after a change of leader, with cores to spare. The likely cause: all messages of a stall lie in one
 epoch, so their handler seems to stand still, and once it has a ceiling its mailbox keeps it at that ceiling. A cell with an input for each 50 million fuel must now lose ground for 5 s, and a
-copy says nothing until it has caught up. The [figures](../docs/performance-operations.md#beside-busy-jobs) are from before that change.
+copy says nothing until it has caught up. On a starved machine such a cell then kept a ceiling of 15 millicores for 36 s, so it now keeps one only while it is behind. The [figures](../docs/performance-operations.md#beside-busy-jobs) are from before that change.
 
 At first a slowed cell woke at every marker, and at a few millicores the epoch cost more than the work. It now rests for up to 100 ms. On two shared cores, one run each, 140 busy
 jobs settled at 1 millicore before and 3 after, but 64 jobs at 9 before and 5 after, so the gain is not established beyond the first case. Their start held the hash back for a minute, and for 25 s.
@@ -66,7 +66,7 @@ needed, and stores nothing. `status` uses the same question.
 ## Still open
 
 - A ceiling takes about 100 ms to arrive, and the fuel until then is owed. The hash then lags by that, times how many busy jobs start on each core.
-- With 128 busy jobs on 32 cores that was 5 to 11 s, since their fuel took about 2.5 ns. A busy job that is also sent messages is slowed only after 5 to 10 s.
+- With 128 busy jobs on 32 cores that was 5 to 11 s, since their fuel took about 2.5 ns. A busy job that is also sent messages is slowed only after 5 to 10 s, and only until its worker has caught up, so the hash lags in waves.
 - Shards still move whole between workers, so one worker can be short while another is not, until the imbalance has lasted 5 s.
 - A worker that stays slow lowers the ceilings of its jobs, although their twins could keep up.
 - Jobs that each end within 100 ms never get a ceiling, and one operation of up to a second is not cut up.

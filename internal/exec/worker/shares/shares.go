@@ -43,6 +43,8 @@ const (
 	liftAfter = time.Second
 	// An owner whose cells get less than crowded cores each may start no more.
 	crowded = 0.01
+	// Fuel that seems to take over slowestFuel nanoseconds was timed on a thread that had no core.
+	slowestFuel = 5
 	// memory is the time over which the cost of a cell's fuel is averaged.
 	memory = 500 * time.Millisecond
 )
@@ -154,8 +156,9 @@ func (p *Planner) short() (any bool) {
 func (c *busyCell) driven() bool { return c.inputs*drivenFuel > c.fuel }
 
 // needsCeiling spares a driven cell that keeps up, whatever its share. The others make room for it.
+// Its mailbox would keep it at a ceiling for good, so it has one only while this copy is behind.
 func (c *busyCell) needsCeiling() bool {
-	return c.share < c.demand() && (c.short || c.sent > 0 || !c.driven())
+	return c.share < c.demand() && (c.short || c.sent > 0 && c.Lag > drivenLag || !c.driven())
 }
 
 // demand is the cores that a cell would use.
@@ -202,7 +205,7 @@ func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
 // millicores returns the pace at which the cell would use that many cores. Fuel is only roughly a nanosecond.
 func (c *busyCell) millicores(cores float64) int {
 	if c.fuel > 0 && c.nanoseconds > 0 {
-		cores *= c.fuel / c.nanoseconds
+		cores /= min(c.nanoseconds/c.fuel, slowestFuel)
 	}
 	return int(max(1, min(1000*cores, cell.FullPace)))
 }

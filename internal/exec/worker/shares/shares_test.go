@@ -170,7 +170,14 @@ func TestCellsThatAreFloodedWithMessagesAreSlowedInTheEnd(t *testing.T) {
 	if w.run(drivenFor, false); w.asked > 0 {
 		t.Errorf("%d ceilings were asked for at once", w.asked)
 	}
-	if _, lag := w.run(30*time.Second, false); lag > toleratedLag {
-		t.Errorf("the lag is %v", lag)
+	lifted := false
+	for range 120 {
+		if _, lag := w.run(time.Second, false); lag > 2*drivenFor {
+			t.Fatalf("the lag is %v", lag)
+		}
+		lifted = lifted || w.asked > 0 && w.Slowed() == 0
+	}
+	if !lifted {
+		t.Error("the ceilings stayed after the worker had caught up")
 	}
 }

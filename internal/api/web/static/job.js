@@ -42,7 +42,19 @@ import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js
 /** @typedef {import("./lanes.js").Span} Span */
 
 const ALL_KINDS = "All kinds";
-const KINDS = [ALL_KINDS, "delivery", "telemetry", "rejection", "sent", "reservation", "escalation", "process", "job", "settings", "borrowed"];
+const KINDS = [
+  ALL_KINDS,
+  "delivery",
+  "telemetry",
+  "rejection",
+  "sent",
+  "reservation",
+  "escalation",
+  "process",
+  "job",
+  "settings",
+  "borrowed",
+];
 const SHOWN_CHARACTERS = 2000;
 // A job with more records than this opens on its end, which bounds what each refresh reads.
 const FEW_RECORDS = 200_000;

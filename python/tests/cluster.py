@@ -117,6 +117,9 @@ class Cluster:
         for node in nodes:
             self._processes[node].send_signal(signal.SIGSTOP)
         try:
+            # A node runs on until one of its threads takes the signal, which can be longer than a route takes.
+            for node in nodes:
+                assert os.WIFSTOPPED(os.waitpid(self._processes[node].pid, os.WUNTRACED)[1])
             yield
         finally:
             for node in nodes:

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
@@ -47,11 +46,7 @@ func (u user) bytesIn(pattern string) (total int64) {
 func TestLargeStateIsStoredOnceAndOutlivesItsNodes(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	t.Cleanup(func() { u.ok("down") })
-	u.ok("up", "--detach", "--lanes", "1", "--archive", "archive", "--checkpoint-every", "1s")
-	u.ok("down")
-	u.write(".reprise/"+config.FileName, "keep_local = '1ms'\n"+u.read(".reprise/"+config.FileName))
-	u.ok("up", "--detach")
+	u.upArchivingAtOnce("1s")
 	cluster := must(local.Open(filepath.Join(u.dir, ".reprise")))(t)
 	packsOf := func(node int) string {
 		return must(filepath.Rel(u.dir, filepath.Join(cluster.DataDir(model.NodeOf(model.Journal, node)), "packs")))(t)

@@ -153,14 +153,19 @@ func TestEveryJournalNodeIsReplacedUnderLoad(t *testing.T) {
 	u.ok("replay")
 }
 
-func TestHistoryFollowsALaneThatIsPartlyArchived(t *testing.T) {
-	t.Parallel()
-	u := newUser(t)
-	t.Cleanup(func() { u.ok("down") })
-	u.ok("up", "--detach", "--lanes", "1", "--archive", "archive", "--checkpoint-every", "500ms")
+// upArchivingAtOnce starts a cluster whose nodes let go of a segment as soon as it is archived.
+func (u user) upArchivingAtOnce(checkpointEvery string) {
+	u.Cleanup(func() { u.ok("down") })
+	u.ok("up", "--detach", "--lanes", "1", "--archive", "archive", "--checkpoint-every", checkpointEvery)
 	u.ok("down")
 	u.write(".reprise/"+config.FileName, "keep_local = '1ms'\n"+u.read(".reprise/"+config.FileName))
 	u.ok("up", "--detach")
+}
+
+func TestHistoryFollowsALaneThatIsPartlyArchived(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.upArchivingAtOnce("500ms")
 	l := u.startLoad()
 	u.eventually("both lanes are archived and compacted", func() bool {
 		status := u.json("cluster")

@@ -26,7 +26,7 @@ var small = Scenario{
 	Faults: []string{
 		"outage", "isolate:leader", "pause:provider", "cut-link:data-leader", "stall-telemetry", "forget-rolled-back", "wipe-workers",
 		"overlapping-outages", "flip:follower", "blink:data-leader", "kill:provider", "restart-all", "clocks-ahead", "cut-workers:data-leader",
-		"gone-in-power-cut",
+		"gone-in-power-cut", "cut-peers:data-leader",
 	},
 	Hostile: slices.DeleteFunc(slices.Clone(trials.Programs), func(p trials.Program) bool {
 		return !p.Starved && !slices.Contains([]string{"recursion", "huge_repeat", "cyclic_value", "colliding_keys", "hoard", "large_result"}, p.Name)

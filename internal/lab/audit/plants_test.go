@@ -152,6 +152,17 @@ var plants = []plant{
 	{"a fixed window moves", trace.Calendar, "not movable", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind = moved })},
 	{"a move stretches a window", trace.Calendar, "earlier and whole", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind, r.Start = moved, r.Start-1 })},
 	{"a reply comes from a run that was undone", trace.Answers, "the reply to input", func(t *trace.Trace) { t.Replies[0].Chain++ }},
+	{"a reply comes from a run that was undone, and done again later", trace.Answers, "the reply to input", func(t *trace.Trace) { t.Replies[0].Micros -= 1000 }},
+	{"a command of a run that was undone is started", trace.Answers, "not in the log", func(t *trace.Trace) {
+		t.Commands = append(t.Commands, trace.Command{Job: t.Commands[0].Job, Reservation: t.Commands[0].Reservation, Number: 1000})
+	}},
+	{"a command has the content of a run that was undone", trace.Answers, "from a state that the log does not give", func(t *trace.Trace) {
+		t.Commands = slices.Clone(t.Commands)
+		t.Commands[slices.IndexFunc(t.Commands, func(c trace.Command) bool { return c.Micros != 0 })].Chain++
+	}},
+	{"a sound copy is outvoted", trace.Replay, "a divergence was recorded", func(t *trace.Trace) {
+		ownRecord(t, func(r trace.Record) bool { return r.GetFault() != nil }).GetFault().Reason = reprisev1.Reason_REASON_DIVERGENCE
+	}},
 	{"a stale read", trace.Answers, "which is stale", func(t *trace.Trace) {
 		s := lastSighting(t, reprisev1.JobState_JOB_STATE_SUCCEEDED)
 		s.State = reprisev1.JobState_JOB_STATE_RUNNING

@@ -51,6 +51,7 @@ var ofOneNode = map[string]struct {
 	"isolate":      {injected(workload.Isolate), anyRole},
 	"slow":         {injected(workload.Slow), anyRole},
 	"cut-link":     {(*Stage).cutLink, []string{dataLeader, follower, worker}},
+	"cut-peers":    {(*Stage).cutPeers, []string{leader, dataLeader}},
 	"cut-workers":  {cutFrom(model.Worker), []string{leader, dataLeader}},
 	"cut-agents":   {cutFrom(model.Agent), []string{leader, dataLeader}},
 	"clock-ahead":  {skewed(year), []string{leader, follower, worker, agent}},

@@ -45,15 +45,15 @@ func (j *judge) checkSilences() {
 	}
 }
 
-// checkReplies compares each reply, which commits to all deliveries before it, with the final log.
+// checkReplies compares each reply, which commits to its time and to all deliveries before it, with the final log.
 func (j *judge) checkReplies() {
 	for _, r := range j.Replies {
 		var outcomes []outcome
 		if in := j.inputs[r.Tag]; in != nil {
 			outcomes = j.outcomes[entryOf(in)]
 		}
-		agrees := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.count > 0 && o.count == r.Count && o.chain == r.Chain })
-		j.expect(trace.Answers, agrees, "the reply to input %d, at %v, had count %d and chain %d; the log gives %+v", r.Tag, r.At, r.Count, r.Chain, outcomes)
+		agrees := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.count == r.Count && j.ledgers[o.cell].had(r.State) })
+		j.expect(trace.Answers, agrees, "the reply to input %d, at %v, had %+v, which does not follow from the log: %+v", r.Tag, r.At, r.State, outcomes)
 	}
 }
 

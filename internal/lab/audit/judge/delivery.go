@@ -40,19 +40,29 @@ func (j *judge) destination(in *trace.Input) (at cell, reservation uint64) {
 type outcome struct {
 	cell
 	epoch uint64
-	// reason is set for a rejection. count and chain are the ledger's after a delivery.
-	reason       reprisev1.Reason
-	count, chain uint64
+	// reason is set for a rejection, and count is the ledger's after a delivery.
+	reason reprisev1.Reason
+	count  uint64
 }
 
 // ledger is the state that a part must have, worked out from its logged deliveries.
 type ledger struct {
 	count, chain uint64
-	// taken holds the messages in the order of their delivery.
-	taken []message
+	// taken holds the messages in the order of their delivery, and states the state after each.
+	taken  []message
+	states []trace.State
 	// owed is the telemetry that the program must write next.
 	owed       []int64
 	terminated map[uint64]bool
+}
+
+// had reports whether the part was ever in a state. The program's clock is a float, and so rounds.
+func (l *ledger) had(s trace.State) bool {
+	if l == nil || s.Count == 0 || s.Count > uint64(len(l.states)) {
+		return false
+	}
+	logged := l.states[s.Count-1]
+	return logged.Chain == s.Chain && max(logged.Micros-s.Micros, s.Micros-logged.Micros) <= 1
 }
 
 // readCells runs the audit's program in outline, over what the log says that each part took.
@@ -69,7 +79,7 @@ func (j *judge) readCells() {
 		switch r := e.Record.Kind.(type) {
 		case *reprisev1.Record_Delivery:
 			j.expect(trace.Delivery, !l.terminated[r.Delivery.Process], "job %d: a delivery in epoch %d to a terminated process", e.Job, e.Epoch)
-			j.deliver(l, outcome{cell: at, epoch: e.Epoch}, r.Delivery)
+			j.deliver(l, outcome{cell: at, epoch: e.Epoch}, e.Time, r.Delivery)
 		case *reprisev1.Record_Rejection:
 			if m := (message{r.Rejection.Tag, r.Rejection.Kind}); j.inputs[m.tag] != nil {
 				j.expect(trace.Delivery, r.Rejection.Reason != 0, "input %d was rejected without a reason", m.tag)
@@ -92,9 +102,9 @@ func (j *judge) readCells() {
 	}
 }
 
-func (j *judge) deliver(l *ledger, o outcome, d *reprisev1.Delivery) {
+func (j *judge) deliver(l *ledger, o outcome, at int64, d *reprisev1.Delivery) {
 	m := message{d.Tag, d.Kind}
-	if d.Command != 0 || d.Kind > kindAnswer {
+	if d.Command != 0 || d.Kind > kindAnswer || d.Tag == trace.News {
 		return
 	}
 	in := j.inputs[m.tag]
@@ -111,7 +121,7 @@ func (j *judge) deliver(l *ledger, o outcome, d *reprisev1.Delivery) {
 		_, sum := trace.Payload(m.tag)
 		l.count, l.chain, l.taken = l.count+1, trace.Fold(l.chain, sum), append(l.taken, m)
 		l.owed = []int64{m.tag, int64(l.count), int64(l.chain)}
-		o.count, o.chain = l.count, l.chain
+		o.count, l.states = l.count, append(l.states, trace.State{Count: l.count, Chain: l.chain, Micros: at / int64(time.Microsecond)})
 	}
 	j.outcomes[m] = append(j.outcomes[m], o)
 }
@@ -197,13 +207,13 @@ func (j *judge) checkOrder() {
 	}
 }
 
-// checkCommands demands that a command runs at most once and has exactly one outcome.
+// checkCommands demands that a command has exactly one outcome, and that devices start only those of the log, at most once.
 func (j *judge) checkCommands() {
-	started := map[trace.Command]bool{}
-	for _, c := range j.Commands {
-		j.expect(trace.Delivery, !started[c], "a device was told twice to start %+v", c)
-		started[c] = true
+	type place struct {
+		window
+		number uint64
 	}
+	logged, started := map[place]bool{}, map[place]bool{}
 	type command struct {
 		cell
 		id uint64
@@ -214,10 +224,19 @@ func (j *judge) checkCommands() {
 		at := cell{e.Job, e.Part}
 		if s := e.Record.GetSent(); s.GetReservation() != 0 && j.jobs[e.Job] != nil {
 			sent = append(sent, command{at, uint64(s.Tag)})
+			logged[place{window{at, s.GetReservation()}, s.Number}] = true
 		}
 		outcomes[command{at, e.Record.GetDelivery().GetCommand() + e.Record.GetRejection().GetCommand()}]++
 	}
 	for _, c := range sent {
 		j.expect(trace.Delivery, outcomes[c] == 1, "command %d of job %d has %d outcomes", c.id, c.job, outcomes[c])
+	}
+	for _, c := range j.Commands {
+		p := place{window{cell{c.Job, c.Part}, c.Reservation}, c.Number}
+		j.expect(trace.Delivery, !started[p], "a device was told twice to start %+v", c)
+		j.expect(trace.Answers, logged[p], "a device started a command that is not in the log: %+v", c)
+		if started[p] = true; c.State != (trace.State{}) {
+			j.expect(trace.Answers, j.ledgers[p.cell].had(c.State), "a device started a command from a state that the log does not give: %+v", c)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 )
 
@@ -61,7 +62,13 @@ func (j *judge) checkBulk() {
 }
 
 // checkReplays demands that every replay matched, and that those of the grid agree with each other.
+// No copy is made wrong here, so none may have been outvoted: replay would excuse what that copy did.
 func (j *judge) checkReplays() {
+	for _, e := range j.Log {
+		if f := e.Record.GetFault(); f != nil {
+			j.expect(trace.Replay, f.Reason != reprisev1.Reason_REASON_DIVERGENCE, "a divergence was recorded in epoch %d: %s", e.Epoch, f.Detail)
+		}
+	}
 	var hash string
 	for _, r := range j.Replays {
 		if j.expect(trace.Replay, r.Problem == "" && r.Epochs > 0, "replay of job %d from epoch %d verified %d epochs: %s", r.Job, r.From, r.Epochs, r.Problem) && r.Job == 0 {

@@ -1,7 +1,8 @@
 """The audit's job. Each part's main folds all that it takes into a chain, so that every
-reply, telemetry record and result commits to the whole order of deliveries before it."""
+reply, command, telemetry record and result commits to the whole order of deliveries before it."""
 
 PLAIN, FORWARD, CALL, CRASH = range(4)
+NEWS = -1  # the tag of what main tells the commander
 CIRCUIT = 'OPENQASM 3.0; include "stdgates.inc"; qubit q; bit c; h q; c = measure q;'
 
 def fragile():
@@ -13,11 +14,19 @@ def idler():
     while True:
         recv()
 
+def newest(state, timeout):
+    while True:
+        m = recv(kind = "message", timeout = timeout)
+        if not m:
+            return state
+        state, timeout = m.value, 0
+
 def commander(device):
+    state = ""
     while True:
         r = book(device, 0.1, movable = False)
-        while r.ok and run(r, CIRCUIT, shots = 1).ok:
-            sleep(0.03)
+        while r.ok and run(r, CIRCUIT + " // " + state, shots = 1).ok:
+            state = newest(state, 0.03)
         if r.error == "job_ended":
             return
         sleep(0.1)
@@ -40,8 +49,7 @@ def main(args):
         spawn(idler)
     if args["bulk"]:
         spawn(talker, args["bulk"])
-    if args["commands"]:
-        spawn(commander, args["commands"], domain = "quantum")
+    aide = spawn(commander, args["commands"], domain = "quantum") if args["commands"] else None
     for _ in range(args["windows"]):
         book_next(args)
 
@@ -56,7 +64,10 @@ def main(args):
             continue
         count, chain = count + 1, mix(chain ^ words(m.value).sum())
         emit_each("link", words([m.tag, count, chain]))
-        reply(m.origin, m.value if m.kind == "call" else words([count, chain]).to_bytes(), m.tag)
+        micros = int(now() * 1e6)
+        reply(m.origin, m.value if m.kind == "call" else words([count, chain, micros]).to_bytes(), m.tag)
+        if aide != None:
+            send(aide, "%d %s %d" % (count, word.hex(chain), micros), NEWS)
         if m.kind == "client" and m.tag % 4 == FORWARD:
             send(pid((part() + 1) % parts(), 0), m.value, m.tag)
         if m.kind == "client" and m.tag % 4 == CALL:

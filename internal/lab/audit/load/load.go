@@ -207,8 +207,8 @@ func (l *Load) acknowledge(inputs ...*trace.Input) {
 
 func (l *Load) noteReply(tag int64, payload *reprisev1.Payload) {
 	reply := trace.Reply{Tag: tag, At: l.Recorder.Now()}
-	if raw := payload.GetRaw(); len(raw) == 16 {
-		reply.Count, reply.Chain = binary.LittleEndian.Uint64(raw), binary.LittleEndian.Uint64(raw[8:])
+	if raw := payload.GetRaw(); len(raw) > 0 {
+		_, _ = binary.Decode(raw, binary.LittleEndian, &reply.State) // The judge rejects a state that stays empty.
 	}
 	l.Recorder.Edit(func(t *trace.Trace) { t.Replies = append(t.Replies, reply) })
 }

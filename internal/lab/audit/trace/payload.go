@@ -14,6 +14,9 @@ const (
 	Ops
 )
 
+// News is the tag of the messages that pass a ledger's state on within its part.
+const News = -1
+
 // OpOf returns a tag's op.
 func OpOf(tag int64) Op { return Op(tag) % Ops }
 

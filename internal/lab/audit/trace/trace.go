@@ -93,11 +93,19 @@ type Input struct {
 	Epochs []uint64
 }
 
-// Reply is what a program answered to an input: its ledger just after taking it.
-type Reply struct {
-	Tag          int64
-	At           time.Duration
+// State is a part's ledger just after it took a message. A run that was undone
+// may have taken the same messages in the same order, but hardly at the same time.
+type State struct {
 	Count, Chain uint64
+	// Micros is the logical time, since 1970.
+	Micros int64
+}
+
+// Reply is what a program answered to an input.
+type Reply struct {
+	Tag int64
+	At  time.Duration
+	State
 }
 
 // Sighting is one answer about a job's state. An unspecified state means "not found".
@@ -119,7 +127,13 @@ type Probe struct {
 }
 
 // Command is one that a device was told to start.
-type Command struct{ Cell, Reservation, Number uint64 }
+type Command struct {
+	Job                 uint64
+	Part                uint32
+	Reservation, Number uint64
+	// State is the latest that the part had when it gave the command, if any.
+	State
+}
 
 // Fault is one injected failure. It lasts from Start to End, and the cluster is healthy again at Settled.
 type Fault struct {

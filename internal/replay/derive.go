@@ -56,7 +56,7 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 		return err
 	}
 	if len(cells) == 1 {
-		return p.play(ctx, src, cells[0], start+1, through)
+		return p.playOn(ctx, src, cells[0], start+1, through)
 	}
 	if err := src.Lane(ctx, lane, start+1, through, true, p.feed(ctx, nil)); err != nil {
 		return err

@@ -53,6 +53,23 @@ func (p *player) play(ctx context.Context, src history.Tapes, id model.CellID, f
 	return p.endEpoch(ctx)
 }
 
+// playOn is play for epochs that may still be to come. A sparse tape passes idle epochs only
+// on its way to an input or to its end, so those are played one by one.
+func (p *player) playOn(ctx context.Context, src history.Source, id model.CellID, from, through model.Epoch) error {
+	head, err := src.Head(ctx)
+	if err != nil {
+		return err
+	}
+	past := min(through, max(head.Chained, from-1))
+	if err := p.play(ctx, src, id, from, past); err != nil || past == through {
+		return err
+	}
+	if err := history.OwnTape(ctx, src, id, past+1, through, p.feed(ctx, nil)); err != nil {
+		return err
+	}
+	return p.endEpoch(ctx)
+}
+
 type sparse struct{ history.Seeker }
 
 func (s sparse) Tape(ctx context.Context, id model.CellID, from, through model.Epoch, yield func([]byte) error) error {

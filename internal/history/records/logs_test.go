@@ -183,6 +183,21 @@ func TestLogs(t *testing.T) {
 		})
 	}
 
+	t.Run("a follower without a cache keeps up with a job that has no inputs", func(t *testing.T) {
+		ticking := c.Submit("def main(args):\n    while not recv(timeout = 0.02):\n        emit('tick', 1)", nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		service, keptUp := records.New(&tampered{Source: source, block: func(model.CellDigest, []byte) []byte { return nil }}), errors.New("kept up")
+		err := service.Stream(ctx, records.Query{Job: ticking, Request: &reprisev1.LogsRequest{Follow: true}}, func(response *reprisev1.LogsResponse) error {
+			if len(response.Blocks) > 0 && response.ThroughEpoch > ticking.StartEpoch+100 {
+				return keptUp
+			}
+			return nil
+		})
+		if _, finishing := c.Client.Finish(t.Context(), ticking.Id); !errors.Is(err, keptUp) || finishing != nil {
+			t.Fatal(err, finishing)
+		}
+	})
 	t.Run("a block that cannot be matched ends the query after an exact prefix", func(t *testing.T) {
 		bad := want[len(want)/2]
 		service := records.New(&tampered{Source: source, digest: func(d *model.CellDigest) {

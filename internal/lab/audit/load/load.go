@@ -70,6 +70,8 @@ type Load struct {
 	sessions []*client.Session
 	// owned says of each job in the logs whether it is this run's.
 	owned sync.Map
+	// followed holds how far the follower of the grid, and that of a job, have come.
+	followed [2]atomic.Uint64
 
 	stopSending, stopAll context.CancelFunc
 	senders, readers     sync.WaitGroup

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"fmt"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,14 +22,16 @@ const (
 
 func (l *Load) startReaders(reading context.Context) {
 	first := l.Recorder.Trace().FirstEpoch
-	l.readers.Go(func() { l.follow(reading, l.API, "the grid's follower", 0, first) })
-	l.readers.Go(func() { l.follow(reading, l.owner(), "a job's follower", l.steady[len(l.steady)-1].ID, first) })
+	l.readers.Go(func() { l.follow(reading, l.API, "the grid's follower", 0, first, &l.followed[0]) })
+	l.readers.Go(func() {
+		l.follow(reading, l.owner(), "a job's follower", l.steady[len(l.steady)-1].ID, first, &l.followed[1])
+	})
 	l.readers.Go(func() {
 		// Short reads of young jobs start on whichever node and cache there is at the time.
 		for random := l.random("reader", 0); Sleep(reading, probeEvery); {
 			if job := l.slots[random.IntN(len(l.slots))].Load(); job != nil {
 				ctx, cancel := context.WithTimeout(reading, glance)
-				l.follow(ctx, l.owner(), "a passing reader", job.ID, first)
+				l.follow(ctx, l.owner(), "a passing reader", job.ID, first, new(atomic.Uint64))
 				cancel()
 			}
 		}
@@ -74,12 +78,33 @@ func (l *Load) logs(ctx context.Context, api *client.Client, req *reprisev1.Logs
 	})
 }
 
-func (l *Load) follow(ctx context.Context, api *client.Client, reader string, job, from uint64) {
+// follow keeps the epoch that it has reached in through. Once its stream has ended, that is the highest there is.
+func (l *Load) follow(ctx context.Context, api *client.Client, reader string, job, from uint64, through *atomic.Uint64) {
+	defer through.Store(math.MaxUint64)
 	view := &trace.View{Reader: reader, Job: job, From: from}
-	if err := l.logs(ctx, api, &reprisev1.LogsRequest{Job: job, FromEpoch: from, Follow: true}, view.See); err != nil && ctx.Err() == nil {
+	err := l.logs(ctx, api, &reprisev1.LogsRequest{Job: job, FromEpoch: from, Follow: true}, func(response *reprisev1.LogsResponse) error {
+		through.Store(response.ThroughEpoch)
+		return view.See(response)
+	})
+	if err != nil && ctx.Err() == nil {
 		view.Problem = err.Error()
 	}
 	l.Recorder.Edit(func(t *trace.Trace) { t.Views = append(t.Views, view) })
+}
+
+// AwaitFollowers waits until the readers that have followed all along reach an epoch. They may lag, but not stand still.
+func (l *Load) AwaitFollowers(ctx context.Context, last uint64) (err error) {
+	for i := range l.followed {
+		for at := l.followed[i].Load(); at < last && err == nil; at = l.followed[i].Load() {
+			err = Await(ctx, func() error {
+				if l.followed[i].Load() == at {
+					return fmt.Errorf("a follower of the logs is stuck at epoch %d of %d", at, last)
+				}
+				return nil
+			})
+		}
+	}
+	return err
 }
 
 func (l *Load) watchMemory(reading context.Context) {

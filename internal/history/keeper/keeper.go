@@ -204,7 +204,8 @@ func (k *Keeper) follow(ctx context.Context, lanes []model.LaneID) {
 	}
 	k.mu.Unlock()
 	for _, r := range dropped {
-		if r.running.Wait(); ctx.Err() == nil {
+		// A drained node may be stopped as soon as its log has dropped the lane, before the next look.
+		if r.running.Wait(); ctx.Err() == nil || !slices.Contains(k.config.Journal.Lanes(), r.index.Lane) {
 			k.discard(r)
 		}
 	}

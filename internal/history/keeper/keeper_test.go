@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,6 +110,41 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	} {
 		if err := k.Read(t.Context(), request, nil); !errors.Is(err, cluster.ErrBadRequest) {
 			t.Errorf("%v: got %v", request, err)
+		}
+	}
+}
+
+// drained is a journal whose data lane can move away.
+type drained struct {
+	*historytest.Journal
+	moved atomic.Bool
+}
+
+func (d *drained) Lanes() []model.LaneID {
+	if d.moved.Load() {
+		return []model.LaneID{0}
+	}
+	return d.Journal.Lanes()
+}
+
+func TestALaneThatLeftJustBeforeTheStopIsDeleted(t *testing.T) {
+	journal, dir := &drained{Journal: historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}}})}, t.TempDir()
+	for lane := range model.LaneID(2) {
+		journal.Append(lane, historytest.NewScript(1, lane, 0, 70, 10).Entries...)
+	}
+	k, err := Start(Config{Dir: dir, Journal: journal})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = k.Source().Await(t.Context(), 70)
+	_, _, read := k.Source().Checkpoint(t.Context(), 1, 3, 60)
+	journal.moved.Store(true)
+	if err := errors.Join(err, read, k.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for lane, kept := range map[string]bool{"lane-0": true, "lane-1": false} {
+		if files, _ := filepath.Glob(filepath.Join(dir, lane, "*")); len(files) > 0 != kept {
+			t.Errorf("%s has %v", lane, files)
 		}
 	}
 }

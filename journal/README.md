@@ -100,6 +100,7 @@ from, and *early trials* are the measurements behind it.
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [interpreter-and-overlap](interpreter-and-overlap.md) | A faster inner loop, overlapping the mixes of several cells, and new prices of fuel |
 | [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |
+| [bursts-of-submissions](bursts-of-submissions.md) | Where thousands of submissions at once waited, and where they still do |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |
 | [other-workloads](other-workloads.md) | What workloads far from the public three broke |
 

@@ -142,13 +142,15 @@ func vouchingPart(in *model.Input, end model.Epoch) (body []byte, keep bool, err
 	switch in.Kind {
 	case model.KindDigests:
 		var saved journalpb.Digests
-		if err := proto.Unmarshal(in.Body, &saved); err != nil {
+		if err := proto.Unmarshal(in.Body, &saved); err != nil || saved.FromEpoch > uint64(end) {
 			return nil, false, err
 		}
 		digests, err := model.ReadDigests(saved.Cells)
 		saved.Cells = model.AppendDigests(nil, slices.DeleteFunc(digests, func(d model.CellDigest) bool { return d.Epoch > end })...)
+		saved.States = slices.DeleteFunc(saved.States, func(s *journalpb.StateDigest) bool { return s.Epoch > uint64(end) })
 		saved.ThroughEpoch = min(saved.ThroughEpoch, uint64(end))
-		return model.Marshal(&saved), saved.FromEpoch <= uint64(end), err
+		saved.Sent = saved.Sent[:min(uint64(len(saved.Sent)), saved.ThroughEpoch+1-saved.FromEpoch)]
+		return model.Marshal(&saved), true, err
 	case model.KindHashes:
 		var saved journalpb.Hashes
 		if err := proto.Unmarshal(in.Body, &saved); err != nil || saved.FromEpoch > uint64(end) {

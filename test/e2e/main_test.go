@@ -33,7 +33,10 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	reprise = filepath.Join(dir, "reprise")
-	if output, err := exec.Command("go", "build", "-o", reprise, "../../cmd/reprise").CombinedOutput(); err != nil {
+	// Releases are built without cgo. With it, each thread has 8 MiB of stack that counts against a node's cap, used or not.
+	build := exec.Command("go", "build", "-o", reprise, "../../cmd/reprise")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
 	m.Run()

@@ -22,6 +22,8 @@ const (
 	offerBytes = 256 << 10
 	// maxOffers may be in flight before even full offers wait. A request never does, since the lane may be holding those ahead of it.
 	maxOffers = 64
+	// firstRepeatBytes are sent again before the leader has saved any. Its link may be the very cause of the trouble.
+	firstRepeatBytes = 2 * offerBytes
 	// Offers to one lane are a gap apart, so that inputs share packets. A cluster with more lanes has
 	// more producers, and each leader hears from them all, so the gap grows with the lanes.
 	offerGapPerLane = 250 * time.Microsecond
@@ -70,6 +72,8 @@ type stream struct {
 	// probes are the ids of the empty offers sent since the others were last repeated, and refused says that those must be.
 	probes  []uint64
 	refused bool
+	// repeatable is how many more bytes may be sent a second time. Each byte that is saved allows two.
+	repeatable int
 
 	added, saved uint64
 	epoch        model.Epoch
@@ -85,6 +89,8 @@ type offer struct {
 	request *Request
 	// over says that the offer is saved, or that its request has failed.
 	over bool
+	// sent says that it has left at least once.
+	sent bool
 }
 
 // New returns a producer that starts from a topology that may be out of date.
@@ -229,7 +235,8 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 		return
 	}
 	if reign := p.reign(lane); reign != s.target {
-		s.target, s.inFlight, s.backoff = reign, 0, minResend
+		s.target, s.backoff = reign, minResend
+		s.goBack()
 	}
 	if s.inFlight == 0 {
 		s.probeAt, s.probes, s.refused = p.env.Uptime()+s.backoff, s.probes[:0], false
@@ -237,13 +244,20 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 	for ; s.inFlight < len(s.offers); s.inFlight++ {
 		switch o := &s.offers[s.inFlight]; {
 		case o.over:
-		case o.request == nil && s.inFlight >= maxOffers:
+		case o.request == nil && (s.inFlight >= maxOffers || o.sent && s.repeatable <= 0):
 			return
 		case o.request == nil || o.request.Wanted():
+			if o.sent {
+				s.repeatable -= len(o.msg.Inputs)
+			}
+			o.sent = true
 			p.transmit(lane, o)
 		}
 	}
 }
+
+// goBack has the offers sent again from the first.
+func (s *stream) goBack() { s.inFlight, s.repeatable = 0, firstRepeatBytes }
 
 func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 	if slices.Contains(s.probes, reply.Id) {
@@ -265,6 +279,7 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 		if o.request != nil {
 			o.request.Repeated = reply.Repeated
 		}
+		s.repeatable += 2 * len(o.msg.Inputs)
 		p.end(o, model.Epoch(reply.Epoch), nil)
 	case o.request != nil && reply.Status != meshpb.OfferReply_STATUS_NOT_LEADER:
 		p.end(o, 0, o.request.refusal(reply))
@@ -311,7 +326,7 @@ func (p *Producer) checkStalls() {
 			p.Refresh()
 		}
 		if s.refused {
-			s.inFlight = 0
+			s.goBack()
 		} else if now >= s.probeAt {
 			s.backoff = min(2*s.backoff, maxResend)
 			p.probe(model.LaneID(lane), s)
@@ -322,7 +337,7 @@ func (p *Producer) checkStalls() {
 // probe asks whether a stream's offers were lost. If they are only slow, repeating them would overload the link further.
 func (p *Producer) probe(lane model.LaneID, s *stream) {
 	if s.offers[0].request != nil {
-		s.inFlight = 0 // requests are not answered in order, so a probe would show nothing
+		s.goBack() // requests are not answered in order, so a probe would show nothing
 		return
 	}
 	p.lastID++

@@ -237,3 +237,24 @@ func TestOffersOnASlowLinkAreNotRepeated(t *testing.T) {
 	}
 	w.drain(t, 500)
 }
+
+func TestALeaderThatRefusesIsNotSentTheWholeWindowAgain(t *testing.T) {
+	w := newWorld(1)
+	sent := 0
+	w.Filter = func(_, _ actor.Addr, msg any) bool {
+		switch m := msg.(type) {
+		case *meshpb.Offer:
+			sent += len(m.Inputs)
+		case *meshpb.OfferReply:
+			m.Status = meshpb.OfferReply_STATUS_GAP
+		}
+		return true
+	}
+	const inputs, ticks = 4000, 4
+	w.add(inputs)
+	if w.Run(ticks*tickEvery + time.Millisecond); sent < inputs*2000 || sent > inputs*2100+ticks*(firstRepeatBytes+offerBytes) {
+		t.Errorf("%d bytes were sent for %d", sent, inputs*2000)
+	}
+	w.Filter = nil
+	w.drain(t, inputs)
+}

@@ -28,6 +28,7 @@ func final(job *reprisev1.Job) bool { return job.State >= reprisev1.JobState_JOB
 func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *journalpb.Answer) (*journalpb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
+	query = proto.CloneOf(query) // A grid that was asked too may still be reading it.
 	query.Viewer = access.CallerOf(ctx).Viewer()
 	return g.history.Catalog(ctx, query, model.Epoch(present.Epoch))
 }

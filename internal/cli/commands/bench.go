@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"os"
@@ -45,12 +46,9 @@ func newBenchCommand() *cobra.Command {
 				}
 				options.Workload.SetDuration(duration)
 			}
-			if options.Binary, err = os.Executable(); err != nil {
+			if err := prepareBench(command, &options); err != nil {
 				return err
 			}
-			go node.PaceCollector(command.Context())
-			go node.ProfileOnSignal(command.Context(), ".", slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
-			options.ReplayWorker, options.Progress = []string{replayWorkerCommand}, command.ErrOrStderr()
 			report, err := bench.Run(command.Context(), options)
 			if report == nil {
 				return err
@@ -58,10 +56,7 @@ func newBenchCommand() *cobra.Command {
 			if report.ChecksFailed > 0 {
 				err = errors.Join(err, fmt.Errorf("%d of the %d checks failed, so the run is void", report.ChecksFailed, len(report.Checks)))
 			}
-			if asJSON {
-				return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
-			}
-			return errors.Join(err, report.WriteText(command.OutOrStdout()))
+			return errors.Join(err, writeBenchReport(command.OutOrStdout(), report, asJSON))
 		},
 	}
 	flags := command.Flags()
@@ -70,28 +65,50 @@ func newBenchCommand() *cobra.Command {
 	flags.Uint64Var(&seed, "seed", 0, "seed the generator (default: as in the file)")
 	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
 	flags.DurationVar(&options.SlowBy, "slow-by", 0, "what a slow node adds to all that it sends, such as 20ms (default 200ms)")
-	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "add this round trip, such as 20ms, between all nodes, agents and clients")
-	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
-	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")
 	flags.IntVar(&options.ReplayWorkers, "replay-workers", 0, "processes that replay the grid (default: this one, with a worker for each core)")
 	flags.IntVar(&options.Sites, "sites", 0, "run the providers on `N` other machines, each with reprise bench-site (default: in this process)")
 	flags.StringVar(&options.Listen, "listen", ":7410", "wait for those at `HOST:PORT`")
+	addBenchFlags(command, &options, &asJSON)
+	flags.Lookup("lanes").Usage = "data lanes (default: one for every 400,000 messages/s, 25 MB/s of inputs or 2 cores of work, and at most 3)"
+	command.MarkFlagsMutuallyExclusive("cluster", "slow-by")
+	return command
+}
+
+// addBenchFlags adds the flags that choose a benchmark's cluster and the form of its report.
+func addBenchFlags(command *cobra.Command, options *bench.Options, asJSON *bool) {
+	flags := command.Flags()
+	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "add this round trip, such as 20ms, between all nodes, agents and clients")
+	flags.BoolVar(asJSON, "json", false, "print the report as one JSON object")
+	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.StringVar(&options.Dir, "dir", "", "keep the new cluster's files in `DIR` (default: a temporary folder)")
 	flags.IntVar(&options.Shape.Journals, "journals", 0, "journal nodes (default 3)")
-	sizing := []string{"dir", "journals", "slow-by", "round-trip"}
+	sizing := []string{"dir", "journals", "round-trip"}
 	shapeFlags(&options.Shape).VisitAll(func(flag *pflag.Flag) {
 		if flag.Name != "providers" {
 			flags.AddFlag(flag)
 			sizing = append(sizing, flag.Name)
 		}
 	})
-	flags.Lookup("lanes").Usage = "data lanes (default: one for every 400,000 messages/s, 25 MB/s of inputs or 2 cores of work, and at most 3)"
-	options.Shape.Providers = nil // the workload brings its own
+	options.Shape.Providers = nil // a benchmark brings its own
 	for _, name := range sizing {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
-	return command
+}
+
+func prepareBench(command *cobra.Command, options *bench.Options) (err error) {
+	go node.PaceCollector(command.Context())
+	go node.ProfileOnSignal(command.Context(), ".", slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+	options.ReplayWorker, options.Progress = []string{replayWorkerCommand}, command.ErrOrStderr()
+	options.Binary, err = os.Executable()
+	return err
+}
+
+func writeBenchReport(out io.Writer, report interface{ WriteText(io.Writer) error }, asJSON bool) error {
+	if asJSON {
+		return json.NewEncoder(out).Encode(report)
+	}
+	return report.WriteText(out)
 }
 
 func newBenchSiteCommand() *cobra.Command {

@@ -108,6 +108,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newBenchCommand(),
 		newBenchSiteCommand(),
+		newBenchLoopsCommand(),
 		newAuditCommand(),
 		newSimCommand(),
 	)

@@ -4,10 +4,11 @@
 //
 // Package workload reads the file, traffic defines the job and its inputs, load
 // offers them, nodefault fails nodes meanwhile, and check judges the result with
-// the answers of oracle.
+// the answers of oracle. Package loops is the load of a second benchmark, of closed loops.
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -84,44 +85,54 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.Cluster != "" && o.NodeFaults {
 		return nil, errors.New("node faults can be injected only into a cluster that the benchmark starts; inject them yourself, and pass --outside-faults")
 	}
-	if min(o.SlowBy, o.RoundTrip) < 0 || max(o.SlowBy, o.RoundTrip) > maxDelay {
-		return nil, fmt.Errorf("--slow-by and --round-trip must be from 0 to %v", maxDelay)
-	}
 	if o.SlowBy > 0 && !o.NodeFaults {
 		return nil, errors.New("--slow-by is the delay of a slow node fault, so it needs --node-faults")
 	}
 	if o.Sites < 0 || o.Sites > replay.MaxMachines || o.Sites > 0 && o.Cluster == "" {
 		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to %d", replay.MaxMachines)
 	}
-	dir := o.Dir
+	o.Shape.Lanes = cmp.Or(o.Shape.Lanes, lanesFor(o.Workload))
+	err = onCluster(ctx, &o, func(r *run) (passed bool, err error) {
+		if err := r.offer(ctx); err != nil {
+			return false, err
+		}
+		if r.cluster.faults != nil {
+			r.cluster.faults.EndDelays()
+		}
+		if err := r.preview(); err != nil {
+			return false, err
+		}
+		report, err = r.judge(ctx)
+		return err == nil && report.ChecksFailed == 0, err
+	})
+	return report, err
+}
+
+// onCluster runs a benchmark on the cluster that the options choose, and clears up afterwards.
+func onCluster(ctx context.Context, o *Options, benchmark func(*run) (passed bool, _ error)) (err error) {
+	if min(o.SlowBy, o.RoundTrip) < 0 || max(o.SlowBy, o.RoundTrip) > maxDelay {
+		return fmt.Errorf("--slow-by and --round-trip must be from 0 to %v", maxDelay)
+	}
+	dir, passed := o.Dir, false
 	if o.Cluster == "" && dir == "" {
 		if dir, err = os.MkdirTemp("", "reprise-bench-"); err != nil {
-			return nil, err
+			return err
 		}
 		defer func() {
-			failed := ctx.Err() == nil && (err != nil || report.ChecksFailed > 0)
+			failed := ctx.Err() == nil && (err != nil || !passed)
 			if failed {
 				fmt.Fprintf(o.Progress, "the nodes' logs are kept in %s\n", dir)
 			}
 			err = errors.Join(err, discard(dir, failed))
 		}()
 	}
-	r := &run{Options: &o}
-	if r.cluster, err = openCluster(ctx, &o, dir); err != nil {
-		return nil, err
+	r := &run{Options: o}
+	if r.cluster, err = openCluster(ctx, o, dir); err != nil {
+		return err
 	}
 	defer func() { err = errors.Join(err, r.cluster.close()) }()
-	if err := r.offer(ctx); err != nil {
-		return nil, errors.Join(err, r.cluster.casualties())
-	}
-	if r.cluster.faults != nil {
-		r.cluster.faults.EndDelays()
-	}
-	if err := r.preview(); err != nil {
-		return nil, err
-	}
-	report, err = r.judge(ctx)
-	return report, errors.Join(err, r.cluster.casualties())
+	passed, err = benchmark(r)
+	return errors.Join(err, r.cluster.casualties())
 }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }

@@ -64,9 +64,7 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 	if !c.owned {
 		c.Cluster, err = local.Open(o.Cluster)
 	} else {
-		shape := o.Shape
-		shape.Lanes = cmp.Or(shape.Lanes, lanesFor(o.Workload))
-		c.Cluster, err = local.Create(dir, shape)
+		c.Cluster, err = local.Create(dir, o.Shape)
 	}
 	if err != nil {
 		return nil, err
@@ -74,7 +72,7 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 	c.Binary = o.Binary
 	if c.owned {
 		if o.NodeFaults || o.RoundTrip > 0 {
-			c.planFaults(o.Workload)
+			c.planFaults(cmp.Or(o.Workload, new(workload.Workload)))
 			c.faults.Delay(o.RoundTrip, cmp.Or(o.SlowBy, nodefault.DefaultSlowBy))
 		}
 		starting, cancel := context.WithTimeout(ctx, clusterWait)

@@ -45,6 +45,9 @@ type Agent struct {
 	windows map[windowID]*window
 	// closed windows are remembered while an update could still name them.
 	closed []*window
+	// Only the active devices need a look before restUntil, when another's window starts or ends.
+	active    []*device
+	restUntil model.Time
 
 	// The schedule is held as of this epoch, which was sealed at gridTime.
 	epoch    model.Epoch

@@ -37,6 +37,7 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 	}
 	w.queued[number] = command
 	a.queuedBytes += command.size()
+	a.activate(a.devices[w.Device])
 	a.due = true
 }
 

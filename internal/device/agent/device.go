@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -23,6 +24,8 @@ type device struct {
 	fedStart model.Time
 	// acquired is the window that the driver has open, if any.
 	acquired *window
+	// active says that it is among the agent's active devices.
+	active bool
 }
 
 // window is a Window with its progress.
@@ -87,11 +90,32 @@ func (a *Agent) settled(d *device) bool { return a.inCharge && a.applied >= d.re
 
 func (a *Agent) runnable(d *device) bool { return a.settled(d) && !d.failed && !d.listedDown }
 
+func (a *Agent) activate(d *device) {
+	if !d.active {
+		d.active, a.active = true, append(a.active, d)
+	}
+}
+
+// rests reports whether a device has nothing to do until a command, its driver, the schedule or the edge of a window gives it something.
+func (a *Agent) rests(d *device) bool {
+	w := d.acquired
+	if w == nil {
+		return len(d.begun) == 0
+	}
+	return len(d.begun) == 1 && a.runnable(d) && w.ready() == nil && !slices.ContainsFunc(w.outlets, func(out outlet) bool { return len(out.batch) > 0 })
+}
+
 // runDevices brings every device up to the present, and sets the next alarm.
 func (a *Agent) runDevices() {
 	now := a.now()
 	congested := a.outbox.unsavedBytes() > maxUnsavedBytes
-	for _, d := range a.devices {
+	if now >= a.restUntil {
+		a.restUntil = math.MaxInt64
+		for _, d := range a.devices {
+			a.activate(d)
+		}
+	}
+	for _, d := range a.active {
 		a.switchWindows(now, d)
 		if d.acquired != nil && !congested && !a.outbox.backedUp(d.acquired) {
 			a.startCommand(now, d.acquired)
@@ -105,19 +129,21 @@ func (a *Agent) runDevices() {
 	if progress.Next != 0 {
 		wake = min(wake, progress.Next)
 	}
-	for _, d := range a.devices {
+	a.active = slices.DeleteFunc(a.active, func(d *device) bool {
 		a.offerResults(d, min(progress.Through, now))
 		if w := d.acquired; w != nil {
-			wake = min(wake, w.until)
+			a.restUntil = min(a.restUntil, w.until)
 			if !congested && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) {
 				wake = now
 			}
 		}
 		if len(d.upcoming) > 0 && a.runnable(d) {
-			wake = min(wake, d.upcoming[0].Start)
+			a.restUntil = min(a.restUntil, d.upcoming[0].Start)
 		}
-	}
-	a.wakeAt(now, wake)
+		d.active = !a.rests(d)
+		return !d.active
+	})
+	a.wakeAt(now, min(wake, a.restUntil))
 }
 
 // switchWindows ends the open window if its time is up, and opens the next.

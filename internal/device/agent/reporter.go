@@ -60,6 +60,7 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 	w.results++
 	d := r.devices[w.Device]
 	d.fedStart = max(d.fedStart, w.Start)
+	r.activate(d)
 	if len(out.batch) >= batchBytes {
 		// A cell gets one device's results in order, and its job's earlier windows may still hold some.
 		for _, earlier := range d.begun {
@@ -122,6 +123,7 @@ func (a *Agent) report(devices []*device, news *journalpb.Control) {
 	seq := a.outbox.control(news)
 	for _, d := range devices {
 		d.reported = seq
+		a.activate(d)
 	}
 }
 

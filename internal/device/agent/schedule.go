@@ -32,7 +32,7 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 	if schedule := update.GetSchedule(); schedule != nil || update.GetWhole() {
 		a.updateWindows(schedule, update.GetWhole(), model.Time(update.GetTime()))
 		a.updateStanding(schedule)
-		a.due, a.changed = true, true
+		a.due, a.changed, a.restUntil = true, true, 0
 	}
 	a.gridTime = model.Time(update.GetTime())
 	if saved, ok := a.outbox.startSaved(); ok && !a.inCharge && epoch > saved {

@@ -92,6 +92,7 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [bench](bench.md) | Checking a benchmark that is too big to log |
+| [closed-loops](closed-loops.md) | Timing commands and their results, agents with many devices, and 40,000 tokens |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [lanes-and-epochs](lanes-and-epochs.md) | One data lane against many, and the epoch length |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |

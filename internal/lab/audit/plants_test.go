@@ -151,6 +151,9 @@ var plants = []plant{
 	{"a window is granted too late", trace.Calendar, "without notice", afterGrant(func(r *reprisev1.ReservationEvent) { r.Start = 0 })},
 	{"a fixed window moves", trace.Calendar, "not movable", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind = moved })},
 	{"a move stretches a window", trace.Calendar, "earlier and whole", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind, r.Start = moved, r.Start-1 })},
+	{"a passing outage takes far windows", trace.Calendar, "beyond its fault's reach", func(t *trace.Trace) {
+		ownRecord(t, func(r trace.Record) bool { return r.GetFault().GetRevoked() > 10 }).GetFault().Detail = ""
+	}},
 	{"a reply comes from a run that was undone", trace.Answers, "the reply to input", func(t *trace.Trace) { t.Replies[0].Chain++ }},
 	{"a reply comes from a run that was undone, and done again later", trace.Answers, "the reply to input", func(t *trace.Trace) { t.Replies[0].Micros -= 1000 }},
 	{"a command of a run that was undone is started", trace.Answers, "not in the log", func(t *trace.Trace) {

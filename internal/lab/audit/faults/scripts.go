@@ -310,8 +310,8 @@ func (s *Stage) outage(ctx context.Context) error {
 func (s *Stage) overlappingOutages(ctx context.Context) error {
 	s.fault.Single = true
 	for _, down := range [][2]uint32{
-		{load.OneDevice, 0}, {load.AllDevices, 0}, {load.AllDevices, load.AllDevices},
-		{0, load.OneDevice}, {load.AllDevices, load.OneDevice}, {0, 0},
+		{load.TwoDevices, 0}, {load.AllDevices, 0}, {load.AllDevices, load.AllDevices},
+		{0, load.TwoDevices}, {load.AllDevices, load.TwoDevices}, {0, 0},
 	} {
 		for n, p := range s.Load.Providers {
 			p.Fail(down[n])

@@ -1,14 +1,19 @@
 package judge
 
 import (
+	"strings"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 )
 
-// leastNotice is how soon a window may start after the seal that grants or moves it.
-const leastNotice = 10 * time.Millisecond
+const (
+	// leastNotice is how soon a window may start after the seal that grants or moves it.
+	leastNotice = 10 * time.Millisecond
+	// reach is how far ahead a fault revokes windows, unless it is for good.
+	reach = 3 * time.Second
+)
 
 // window names a reservation by its holder.
 type window struct {
@@ -16,10 +21,15 @@ type window struct {
 	id uint64
 }
 
-// checkCalendar follows the grid's records of windows. None may overlap another that is held, and only a movable one may move.
+// checkCalendar follows the grid's records of windows. None may overlap another that is held,
+// only a movable one may move, and none may be revoked by a fault that cannot reach it.
 func (j *judge) checkCalendar() {
 	held := map[string]map[window]*reprisev1.ReservationEvent{}
+	passing := map[uint64]bool{}
 	for _, e := range j.Log {
+		if f := e.Record.GetFault(); f != nil {
+			passing[f.Id] = !strings.Contains(f.Detail, trace.ForGood)
+		}
 		r := e.Record.GetReservation()
 		if e.Job != 0 || r == nil {
 			continue
@@ -43,7 +53,9 @@ func (j *judge) checkCalendar() {
 			j.expect(trace.Calendar, r.Start < before.Start && r.End-r.Start == before.End-before.Start,
 				"a window did not move earlier and whole: from %v to %v", before, r)
 		case reprisev1.ReservationEvent_KIND_REVOKED:
-			j.revoked[w] = true
+			if j.revoked[w] = true; passing[r.Fault] && j.jobs[r.Job] != nil {
+				j.expect(trace.Calendar, r.Start <= e.Time+int64(reach), "in epoch %d a window was revoked beyond its fault's reach: %v", e.Epoch, r)
+			}
 			continue
 		default:
 			continue

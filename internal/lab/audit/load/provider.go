@@ -106,10 +106,10 @@ func (p *Provider) Pause() (resume func()) {
 	return p.paused.Unlock
 }
 
-// AllDevices and OneDevice are arguments of Fail.
+// AllDevices and TwoDevices are arguments of Fail. One of the two is booked far ahead.
 const (
 	AllDevices = 1<<deviceCount - 1
-	OneDevice  = 1 << firstStreaming
+	TwoDevices = 1<<firstStreaming | 1<<firstHeld
 )
 
 // Fail sets which devices are down. Those that were up fail as one fault.
@@ -188,9 +188,11 @@ func (d *driver) reportChanges(now model.Time, report agent.Reporter) {
 	}
 	if d.down = want; len(failed) > 0 {
 		// Devices that all fail at once lose all their windows. Otherwise holders get back what is left.
-		report.Outage(agent.Outage{
-			At: now, Devices: failed, Reason: reprisev1.Reason_REASON_PROVIDER_OUTAGE, Detail: "injected by the audit", ForGood: len(failed) == deviceCount,
-		})
+		outage := agent.Outage{At: now, Devices: failed, Reason: reprisev1.Reason_REASON_PROVIDER_OUTAGE, Detail: "injected by the audit"}
+		if len(failed) == deviceCount {
+			outage.Detail, outage.ForGood = trace.ForGood, true
+		}
+		report.Outage(outage)
 		d.load.Recorder.Edit(func(t *trace.Trace) { t.Outages = append(t.Outages, names) })
 	}
 	report.Up(restored)

@@ -30,6 +30,9 @@ const (
 // Checks lists them in the order of a report.
 var Checks = []Check{Saved, Replay, Delivery, Containment, Telemetry, Calendar, Answers, Recovery, Limits, Access, Timing}
 
+// ForGood is the detail of an outage in which a provider gives up all its windows.
+const ForGood = "injected by the audit, for good"
+
 // Trace is one run. Its times count from Began, on one monotonic clock; 0 means never.
 type Trace struct {
 	Scenario string

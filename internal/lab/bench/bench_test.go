@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -106,6 +107,16 @@ func plants(ctx context.Context, r *run) []plant {
 		{"a scope that is too small", check.Containment, "leaves out", inRecords(func(r *reprisev1.Record) {
 			if fault := r.GetFault(); fault != nil {
 				fault.Affected = fault.Affected[:len(fault.Affected)/2]
+			}
+		})},
+		{"a scope that leaves out the holders of far windows", check.Containment, "does not reach it later", inRecords(func(r *reprisev1.Record) {
+			if event := r.GetReservation(); event != nil {
+				if event.Start += int64(time.Hour); event.Kind != reprisev1.ReservationEvent_KIND_GRANTED && event.Kind != reprisev1.ReservationEvent_KIND_MOVED {
+					event.Kind = reprisev1.ReservationEvent_KIND_UNSPECIFIED
+				}
+			}
+			if fault := r.GetFault(); fault != nil {
+				fault.Affected = slices.DeleteFunc(fault.Affected, func(a *reprisev1.Affected) bool { return a.Action == reprisev1.Action_ACTION_NOTIFY })
 			}
 		})},
 		{"a scope that takes in the service", check.Containment, "no rule", inRecords(func(r *reprisev1.Record) {

@@ -50,8 +50,8 @@ type gridLog struct {
 	unlogged map[string]int
 	// faults holds the devices of each.
 	faults map[uint64]map[int]bool
-	// owed are the holders of far windows that a fault has yet to reach.
-	owed  map[member]bool
+	// owed are the holders of far windows that a fault has yet to reach, with the epoch by which it must.
+	owed  map[member]uint64
 	heirs *heirs.Watch
 }
 
@@ -61,7 +61,7 @@ func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
 		windows: make([][]window, len(c.Plan.Devices)), unlogged: map[string]int{},
-		faults: map[uint64]map[int]bool{}, owed: map[member]bool{}, heirs: heirs.New(),
+		faults: map[uint64]map[int]bool{}, owed: map[member]uint64{}, heirs: heirs.New(),
 	}
 	for device := range c.Plan.Devices {
 		g.numbers[c.Plan.DeviceName(device)] = device
@@ -85,9 +85,9 @@ func (c *checker) checkGrid(ctx context.Context) {
 			c.violation(Containment, "no fault was logged when %s went down", devices)
 		}
 	}
-	for m := range g.owed {
-		if c.byID[m.job].closingAt == 0 {
-			c.violation(Containment, "fault %d leaves out job %d", m.fault, m.job)
+	for m, due := range g.owed {
+		if closing := c.byID[m.job].closingAt; closing == 0 || closing > due {
+			c.violation(Containment, "fault %d leaves out job %d, and does not reach it later", m.fault, m.job)
 		}
 	}
 	for _, m := range g.heirs.Unexplained() {
@@ -261,13 +261,18 @@ func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
 	g.faults[f.Id] = failed
 	now := block.Time.AsTime().UnixNano()
 	named, near, all := g.named(failed, listed, now), g.holders(failed, now, now+int64(reachedAtOnce)), g.holders(failed, now, math.MaxInt64)
+	// Each epoch's step takes at least one window of every device.
+	due := block.Epoch
+	for device := range failed {
+		due = max(due, block.Epoch+uint64(len(g.windows[device])))
+	}
 	for id, must := range named {
 		switch _, ok := listed[id]; {
 		case ok || !must:
 		case near[id] || !all[id]:
 			g.violation(Containment, "fault %d leaves out job %d", f.Id, id)
 		default:
-			g.owed[member{f.Id, id}] = true
+			g.owed[member{f.Id, id}] = due
 		}
 	}
 	for id, action := range listed {

@@ -29,7 +29,8 @@ const (
 func Mount(cluster *local.Cluster) (unmount func() error, err error) {
 	var mounted []model.NodeID
 	unmount = func() error {
-		return forEach(mounted, func(id model.NodeID) error { return command("umount", cluster.DataDir(id)) })
+		// A node counts as stopped once it lets go of its folder's lock, a moment before its last file is closed.
+		return forEach(mounted, func(id model.NodeID) error { return command("umount", "--lazy", cluster.DataDir(id)) })
 	}
 	return unmount, forEach(cluster.Nodes(), func(id model.NodeID) error {
 		if err := os.MkdirAll(cluster.DataDir(id), 0o755); err != nil {

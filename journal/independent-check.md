@@ -201,3 +201,79 @@ as the load began. We took that for crowding, and made the third run alone. It h
 | Three-way partition for 4 s | 5.4 s | |
 
 Packet loss is the one fault of a node that passed 1 s, and it is still open. The audit judges no timing for faults that it did not inject.
+
+## After running ahead, and semantics 2
+
+The promises had grown: a copy [runs entries before they commit](running-ahead.md), lanes change members and outlive wrong clocks, an accepted loss keeps
+the archive, and a fault spares far windows. We read the judge against each, before running anything.
+
+### What the audit had missed
+
+| Claim | Why a breach would have passed | Added |
+|---|---|---|
+| Nothing that rests on a lost entry is seen | No fault made a leader lose entries that workers had taken, except by chance | `cut-peers`. In 9 such cuts, copies ran lost entries 55 times. |
+| The same, for replies | Retries often bring the same inputs in the same order, and so give the same chain | A reply also carries its logical time |
+| The same, for commands | They were never compared with the log, and all had one text | They carry the chain and its time, and must be in the log |
+| No sound copy diverges | Replay excuses a recorded divergence, and nothing looked for one | One fails the run |
+| Queries may lag | A reader that stood still for ever held a perfect prefix | Followers must reach the end |
+| Far windows outlive a fault | No passing outage hit a device that had any, and no check asked | One does, and the check `calendar` asks |
+
+Five more bugs are planted in the trace. Three real builds were also caught:
+
+| Build | Run | What the audit said |
+|---|---|---|
+| The leader passes outputs on before their commit | `cut-peers`, 4 times | 28 answers that do not follow from the log |
+| Crossings to other lanes are not held | The same | A divergence, a message delivered twice, a call lost, and a job that never ended |
+| The follower's bug below | `wipe-workers` | A follower stuck at epoch 355 of 1,149 |
+
+### What it found
+
+| Finding | Cause | Change |
+|---|---|---|
+| A follower of a job's logs gave up with "connection reset", in long runs only | It had heard nothing for over 90 s; the reset merely ended the wait. After any gap in the cache it derived from a sparse tape with no end, which passes idle epochs only on its way to an input. Shorter runs had the same stall, and passed. | Epochs that are still to come are played one by one. |
+| After `--accept-loss`, one lane never verified another epoch, so hashes and the archive stopped, also after a restart | The digests at the cut were trimmed to epoch 233, but kept the agreed checkpoints of 234, which we found in the log. Those were then saved, and copies that started from them could never report 234. The first release's restore has the same code. | They are trimmed too. So are the marks of later crossings, which by our reading would have been logged as a divergence. |
+| A drained node kept a lane's index | The keeper looked for lanes that had left once a second, and the node was stopped first | It also looks when it closes. A node that is killed in that second still keeps them. |
+| A lane's first jobs waited 2.4 s for replies | It was added 60 ms after the control lane's lead had moved, and a new leader moves no worker for 2.5 s | None. The cause is inferred from the times. |
+| A leader that the agents could not reach kept a lane for 4.3 s; in another run routes waited 1.3 s | In the first, it chose a successor after half a second, and then sat out the backoff against frequent moves, which the earlier faults had built up | None: without the backoff, an agent's word could keep the lead moving |
+| `telemetry` passed every check and exited 1 | The audit unmounted a disk while a stopped node still had a file open | It unmounts lazily |
+
+A wrong guess: we first blamed the reset on `history/cluster` taking a broken connection for a bad request. Two tests of that passed at once.
+`memory` no longer fails its telemetry check, since a job's states are now read without the rest of their shard. Its largest node held 2,033 MiB in one run, of 2,048 allowed.
+
+### Tests that had been changed
+
+| Change | As strict? |
+|---|---|
+| The benchmark's check 4 lets a fault list the holders of windows over a minute away later | **No.** It excused any job that ever ended, and the benchmark ends them all. They now have a deadline, and a planted bug. |
+| The same check admits any heir | Yes: each must have got some of its fault's time, and all who got some must be listed |
+| The audit's whole outages are for good, and its commands' windows do not move | Yes for what it checked, but the new default went unchecked (above). Commands in a window that moves are still not audited. |
+| `TestSchedulesAddUp` allows far windows on a device that is down | Looser, as the rule now is. It applies that to its lanes under semantics 1 as well, which only the golden journals then pin. |
+| `TestSharingSurvivesARestore` has 21,000 bytes, not 20,000 | The assertions are the same: the limit only sets where memory runs out. It no longer runs under semantics 1. |
+| The simulator's test of one bad copy has no bad memory besides | Yes: it demands that only that copy is blamed. The test of an uncompared copy is unchanged. |
+| The congestion test allows 3 answers without a majority | Stricter: it allowed any number |
+| The clock tests | Stricter: 14 cases over time for 6 readings. |
+| The export has 61 rows | Yes: still exact |
+| The test of standby feeds is gone, and those of overlapping `mix` calls | So are the features. Long `mix` calls are no longer compared with an ungoverned run, only cut 20 times. |
+| The client's test lets a session skip a number, and refuses it | Looser, as requests now overlap. It still demands that each message is saved once and in order. |
+| The capped memory test builds without cgo | The same cap and load, but about 160 MiB that were threads' stacks are now heap. It tests what is released. |
+
+### Runs
+
+One machine of 32 cores, with fresh seeds. Stalls are the longest route wait in faults of one node. No run was repeated.
+
+| Scenario | Seed | Load | Stall | Result |
+|---|---|---|---|---|
+| `nodes`, before the fixes | 90101 | 35 to 250 | 1,253 ms | **Failed**: the follower, and `timing` |
+| `members`; `memory`, both before the fixes | 90102; 90103 | 35 to 115 | 2,413 ms; 79 ms | Passed, though the second's follower was stuck |
+| `cut-peers`, 9 times | 90104 | 80 to 110 | 219 ms | Passed |
+| `wipe-workers`, before the fixes | 90106 | 135 to 250 | | **Failed**: the follower, and the lost majority |
+| `outage`, twice | 90201, 90401 | 70 to 185 | 445 ms, 125 ms | Passed |
+| `disks` | 90202 | 55 to 70 | 269 ms | Passed |
+| `nodes` | 90301 | 30 to 190 | 4,253 ms | **Failed**: `timing` alone |
+| `hostile`; `memory` | 90303; 90305 | 40 to 190 | | Passed |
+| `telemetry` | 90304 | 50 | 15 ms | Passed its checks, and **failed** to unmount |
+| Cuts, clocks and lost machines on 5 replicas; on one lane | 90501; 90502 | 10 to 45 | 177 ms; 231 ms | Passed, with 46 and 70 copies that ran lost entries |
+| `members` | 90503 | 10 to 45 | 730 ms | Passed |
+
+One more run of `hostile` (90203) was stopped, as the machine's disk had filled. After the fixes, the lost majority passed 20 times of 20, and the replacement of
+every journal node 5 of 5. `TestSeason` with the seed 77 left working devices idle for 0.19% of the time that a job waited, and revoked no window beyond a fault's reach.

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
@@ -67,7 +68,9 @@ func TestRecord(t *testing.T) {
 	}
 	c.Stop(c.Nodes()...)
 
-	must(t, os.Rename(filepath.Join(c.DataDir(c.Nodes()[0]), wal.Dir), filepath.Join(folder, wal.Dir)))
+	for _, kept := range []string{wal.Dir, packs.Folder} {
+		must(t, os.Rename(filepath.Join(c.DataDir(c.Nodes()[0]), kept), filepath.Join(folder, kept)))
+	}
 	pack(t, folder, filepath.Join("testdata", current+suffix))
 	text, err := json.MarshalIndent(m, "", "  ")
 	must(t, err)

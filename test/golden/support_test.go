@@ -95,7 +95,7 @@ func open(t testing.TB, name string) *fixture {
 	return f
 }
 
-// start reads the log in a node's folder. What is derived from it lies in, or goes to, the other folder.
+// start reads the log and the packs in a node's folder. What is derived from it lies in, or goes to, the other folder.
 func (f *fixture) start(t testing.TB, node, derived string) {
 	t.Helper()
 	dir, err := disk.OpenDir(node)
@@ -104,7 +104,7 @@ func (f *fixture) start(t testing.TB, node, derived string) {
 	f.log, err = wal.Open(dir, wal.Options{ReserveBytes: 1})
 	must(t, err)
 	t.Cleanup(func() { must(t, f.log.Close()) })
-	k, err := keeper.Start(keeper.Config{Dir: derived, Journal: stoppedJournal{f.log}})
+	k, err := keeper.Start(keeper.Config{Dir: derived, Journal: stoppedJournal{f.log}, Disk: dir})
 	must(t, err)
 	t.Cleanup(func() { must(t, k.Close()) })
 	_, err = k.Source().Await(t.Context(), f.Through)

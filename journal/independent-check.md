@@ -122,7 +122,7 @@ Every promise has a check. These parts are checked less directly:
 
 - "On a majority" is inferred from what survives faults. The audit does not count the replicas that hold an input.
 - The audit varies the size of a replay (1 to 400 workers), but its live clusters are small. One slow node of 400 is covered by the
-  [benchmark's runs](../docs/performance-cluster.md#400-nodes).
+  [benchmark's runs](scale.md#400-nodes).
 - Gaps between epochs are reported, but only routes' waits are judged.
 - The audit's replays and containment tests use the product's own replay code, including its account of which jobs are exposed.
 

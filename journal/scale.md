@@ -120,3 +120,69 @@ The rule now [tells a loaded leader from a sick one](leadership.md#loaded-leader
 
 The one ×10 run that finished its checks lasted 20 s, on 20 workers. It was twice as slow as trial 10. Other checks were running on its machines, and the network had meanwhile
 grown to 432 of them. Which of these mattered is not known.
+
+## The first release
+
+Commit `a45389a`, with three replicas, journal nodes of 4 cores and workers of 8 (1 in the 400-node runs).
+
+### Growing load
+
+Waits are in milliseconds. Where a row says *unfinished*, the run was stopped while its checks were under way, so its rate is the one offered, its answers are unconfirmed,
+and its waits leave out inputs that got no reply (0.05% of the samples at ×10; a terminated job gives none).
+
+| Scale | Lanes, journal nodes, workers, sites | Length | Messages/s | Route p99 | Longest stall | Cores | Cores for 1M messages/s | Checks |
+|---|---|---|---|---|---|---|---|---|
+| ×1, three runs | 1, 6, 3, 0 | 50 s | 301,000 | 39, 42, 52 | 71 to 122 | 9.3 to 10.7 | 31 to 35 | Passed |
+| ×3, two runs | 3, 12, 6, 2 | 50 s | 908,000 | 59, 117 | 128, 257 | 26 | 29 | Unfinished |
+| ×10 | 14, 45, 21, 7 | 120 s | 3,026,000 | 92 | 362 | 97 | 32 | Unfinished |
+| ×10 | The same | 24 s | 3,026,000 | 175 | 364 | 98 | 32 | Unfinished |
+| ×15 | 16, 51, 24, 7 | 20 s | 4,401,000 of 4,539,000 offered | 262 | 872 | 127 | 29 | Passed |
+
+The ×1 and ×3 runs took place at the same time, on different machines. A short run gives a larger share to the recovery from the outage,
+and to the first seconds, in which fresh memory is slow. No higher scale was tried.
+
+| Route p50 and p99 | Lanes passed | ×1 (middle run) | ×10 (120 s) | ×15 |
+|---|---|---|---|---|
+| `loop` | 3 | 26, 42 | 30, 72 | 49, 262 |
+| `sweep` | 1 | 11, 20 | 12, 37 | 19, 168 |
+| `stream` | 1 | 11, 20 | 12, 34 | 19, 100 |
+| `pipeline` | 1 | 11, 20 | 12, 37 | 19, 140 |
+| `wide` | 1 at ×1, else 3 | 11, 19 | 41, 92 | 77, 228 |
+
+| | ×1 | ×15 |
+|---|---|---|
+| Share of messages that are stamped | 8% | 27% |
+| Journal, one replica of every lane | 26 MB/s, or 2.2 TB a day | 534 MB/s, or 46 TB a day |
+
+### 400 nodes
+
+`corvane.json` for 40 s on 12 lanes, 26 journal nodes and 374 workers, each on its own machine. The replay ran on 7 other machines (`--sites 7`).
+Each row is one run, and each passed all six checks.
+
+| Faults | Route p50 of `loop` | p99 of `loop` | p99 of the other classes | Longest stall | Cores |
+|---|---|---|---|---|---|
+| None | 26 | 55 | 24 to 43 | 138 | 54 |
+| One worker has 200 ms added to all that it sends. Another, then a data lane's leader, then the control lane's, is killed for 5 s (`--outside-faults`) | 31 | 96 | 34 to 49 | 210 | 51 |
+
+The second run's p99 was 77 ms or more in every second, so the kills do not explain it. Whether the slow worker does, or a slow machine, is not known.
+
+## With a copy that runs ahead
+
+Medians fell, and tails at ×10 and above grew. [The manual](../docs/performance-cluster.md) has the current figures. These runs had five replicas and 48 journal nodes, and were
+unchecked. Runs in one row shared machines; the sets of machines differ a great deal. Cells give the p99 of `loop` and of `wide`, in ms.
+
+| Load | The first release | New | New, with no voluntary moves of a lead |
+|---|---|---|---|
+| ×10, 15 lanes, 25 s, forwarding | 69, 88 | 463, 2,319; 143, 164; 176, 3,891 | 160, 96 |
+| ×10, 15 lanes, 60 s (the last, 40 s) | 73, 94 | 215, 383 | 108, 166 |
+| ×20, 23 lanes, 25 s (the middle, 40 s), slow machines | 1,978, 2,121 | 56,000, 57,000 | 23,100, 12,600 |
+| ×20, 23 lanes, 20 s, better machines | | 1,654, 12,099 | |
+
+What the traces showed, and what came of it:
+
+- Clients' messages waited over a second behind the look-up of a new job, and submissions behind the catalog's saves. Both were new, and are fixed.
+- The `wide` job fell seconds behind while its workers had cores to spare. Ceilings asked for by a copy that was catching up are the likely cause, and such a copy now asks for none.
+- Each refusal had a producer send its whole window again: agents sent 124 MB/s for 50 MB/s of results. Repeats now start at 512 KiB, and grow as the leader saves them.
+- Leads move during stalls that would pass by themselves, and at this scale a move costs hundreds of milliseconds. Not fixed.
+- Each worker sends a checkpoint's packs to every replica within about 5 s, at 57 MB/s. The first release took 15 s. Most leads moved just after the cluster began, about when it took its first checkpoint. Not fixed.
+- At ×20 the grid's thread is 40% busy in calm, and saturates in a burst. Once it is 1.6 s behind, every gateway watches every grid host, one of which then sent 137 MB/s of updates. Not fixed.

@@ -62,7 +62,7 @@ func TestOneCallSendsAMessageAndReturnsItsOwnReply(t *testing.T) {
 	answers("[5,false]", 1, 4, `"later"`)
 
 	if _, err := ask(0, 60_000, 6, `"quit"`); connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		t.Errorf("the job's end gives %v", err)
+		t.Fatalf("the job's end gives %v", err) // If it has not ended, the wait below would never return.
 	}
 	if result := must(c.operator.Wait(t.Context(), job)).Result.GetJson(); result != "6" {
 		t.Errorf("%s messages arrived", result)

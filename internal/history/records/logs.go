@@ -147,7 +147,7 @@ func ended(job *reprisev1.Job) bool { return job.GetState() >= reprisev1.JobStat
 
 // watchForEnd ends the query at the job's last epoch, once there is one.
 func (r *reader) watchForEnd(job uint64) error {
-	for {
+	for ; r.ctx.Err() == nil; history.Sleep(r.ctx, r.stretch(endPace)) {
 		answer, err := r.src.Catalog(r.ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: job}}, model.Epoch(r.done.Load()))
 		if err != nil {
 			return err
@@ -156,8 +156,8 @@ func (r *reader) watchForEnd(job uint64) error {
 			r.last.Store(answer.Jobs[0].EndEpoch)
 			return nil
 		}
-		history.Sleep(r.ctx, r.stretch(endPace))
 	}
+	return r.ctx.Err()
 }
 
 // CheckKinds returns an ErrBadQuery unless each name is a kind of record.

@@ -17,11 +17,25 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 )
+
+// endless is a history in which no job ends. Like a node's own catalog, it answers whatever the context says.
+type endless struct {
+	*cluster.Source
+	late atomic.Int64
+}
+
+func (s *endless) Catalog(ctx context.Context, _ *journalpb.Query, _ model.Epoch) (*journalpb.Answer, error) {
+	if ctx.Err() != nil {
+		s.late.Add(1)
+	}
+	return new(journalpb.Answer), nil
+}
 
 // tampered is a history whose cache and digests pass through a test's hands.
 type tampered struct {
@@ -196,6 +210,16 @@ func TestLogs(t *testing.T) {
 		})
 		if _, finishing := c.Client.Finish(t.Context(), ticking.Id); !errors.Is(err, keptUp) || finishing != nil {
 			t.Fatal(err, finishing)
+		}
+	})
+	t.Run("a follower that leaves a running job stops asking about it", func(t *testing.T) {
+		waiting := c.Submit("def main(args):\n    emit('up', 1)\n    recv()", nil)
+		catalog, left := &endless{Source: source}, errors.New("left")
+		err := records.New(catalog).Stream(t.Context(), records.Query{Job: waiting, Request: &reprisev1.LogsRequest{Follow: true}},
+			func(*reprisev1.LogsResponse) error { return left })
+		time.Sleep(100 * time.Millisecond)
+		if _, finishing := c.Client.Finish(t.Context(), waiting.Id); !errors.Is(err, left) || finishing != nil || catalog.late.Load() > 1 {
+			t.Fatalf("%v, %v; %d questions came afterwards", err, finishing, catalog.late.Load())
 		}
 	})
 	t.Run("a block that cannot be matched ends the query after an exact prefix", func(t *testing.T) {

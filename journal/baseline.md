@@ -13,7 +13,43 @@ Three runs of `reprise bench workloads/corvane.json --duration 20` on a quiet 32
 
 It carried 299,000 messages/s in 3.7–3.8 GB.
 
-## Against the final commit
+## Against the first release
+
+The release, `6c412bb`, ran alternately with later commits on one 32-processor AMD EPYC virtual machine, three times each, with the same seed within a pair.
+[The manual](../docs/performance.md) has the commands and the later commits' other figures. Values are in the order run. No run was dropped, and all passed all six checks.
+
+| Run | Figure | `6c412bb` | Later |
+|---|---|---|---|
+| `corvane`, 60 s, against `5c9c30a` | Stolen, s | 2, 14, 1,325 | 2, 214, 1,126 |
+| | Route p99, ms | 21.6, 20.8, 222 | 13.8, 31.5, 1,290 |
+| | Linked loop p50, ms | 12.4, 12.0, 115 | 8.3, 8.7, 85 |
+| | System cores | 9.2, 8.6, 9.2 | 11.2, 11.1, 10.7 |
+| | Journal, MB/s | 26.5, 26.5, 26.2 | 22.0, 21.9, 21.5 |
+| | Replay, times real time | 6.6, 6.7, 3.1 | 7.6, 4.7, 3.4 |
+| `stream` ×4, against `5c9c30a` | Stolen, s | 7, 15, 744 | 4, 643, 522 |
+| | Route p99, ms | 34, 33, 2,343 | 59, 3,853, 6,999 |
+| | Inputs/s | 1.25M, 1.25M, 1.03M | 1.25M, 1.05M, 0.84M |
+| | System cores | 19.1, 17.7, 15.8 | 21.2, 18.1, 17.9 |
+| | Missing replies | 0, 0, 0 | 0, 35, 726 |
+| `corvane` ×4, against `5c9c30a` | Stolen, s | 2, 19, 1,103 | 2, 942, 779 |
+| | Route p99, ms | 350, 238, 9,624 | 7,356, 25,265, 28,187 |
+| | Messages/s | 1.19M, 1.19M, 0.98M | 1.04M, 0.41M, 0.38M |
+| | System cores | 23.8, 23.3, 19.8 | 27.5, 15.0, 19.3 |
+| | Missing replies | 0, 0, 0 | 0, 201, 2,908 |
+| Node faults, five replicas, against `857bf10` | Stolen, s | 142, 61, 3 | 185, 709, 14 |
+| | The busiest node, which was killed | Worker, leader, leader | Worker, worker, leader |
+| | Route p99, ms | 265, 28, 22 | 2,562, 12,971, 18 |
+| | Longest stall, ms | 653, 141, 162 | 3,609, 14,317, 105 |
+| | System cores | 11.6, 11.3, 11.0 | 13.3, 12.5, 13.3 |
+| `hot-service`, five replicas, against `857bf10` | Stolen, s | 1, 24, 2 | 4, 0, 9 |
+| | Route p99, ms | 46, 80, 61 | 54, 29, 49 |
+| | Route p50, slowest class, ms | 9.8, 9.9, 9.2 | 7.2, 6.7, 8.2 |
+
+With processors to spare, the later commits answer sooner: the linked loop's median fell by a third. They take about two more cores for it, and **with none to spare they are worse**.
+In the one quiet pair, `stream` ×4 went from meeting 50 ms to missing it, and `corvane` ×4 from keeping up to falling behind. On a starved host they also carried less than the release did, and missed replies.
+We did not profile these runs. The likely costs are the end of [overlapping mixes](interpreter-and-overlap.md#overlapping-mixes), and of [the standby and the relay's pacing](running-ahead.md#paces).
+
+## Against `3c99322`
 
 Run alternately with `3c99322` on one 32-processor AMD EPYC virtual machine, three times each, with seeds 58201 to 58203, the same within a pair.
 The baseline had `--replay-workers 16`; the later commit replayed in its own process, its default. Values are in the order run. No run was dropped, and all passed all six checks.
@@ -43,7 +79,7 @@ No range of these figures overlaps the baseline's, but the baseline lost more ti
 still had a p99 of 150 ms. `corvane`'s cores nearly halved: journal nodes gave up about 3.4 ([the commit path](commit-path.md)), and workers about 4. A good part of the workers' gain comes from
 [overlapping `mix` calls](interpreter-and-overlap.md), which helps only programs like the benchmark's. `stream` saved only a sixth.
 
-These short runs meet the 20 ms target, and [those of full length](../docs/performance.md) mostly do not. We did not run the baseline at full length, on `corvane` at larger scales, or
+These short runs meet the 20 ms target, and [those of full length](#figures-from-before-the-first-release) mostly do not. We did not run the baseline at full length, on `corvane` at larger scales, or
 with node faults against this commit.
 
 ## Against commits on the way
@@ -78,3 +114,80 @@ p99 ranges overlap, so we claim no gain there. We did not run the baseline on `c
 
 Plain `stream.json --duration 20`, one run each with the same seed on a quiet machine: the baseline carried 310,000 inputs/s at a p99 of 14 ms
 on 15.0 cores, and replayed at 3.0 times real time. Commit `6b1a116` carried 311,000 at 8.5 ms on 13.5 cores, and replayed at 4.7.
+
+## Figures from before the first release
+
+### Runs
+
+An AMD EPYC virtual machine with 32 processors, 125 GiB and ext4, Go 1.26.8, holds the generator, the devices, three journal nodes and three workers.
+Settings are the defaults: fsync, TLS, two copies, hashing and stored telemetry. Each row is three runs with different seeds. None was dropped, and all passed all six checks.
+Three values in a cell are in the order run. "Stolen" is processor time that the host gave to other tenants, which lengthens waits.
+
+| Run | `reprise bench …` | Commit | Messages/s | System cores | Of which journal nodes | Peak memory, GB | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| Full | `workloads/corvane.json` (120 s) | `258b336` | 301,000 | 8.9–9.3 | 4.3–4.6 | 3.0–3.1 | 96, 15, 7 |
+| Faults | `workloads/corvane.json --node-faults` | `258b336` | 301,000 | 8.6–10.0 | 4.0–4.5 | 3.2–3.9 | 42, 64, 88 |
+| Random faults | `faults.json --node-faults` ([below](#node-faults)) | `3c99322` | 301,000–302,000 | 8.8–9.3 | 4.1 | 2.9–3.3 | 20, 2, 2 |
+| ×2 | `workloads/corvane.json --scale 2 --duration 12` | `3c99322` | 599,000–602,000 | 15.2–15.9 | 6.7–6.9 | 3.8–3.9 | 5, 2, 2 |
+| ×4 | `workloads/corvane.json --scale 4 --duration 12` | `3c99322` | 1.18–1.20M | 23.1–23.8 | 7.9–8.4 | 7.0–10.3 | 208, 2, 2 |
+| Stream | `workloads/stream.json --scale 4 --duration 12` | `3c99322` | 1.25M, all journaled inputs | 17.8–18.2 | 8.0–8.3 | 5.2 | 5, 2, 2 |
+
+Seeds are 58101 to 58106 for Full and Faults in turn, and 58201 to 58203 for the rest.
+
+**These runs overlapped the long `mix` calls of several jobs**, which workers [no longer do](interpreter-and-overlap.md#overlapping-mixes).
+That was a good part of the gain in cores and replay speed over the baseline.
+
+### Targets
+
+| Run | Target | Measured | Verdict |
+|---|---|---|---|
+| Full | Route p99 ≤ 20 ms in every class | Linked loop 26.9, 21.2, 19.9 ms (p50 12–13). The other four 10–14 ms (p50 6) | Missed by the loop in two runs of three |
+| Full | ≤ 8 system cores | See above | Missed by about one core |
+| Full | ≤ 6 GB | See above | Met |
+| Full | Devices idle ≤ 2% | 0.11–0.16% | Met |
+| Full | Telemetry lag ≤ 1 s | 0.15–0.16 s | Met |
+| Full | Outage: p99 ≤ 50 ms outside the scope, worst 5 s | 21, 20, 22 ms | Met |
+| Faults | Route p99 ≤ 50 ms | 25, 30, 32 ms; in the worst 5 s, 84, 113, 51 | Met |
+| Faults | Longest stall ≤ 500 ms | 214, 171, 136 ms | Met |
+| Both with faults | A dead or slow worker adds ≤ 20 ms | [Below](#node-faults) | Missed in two faults of eight |
+| ×4 | Route p99 ≤ 50 ms | Wide 2,142, 108, 124 ms; loop 689, 91, 97; the other three 320–383 in the first run, then 40–49 | Missed |
+| ×2 | The same limit | 37, 27, 26 ms | The largest scale measured within it |
+| Stream | Route p99 ≤ 50 ms | 28, 24, 24 ms (p50 8–9) | Met |
+| Full | Replay of the grid ≥ 10× real time | 7.9, 9.3, 9.3× | Missed |
+| Full | Replay of an ordinary job ≤ 1 s, under load | 384, 92, 44 ms | Met |
+| Idle | Under 2% of a core per node | Journal nodes 3.3–4.5%, workers 1.2–1.5%, agents 0.6% | Missed by journal nodes |
+
+The idle figure is the growth of `/proc/PID/task/*/schedstat` over 10 s, from 8 s after `reprise up --detach`, once, at `258b336`.
+
+### Node faults
+
+`faults.json` is `corvane.json` with `duration_s` 40, no events, and four faults of 5 s with the argument `random`: `slow` at 7, 15 and 31 s, and `kill` at 23 s.
+Its runs had a route p99 of 23, 34 and 211 ms, and longest stalls of 168, 168 and 472 ms.
+
+The table has every fault of the six runs with faults. Each value is the worst class's p99 during the fault less that run's calm p99, which was 21 to 26 ms.
+
+| Fault | Adds in Faults, ms | Adds in Random faults, ms |
+|---|---|---|
+| Worker killed | 8, **22** | 8, 9 |
+| Worker slowed by 200 ms | None drawn | −1, 1, 3, **394** |
+| Control lane's leader killed | 12, 12, 11 | None drawn |
+| Data lane's leader killed | 17 | 68 |
+| Control lane's leader slowed | 8 | 13, 18 |
+| Data lane's leader slowed | 38 | 80 |
+| Follower slowed | 10 | −3, −1 |
+
+In Faults the slow node overlaps the start of a burst. The 394 ms fell on the `wide` job, when one worker was slowed 3 s after another had restarted.
+The same sequence added 3 ms in another run, and the cause has not been traced.
+
+### The journal
+
+| Run | Messages stamped | One replica appends | A day | Of which can be derived again |
+|---|---|---|---|---|
+| Full | 8.4% | 26.6 MB/s | 2.3 TB | 0.40 TB |
+| ×2 | 8.4–8.5% | 44 MB/s | 3.8 TB | 0.8 TB |
+| ×4 | 25% | 140, 108, 108 MB/s | 9.3–12 TB | 3.1–3.2 TB |
+| Stream | 0% | 91 MB/s | 7.8–7.9 TB | 0.08 TB |
+
+Runs of 12 s understate a day: at ×1, a run of 15 s appends 18% less a second than Full.
+
+An idle journal node still [seals twice a second and sends heartbeats](history-index.md#an-idle-node), so that readers can tell a stale replica and failures are noticed.

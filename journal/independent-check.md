@@ -277,3 +277,21 @@ One machine of 32 cores, with fresh seeds. Stalls are the longest route wait in 
 
 One more run of `hostile` (90203) was stopped, as the machine's disk had filled. After the fixes, the lost majority passed 20 times of 20, and the replacement of
 every journal node 5 of 5. `TestSeason` with the seed 77 left working devices idle for 0.19% of the time that a job waited, and revoked no window beyond a fault's reach.
+
+The last round ran every scenario at `e51ae38`, three at a time, at a load of 10 to 115:
+
+| Scenario | Seed | Inputs | Stall | Result |
+|---|---|---|---|---|
+| `nodes`, 78 faults | 90601 | 192,434 | 500 ms | **Failed**: `replay` and `containment`, below |
+| `hostile` | 90602 | 21,007 | 336 ms | **Failed**: `timing` alone, for three programs, while the load rose to 115 |
+| `members` | 90603 | 53,241 | 359 ms | Passed |
+| `outage`: 3,213 reservations, 59,686 records | 90604 | 9,370 | 21 ms | Passed |
+| `disks` | 90605 | 20,001 | 299 ms | Passed |
+| `telemetry`: 38 million records | 90606 | 11,869 | 16 ms | Passed |
+| `memory` | 90607 | 8,532 | 23 ms | Passed |
+
+**Still open: lost checkpoints.** In seed 90601, bits were flipped on one journal node, 9 s later on a second, and 11 s after that the third was wiped. The first had
+restarted and counted as healthy, but a start reads no old packs. 61 shards' checkpoints were then sound nowhere. Three replays and eight containment tests
+refused to start at them, and said why. The replay from the beginning and those of 20 jobs matched, and no input was lost. That is more damage than the fault model
+allows, but the checkpoints could be computed again, and `checkpoint --list` draws on an index that still names them. We left the audit failing there. A replay of the grid should
+start from the checkpoint before by itself, as a job's does.

@@ -49,6 +49,9 @@ With processors to spare, the later commits answer sooner: the linked loop's med
 In the one quiet pair, `stream` ×4 went from meeting 50 ms to missing it, and `corvane` ×4 from keeping up to falling behind. On a starved host they also carried less than the release did, and missed replies.
 We did not profile these runs. The likely costs are the end of [overlapping mixes](interpreter-and-overlap.md#overlapping-mixes), and of [the standby and the relay's pacing](running-ahead.md#paces).
 
+The stalls of seconds at `857bf10` fell on the `wide` job after a worker was killed. We suspected that a copy that was catching up slowed the live job, which `3a93c19` stopped.
+[The same seeds at `945caf4`](../docs/performance.md#node-faults), run without the release in between, had no such stall. But the host was quieter and only one run killed a worker, so the cause is not proved.
+
 ## Against `3c99322`
 
 Run alternately with `3c99322` on one 32-processor AMD EPYC virtual machine, three times each, with seeds 58201 to 58203, the same within a pair.

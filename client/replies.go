@@ -14,8 +14,8 @@ const (
 	replyListeners = 2
 	// secondListenerWait bounds how long one unhealthy node delays the opening of a session.
 	secondListenerWait = time.Second
-	// replyWindow is how many later replies of its part a reply may trail and still be passed on.
-	replyWindow = 4096
+	// replyReach is how many later replies of its part a reply may trail and still be passed on.
+	replyReach = 4096
 )
 
 // inbox merges the listeners' replies and drops the repeats.
@@ -100,11 +100,11 @@ func (b *inbox) fresh(reply *reprisev1.Reply) bool {
 	}
 	numbers := b.seen[reply.Job][reply.Part]
 	at, repeated := slices.BinarySearch(numbers, reply.Number)
-	if repeated || at == 0 && len(numbers) == replyWindow {
+	if repeated || at == 0 && len(numbers) == replyReach {
 		return false
 	}
 	numbers = slices.Insert(numbers, at, reply.Number)
-	b.seen[reply.Job][reply.Part] = numbers[max(0, len(numbers)-replyWindow):]
+	b.seen[reply.Job][reply.Part] = numbers[max(0, len(numbers)-replyReach):]
 	return true
 }
 

@@ -197,7 +197,7 @@ func (r *run) send() {
 	})
 }
 
-// post keeps a window of messages waiting for their replies. A message's tag names its slot in the window.
+// post keeps a fixed number of messages waiting for their replies. A message's tag names its slot among them.
 func (r *run) post() {
 	type slot struct {
 		value int

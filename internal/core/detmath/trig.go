@@ -15,14 +15,14 @@ func reduce(x float64) (r wide, quadrant uint64) {
 	raw := math.Float64bits(x)
 	mantissa, exponent := raw&(1<<52-1)|1<<52, int(raw>>52)-1075
 	first := uint(exponent + 62) // earlier bits add only whole turns
-	window := func(i uint) uint64 {
+	word := func(i uint) uint64 {
 		i += first / 64
 		return twoOverPi[i]<<(first%64) | twoOverPi[i+1]>>(64-first%64)
 	}
-	carryLow, low := bits.Mul64(mantissa, window(2))
-	carryMiddle, middle := bits.Mul64(mantissa, window(1))
+	carryLow, low := bits.Mul64(mantissa, word(2))
+	carryMiddle, middle := bits.Mul64(mantissa, word(1))
 	middle, carry := bits.Add64(middle, carryLow, 0)
-	high := mantissa*window(0) + carryMiddle + carry
+	high := mantissa*word(0) + carryMiddle + carry
 
 	// The top two bits count quadrants. Read as a signed number, the rest is
 	// the distance to the nearest one.

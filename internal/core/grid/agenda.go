@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -67,7 +67,7 @@ func (g *Grid) describeQueue(r *reservation) string {
 	if ahead > 0 {
 		text += fmt.Sprintf(", number %d in the queue", ahead+1)
 	}
-	wait := ledger.Span{Start: g.now(), End: r.Start}
+	wait := spans.Span{Start: g.now(), End: r.Start}
 	if slices.ContainsFunc(r.device.maintenance, func(m *journalpb.Maintenance) bool { return wait.Overlaps(spanOf(m)) }) {
 		text += ", after maintenance"
 	}
@@ -145,7 +145,7 @@ func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequ
 	if q.GetDevice() != "" {
 		devices = g.devicesOf(q.GetDevice())
 	}
-	limit, asked := ListLimit(q.GetLimit()), ledger.Span{Start: timeOf(q.GetFrom(), 0), End: timeOf(q.GetUntil(), never)}
+	limit, asked := ListLimit(q.GetLimit()), spans.Span{Start: timeOf(q.GetFrom(), 0), End: timeOf(q.GetUntil(), never)}
 	ofJob := map[*device][]*reservation{}
 	if j := g.job(model.JobID(q.GetJob())); j != nil && Visible(j.info, viewer) {
 		for _, r := range j.reservations() {
@@ -176,12 +176,12 @@ func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequ
 	return list
 }
 
-func (d *device) entry(s ledger.Span, state string) *reprisev1.Reservation {
+func (d *device) entry(s spans.Span, state string) *reprisev1.Reservation {
 	return &reprisev1.Reservation{Device: d.name, Start: timestamp(s.Start), End: timestamp(s.End), State: state}
 }
 
 // overlapping returns the first windows that share an instant with a span.
-func (d *device) overlapping(s ledger.Span, most int) (windows []*reservation) {
+func (d *device) overlapping(s spans.Span, most int) (windows []*reservation) {
 	from := s.Start
 	d.held.Descend(from, func(start model.Time, _ *reservation) bool {
 		from = start
@@ -197,7 +197,7 @@ func (d *device) overlapping(s ledger.Span, most int) (windows []*reservation) {
 }
 
 // closures lists what else can stand in a booking's way during a span that has not begun yet.
-func (d *device) closures(s ledger.Span, most int) (list []*reprisev1.Reservation) {
+func (d *device) closures(s spans.Span, most int) (list []*reprisev1.Reservation) {
 	for entry := range d.spare.Overlapping(s.After(s.Start + Lead)) {
 		if list = append(list, d.entry(entry.Span, "freed")); len(list) == most {
 			break
@@ -208,7 +208,7 @@ func (d *device) closures(s ledger.Span, most int) (list []*reprisev1.Reservatio
 			list = append(list, d.entry(spanOf(m), "maintenance"))
 		}
 	}
-	if down := (ledger.Span{Start: s.Start, End: d.downUntil()}); down.Length() > 0 && s.Length() > 0 {
+	if down := (spans.Span{Start: s.Start, End: d.downUntil()}); down.Length() > 0 && s.Length() > 0 {
 		list = append(list, d.entry(down, "down"))
 	}
 	return list

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -32,7 +32,7 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, claim bool) {
 		return
 	}
 
-	// The ledger has decided. Only from here on do faults matter.
+	// The calendar has decided. Only from here on do faults matter.
 	stopped := g.meetOutages(r)
 	g.occupy(r)
 	if stopped {
@@ -145,7 +145,7 @@ func (g *Grid) occupy(r *reservation) {
 
 // mostlyFree reports whether the calendar has one hole for half of a long wait
 // for a loan. The loan would then keep a job waiting beside an idle device.
-func (d *device) mostlyFree(from model.Time, loan ledger.Span) bool {
+func (d *device) mostlyFree(from model.Time, loan spans.Span) bool {
 	const longWait = model.Time(time.Second)
 	wait := loan.Start - from
 	length := max(loan.Length(), wait/2)

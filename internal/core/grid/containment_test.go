@@ -366,7 +366,7 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 
 // The plants are the two obvious designs: a fault itself hands the windows that
 // it revokes to the calendar, or to the spare time.
-func TestFaultAwareLedgersAreCaught(t *testing.T) {
+func TestFaultAwareCalendarsAreCaught(t *testing.T) {
 	for name, handOver := range map[string]func(*journalpb.ReservationSet) *journalpb.Request{
 		"calendar": func(set *journalpb.ReservationSet) *journalpb.Request {
 			return &journalpb.Request{Kind: &journalpb.Request_Release{Release: set}}

@@ -8,7 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -18,7 +18,7 @@ type device struct {
 	domain reprisev1.Domain
 	size   uint32
 	agent  *agent
-	// retired says that its agent no longer offers it. It keeps its ledgers, in case it returns.
+	// retired says that its agent no longer offers it. It keeps its free time, in case it returns.
 	retired bool
 	// index is the device's place in the state being saved.
 	index int
@@ -27,14 +27,14 @@ type device struct {
 
 	freeTime
 	maintenance []*journalpb.Maintenance
-	// held is what the ledgers have handed out, by start. These never overlap.
+	// held is what has been handed out, by start. These never overlap.
 	held btree.Map[model.Time, *reservation]
 	// eager has those of them that may pass others, and offered is the one whose cell has yet to answer an offer.
-	eager   ledger.Ledger
+	eager   spans.Set
 	offered *reservation
 	// lookAt is the soonest that a window can be due to move, and left the latest gap that was left idle.
 	lookAt model.Time
-	left   ledger.Span
+	left   spans.Span
 
 	// The rest is overlay.
 	// down lists the faults that keep the device down.
@@ -93,8 +93,8 @@ func (d *device) bookedUntil() model.Time {
 	return 0
 }
 
-func spanOf(m *journalpb.Maintenance) ledger.Span {
-	return ledger.Span{Start: model.Time(m.Start), End: model.Time(m.End)}
+func spanOf(m *journalpb.Maintenance) spans.Span {
+	return spans.Span{Start: model.Time(m.Start), End: model.Time(m.End)}
 }
 
 // setMaintenance closes a span to new reservations. Windows that were granted

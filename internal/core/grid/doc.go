@@ -12,7 +12,7 @@
 // Containment rests on one rule. The state has two layers:
 //
 //   - Blind state is a function of submissions, requests and time alone: ids,
-//     links, groups, quotas, both ledgers of every device, who holds which
+//     links, groups, quotas, the calendar and spare time of every device, who holds which
 //     window, and which parts have ended.
 //   - The overlay is what faults add: devices that are down, windows that are
 //     revoked or withheld, jobs that are being terminated, and scopes.

@@ -257,7 +257,7 @@ func (g *Grid) interrupt(f *fault, r *reservation, jobEnds bool) (news bool) {
 }
 
 // terminate marks a job whose parts have been told to end. Its windows stay in
-// the ledgers until the parts forfeit them.
+// the calendar until the parts forfeit them.
 func (g *Grid) terminate(f *fault, h *hit) {
 	j := h.job
 	if !slices.Contains(j.terminatedBy, f.info.Id) {

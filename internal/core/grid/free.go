@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -13,20 +13,20 @@ import (
 // freeTime is the time on a device that no window holds.
 type freeTime struct {
 	// spare is what was forfeited because of a fault, and calendar all the rest.
-	calendar, spare ledger.Ledger
+	calendar, spare spans.Set
 	// open is both together. It is kept only once freed time is shared, and then neither it nor calendar is saved.
-	open ledger.Ledger
+	open spans.Set
 	// voided is all the time that has been forfeited, whether or not it is held again.
 	// Its labels, which name the faults behind it, are overlay.
-	voided ledger.Ledger
+	voided spans.Set
 }
 
 // deriveFreeTime works out the calendar and the open time from the windows and the spare time.
 func (d *device) deriveFreeTime(from model.Time) {
-	d.calendar, d.open = ledger.Ledger{}, ledger.Ledger{}
+	d.calendar, d.open = spans.Set{}, spans.Set{}
 	free := func(until model.Time) {
-		d.calendar.Add(ledger.Span{Start: from, End: until}, 0)
-		d.open.Add(ledger.Span{Start: from, End: until}, 0)
+		d.calendar.Add(spans.Span{Start: from, End: until}, 0)
+		d.open.Add(spans.Span{Start: from, End: until}, 0)
 	}
 	d.held.Scan(func(_ model.Time, r *reservation) bool {
 		free(r.Start)
@@ -34,20 +34,20 @@ func (d *device) deriveFreeTime(from model.Time) {
 		return true
 	})
 	free(never)
-	for entry := range d.spare.Overlapping(ledger.Always()) {
+	for entry := range d.spare.Overlapping(spans.Always()) {
 		d.calendar.Remove(entry.Span)
 	}
 }
 
-func (f *freeTime) take(s ledger.Span, now model.Time) {
-	for _, l := range [...]*ledger.Ledger{&f.calendar, &f.spare, &f.open} {
+func (f *freeTime) take(s spans.Span, now model.Time) {
+	for _, l := range [...]*spans.Set{&f.calendar, &f.spare, &f.open} {
 		l.Forget(now + Handover)
 		l.Remove(s)
 	}
 }
 
 // giveBack frees a span. What a fault once freed is spare again, so that its next taker is an heir too.
-func (f *freeTime) giveBack(s ledger.Span) {
+func (f *freeTime) giveBack(s spans.Span) {
 	f.open.Add(s, 0)
 	f.calendar.Add(s, 0)
 	for entry := range f.voided.Overlapping(s) {
@@ -56,10 +56,10 @@ func (f *freeTime) giveBack(s ledger.Span) {
 	}
 }
 
-func (f *freeTime) isPartlySpare(s ledger.Span) bool { return f.spare.Next(s.Start) < s.End }
+func (f *freeTime) isPartlySpare(s spans.Span) bool { return f.spare.Next(s.Start) < s.End }
 
-// source returns the ledger of a device from which a reservation may take its time.
-func (g *Grid) source(r *reservation, d *device) *ledger.Ledger {
+// source returns the set of a device's free time from which a reservation may take its time.
+func (g *Grid) source(r *reservation, d *device) *spans.Set {
 	switch {
 	case g.Rules().SharesFreedTime() && !r.part.job.apart:
 		return &d.open
@@ -69,8 +69,8 @@ func (g *Grid) source(r *reservation, d *device) *ledger.Ledger {
 	return &d.calendar
 }
 
-// earliest finds the first window of one of the device's ledgers that keeps clear of maintenance.
-func (d *device) earliest(free *ledger.Ledger, from, least, most model.Time) (ledger.Span, bool) {
+// earliest finds the first window in a set of the device's free time that keeps clear of maintenance.
+func (d *device) earliest(free *spans.Set, from, least, most model.Time) (spans.Span, bool) {
 	for {
 		window, found := free.Earliest(from, least, most)
 		clash := slices.IndexFunc(d.maintenance, func(m *journalpb.Maintenance) bool { return window.Overlaps(spanOf(m)) })
@@ -82,7 +82,7 @@ func (d *device) earliest(free *ledger.Ledger, from, least, most model.Time) (le
 }
 
 // beforeMaintenance cuts a span short where it first meets maintenance.
-func (d *device) beforeMaintenance(s ledger.Span) ledger.Span {
+func (d *device) beforeMaintenance(s spans.Span) spans.Span {
 	for _, m := range d.maintenance {
 		if closed := spanOf(m); closed.Overlaps(s) {
 			s.End = max(s.Start, closed.Start)
@@ -92,7 +92,7 @@ func (d *device) beforeMaintenance(s ledger.Span) ledger.Span {
 }
 
 // noteLoan makes a reservation's job an heir of the faults that freed the spare time in a span.
-func (g *Grid) noteLoan(r *reservation, span ledger.Span) {
+func (g *Grid) noteLoan(r *reservation, span spans.Span) {
 	d := r.device
 	for spare := range d.spare.Overlapping(span) {
 		for lent := range d.voided.Overlapping(spare.Within(span)) {
@@ -109,7 +109,7 @@ func (g *Grid) release(r *reservation) {
 		d.giveBack(freed)
 	case r.borrowed && !r.movable:
 		d.spare.Add(freed, 0)
-	default: // a movable loan may lie in both ledgers
+	default: // a movable loan may lie in both sets
 		d.calendar.Add(freed, 0)
 	}
 	g.refund(r, freed.Length())
@@ -130,7 +130,7 @@ func (g *Grid) forfeit(r *reservation) {
 }
 
 // makeSpare frees a piece of a window in the name of its fault.
-func (g *Grid) makeSpare(r *reservation, freed ledger.Span) {
+func (g *Grid) makeSpare(r *reservation, freed spans.Span) {
 	d := r.device
 	g.keepFault(r.fault, r.End)
 	d.spare.Forget(g.now())

@@ -65,7 +65,7 @@ type part struct {
 	clearing *clearing
 	// devices counts what it holds on each, in order of name.
 	devices []holding
-	// held is what the ledgers hold for the part, by id, whatever faults did to it.
+	// held is what the calendar holds for the part, by id, whatever faults did to it.
 	held btree.Map[uint64, *reservation]
 	// withheld is overlay: the reservations that wait for their device, even past their end.
 	withheld btree.Map[uint64, *reservation]

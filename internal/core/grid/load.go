@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -103,8 +103,8 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		d := &device{
 			name: saved.Name, domain: saved.Domain, size: saved.Size, agent: a, retired: saved.Retired,
 			down: saved.Down, maintenance: saved.Maintenance,
-			freeTime: freeTime{calendar: unpackLedger(saved.Calendar), spare: unpackLedger(saved.Spare), voided: unpackLedger(saved.Voided)},
-			lookAt:   model.Time(saved.LookAt), left: ledger.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
+			freeTime: freeTime{calendar: unpackSpans(saved.Calendar), spare: unpackSpans(saved.Spare), voided: unpackSpans(saved.Voided)},
+			lookAt:   model.Time(saved.LookAt), left: spans.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
 		}
 		if err := errors.Join(d.spare.Unpack(saved.PackedSpare), d.voided.Unpack(saved.PackedVoided)); err != nil {
 			return err
@@ -123,9 +123,9 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 	return nil
 }
 
-func unpackLedger(packed []int64) (l ledger.Ledger) {
+func unpackSpans(packed []int64) (l spans.Set) {
 	for ; len(packed) >= 3; packed = packed[3:] {
-		l.Add(ledger.Span{Start: model.Time(packed[0]), End: model.Time(packed[1])}, uint64(packed[2]))
+		l.Add(spans.Span{Start: model.Time(packed[0]), End: model.Time(packed[1])}, uint64(packed[2]))
 	}
 	return l
 }
@@ -200,7 +200,7 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			return errors.New("a reservation has an unknown device or flag")
 		}
 		r := &reservation{
-			Span: ledger.Span{Start: start, End: start + model.Time(fields[fieldLength])},
+			Span: spans.Span{Start: start, End: start + model.Time(fields[fieldLength])},
 			part: p, id: uint64(fields[fieldID]), device: devices[fields[fieldDevice]],
 			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift & statusMask),
 			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -35,11 +35,11 @@ func (p *part) borrow() {
 // queued notes that a window is about to join the device's queue.
 func (d *device) queued(now model.Time) {
 	if d.lookAt = 0; d.held.Len() == 0 {
-		d.left = ledger.Span{Start: now, End: now}
+		d.left = spans.Span{Start: now, End: now}
 	}
 }
 
-// closeGaps moves windows into the idle time that is about to come. Like the ledgers,
+// closeGaps moves windows into the idle time that is about to come. Like booking,
 // it sees only requests and time: a window moves whatever a fault has done to it.
 func (g *Grid) closeGaps() {
 	g.devices.Scan(func(_ string, d *device) bool {
@@ -76,7 +76,7 @@ func (g *Grid) closeGapsOf(d *device) model.Time {
 	}
 }
 
-// nextIdle returns the first instant, at or after from, that either ledger could hand out.
+// nextIdle returns the first instant, at or after from, that the calendar or the spare time could hand out.
 func (d *device) nextIdle(from model.Time) model.Time {
 	return min(d.calendar.Next(from), d.spare.Next(from))
 }
@@ -90,8 +90,8 @@ func (d *device) heldFrom(from model.Time) (first *reservation) {
 }
 
 // gapBefore returns the time, after from, into which a window may move.
-func (g *Grid) gapBefore(r *reservation, from model.Time) ledger.Span {
-	d, gap := r.device, ledger.Span{Start: r.Start, End: r.Start}
+func (g *Grid) gapBefore(r *reservation, from model.Time) spans.Span {
+	d, gap := r.device, spans.Span{Start: r.Start, End: r.Start}
 	if g.Rules().SharesFreedTime() {
 		gap.Start = g.source(r, d).Back(r.Start)
 	} else {
@@ -111,7 +111,7 @@ func (g *Grid) gapBefore(r *reservation, from model.Time) ledger.Span {
 }
 
 // leaves reports whether a gap is too small to be worth closing, and if so, remembers it.
-func (d *device) leaves(gap ledger.Span) bool {
+func (d *device) leaves(gap spans.Span) bool {
 	if d.left.Start <= gap.Start && gap.End <= d.left.End {
 		return true
 	}
@@ -124,7 +124,7 @@ func (d *device) leaves(gap ledger.Span) bool {
 
 // move brings a window to an earlier start.
 func (g *Grid) move(r *reservation, start model.Time) {
-	d, from, to := r.device, r.Start, ledger.Span{Start: start, End: start + r.Length()}
+	d, from, to := r.device, r.Start, spans.Span{Start: start, End: start + r.Length()}
 	g.noteLoan(r, to)
 	if g.Rules().SharesFreedTime() {
 		d.giveBack(r.Span)

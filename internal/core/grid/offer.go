@@ -4,12 +4,12 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// A window that is not near never moves by itself. The ledgers cannot see that a device is down, so they would
+// A window that is not near never moves by itself. Booking cannot see that a device is down, so it would
 // draw its whole queue into the outage. The grid makes an offer instead, which it withholds while the device
 // is down, and the cell's answer is a request like any other.
 
@@ -68,8 +68,8 @@ func (g *Grid) offerGap(d *device, idle model.Time, next *reservation) model.Tim
 		case first.Start > g.now()+longestNotice:
 			return first.Start - longestNotice
 		}
-		hole := d.beforeMaintenance(ledger.Span{Start: first.Start, End: next.Start})
-		var gap ledger.Span
+		hole := d.beforeMaintenance(spans.Span{Start: first.Start, End: next.Start})
+		var gap spans.Span
 		if next.eager() {
 			gap = g.gapBefore(next, hole.Start)
 		}
@@ -88,7 +88,7 @@ func (g *Grid) offerGap(d *device, idle model.Time, next *reservation) model.Tim
 }
 
 func (g *Grid) offer(r *reservation, start model.Time) {
-	d, to := r.device, ledger.Span{Start: start, End: start + r.Length()}
+	d, to := r.device, spans.Span{Start: start, End: start + r.Length()}
 	d.offered, d.offerWithheld = r, true
 	g.noteLoan(r, to)
 	for _, id := range d.down {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -24,7 +24,7 @@ const (
 )
 
 type reservation struct {
-	ledger.Span
+	spans.Span
 	part                 *part
 	id                   uint64
 	device               *device
@@ -132,7 +132,7 @@ func (g *Grid) takeBack(r *reservation) {
 	r.void()
 }
 
-// giveUp takes reservations from a part, and hands those still in a ledger to dispose.
+// giveUp takes reservations from a part, and hands those still in a calendar to dispose.
 func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 	for _, id := range ids {
 		if r, held := p.held.Get(id); held {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -57,7 +57,7 @@ func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
 		}
 	}
 	if reason == accepted && r.device == old.device {
-		g.makeSpare(old, freed.Within(ledger.Span{End: r.Start}))
+		g.makeSpare(old, freed.Within(spans.Span{End: r.Start}))
 		freed = freed.After(r.End)
 	}
 	g.makeSpare(old, freed)
@@ -79,7 +79,7 @@ func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1
 		return takeRest()
 	}
 	if at := model.Time(book.At); at > 0 && length > 0 && length <= MaxWindow && at <= g.now()+Horizon {
-		wanted := ledger.Span{Start: at, End: at + length}.After(g.now() + r.lead())
+		wanted := spans.Span{Start: at, End: at + length}.After(g.now() + r.lead())
 		if wanted.Length() < max(model.Time(book.AtLeast), 1) {
 			return reprisev1.Reason_REASON_LATE
 		}
@@ -104,10 +104,10 @@ func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1
 }
 
 // extend brings the rest of a window to a length, as far as the free time behind it allows.
-func (g *Grid) extend(r *reservation, d *device, rest ledger.Span, length model.Time) ledger.Span {
+func (g *Grid) extend(r *reservation, d *device, rest spans.Span, length model.Time) spans.Span {
 	missing := min(length, MaxWindow) - rest.Length()
 	if missing <= 0 || rest.Length() == 0 {
-		return ledger.Span{Start: rest.Start, End: rest.Start + min(rest.Length(), length)}
+		return spans.Span{Start: rest.Start, End: rest.Start + min(rest.Length(), length)}
 	}
 	if more, found := g.source(r, d).Earliest(rest.End, 1, missing); found && more.Start == rest.End {
 		rest.End = d.beforeMaintenance(more).End

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -45,7 +45,7 @@ func (g *Grid) SaveWith(run func(steps []func())) []byte {
 	devices := make([]*journalpb.GridDevice, g.devices.Len())
 	for i, d := range g.devices.Values() {
 		d.index, devices[i] = i, d.save()
-		steps = d.appendLedgerSteps(steps, devices[i], g.Rules())
+		steps = d.appendSpanSteps(steps, devices[i], g.Rules())
 	}
 	// Messages that are joined end to end read as one.
 	chunks := chunkJobs(g.jobs.Values())
@@ -58,10 +58,10 @@ func (g *Grid) SaveWith(run func(steps []func())) []byte {
 	return bytes.Join(pieces, nil)
 }
 
-func (d *device) appendLedgerSteps(steps []func(), saved *journalpb.GridDevice, set rules.Set) []func() {
+func (d *device) appendSpanSteps(steps []func(), saved *journalpb.GridDevice, set rules.Set) []func() {
 	if !set.SharesFreedTime() {
 		return append(steps, func() {
-			saved.Calendar, saved.Spare, saved.Voided = packLedger(&d.calendar), packLedger(&d.spare), packLedger(&d.voided)
+			saved.Calendar, saved.Spare, saved.Voided = packSpans(&d.calendar), packSpans(&d.spare), packSpans(&d.voided)
 		})
 	}
 	return append(steps, func() { saved.PackedSpare = d.spare.Pack() }, func() { saved.PackedVoided = d.voided.Pack() })
@@ -147,8 +147,8 @@ func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
 	return saved
 }
 
-func packLedger(l *ledger.Ledger) (packed []int64) {
-	for entry := range l.Overlapping(ledger.Always()) {
+func packSpans(l *spans.Set) (packed []int64) {
+	for entry := range l.Overlapping(spans.Always()) {
 		packed = append(packed, int64(entry.Start), int64(entry.End), int64(entry.Label))
 	}
 	return packed

@@ -11,7 +11,7 @@ import (
 //
 // Lookups are charged by the probe, so the index must be the same after a
 // restore. It is a function of the entries alone: its size follows from their
-// number, and with linear probing a deletion that shifts its followers back
+// number, and with linear probing a deletion that shifts the later entries back
 // leaves the table that inserting only the survivors would have built.
 type dict struct {
 	header

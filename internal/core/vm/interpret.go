@@ -24,7 +24,7 @@ func (m *Machine) interpret(t *Thread, end int64) (result Value) {
 // already fetched and paid for, or nil when the fuel is spent or the thread has blocked.
 func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instruction {
 	p := f.fn.proto
-	w := windowOf(regs, p.constants)
+	w := operandsOf(regs, p.constants)
 	for last := &p.quick[f.pc]; t.status == Paused; m.settle() {
 		fetched, left, stopped := m.runQuick(f.fn, w, last, end-m.fuel)
 		if last, f.pc, m.fuel = fetched, fetched.next, end-left; !stopped {

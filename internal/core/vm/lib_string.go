@@ -59,7 +59,7 @@ func stringMethods() []definition {
 		{"codepoints", "", listRunes(func(m *Machine, r rune) Value { return copyText(m, KindString, string(r)) })},
 		{"codepoint_ords", "", listRunes(func(_ *Machine, r rune) Value { return Int(int64(r)) })},
 		{"count", "sub, start?, end?", func(m *Machine, c *Call) Value {
-			s, _ := c.window()
+			s, _ := c.section()
 			return Int(int64(m.occurrences(s, c.string(0))))
 		}},
 		{"startswith", "prefix, start?, end?", hasAffix(strings.HasPrefix)},
@@ -173,8 +173,8 @@ func listRunes(convert func(*Machine, rune) Value) func(*Machine, *Call) Value {
 	}
 }
 
-// window returns the part of the receiver between arguments 1 and 2.
-func (c *Call) window() (s string, offset int) {
+// section returns the part of the receiver between arguments 1 and 2.
+func (c *Call) section() (s string, offset int) {
 	lo, hi := bounds(c.Arg(1), c.Arg(2), c.receiver.Len())
 	return c.text()[lo:hi], lo
 }
@@ -220,7 +220,7 @@ func (m *Machine) occurrences(s, sub string) int {
 
 func finder(search func(m *Machine, s, sub string) int, required bool) func(*Machine, *Call) Value {
 	return func(m *Machine, c *Call) Value {
-		s, offset := c.window()
+		s, offset := c.section()
 		if i := search(m, s, c.string(0)); i >= 0 {
 			return Int(int64(offset + i))
 		}
@@ -233,7 +233,7 @@ func finder(search func(m *Machine, s, sub string) int, required bool) func(*Mac
 
 func hasAffix(test func(s, affix string) bool) func(*Machine, *Call) Value {
 	return func(m *Machine, c *Call) Value {
-		s, _ := c.window()
+		s, _ := c.section()
 		choices := c.args[:1]
 		if c.Arg(0).Kind() == KindTuple {
 			choices = c.Arg(0).seq().elems

@@ -11,7 +11,7 @@ const maxQuickSum = 1 << 12
 //
 // It must call nothing that is not inlined. Go has no registers that survive a call,
 // so a single one would make every instruction save the loop's variables.
-func (m *Machine) runQuick(fn *function, w window, in *quick, left int64) (_ *quick, _ int64, stopped bool) {
+func (m *Machine) runQuick(fn *function, w operands, in *quick, left int64) (_ *quick, _ int64, stopped bool) {
 	for left > 0 {
 		in = in.plus(quickSize)
 		left -= int64(in.fuel)

@@ -81,17 +81,17 @@ var plainQuick = [opCount]quickOp{
 	opJumpIfNot: quickJumpIfNot, opNext: quickNext, opIndex: quickIndex, opSetIndex: quickSetIndex, opAttr: quickAttr, opPeek: quickPeek,
 }
 
-// window is the registers of a frame and the constants of its program.
-type window struct{ registers, constants unsafe.Pointer }
+// operands is the registers of a frame and the constants of its program.
+type operands struct{ registers, constants unsafe.Pointer }
 
-func (w window) register(offset int32) *Value { return (*Value)(unsafe.Add(w.registers, offset)) }
+func (w operands) register(offset int32) *Value { return (*Value)(unsafe.Add(w.registers, offset)) }
 
-func windowOf(regs, constants []Value) window {
-	return window{unsafe.Pointer(unsafe.SliceData(regs)), unsafe.Pointer(unsafe.SliceData(constants))}
+func operandsOf(regs, constants []Value) operands {
+	return operands{unsafe.Pointer(unsafe.SliceData(regs)), unsafe.Pointer(unsafe.SliceData(constants))}
 }
 
 // value reads a register, or with a negative offset, a constant.
-func (w window) value(offset int32) Value {
+func (w operands) value(offset int32) Value {
 	if offset >= 0 {
 		return *w.register(offset)
 	}

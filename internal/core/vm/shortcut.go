@@ -109,7 +109,7 @@ func (m *Machine) locateIn(q *quick, d *dict, key Value) (position int, hash uin
 }
 
 // takeShortCut executes an instruction if it is the work that its short cut is for, and cannot fail but for a limit or a bad key.
-func (m *Machine) takeShortCut(q *quick, w window, methods []*methodTable) (done bool) {
+func (m *Machine) takeShortCut(q *quick, w operands, methods []*methodTable) (done bool) {
 	var result Value
 	switch q.cut.work() {
 	case cutIndex:

@@ -11,9 +11,9 @@ import (
 const (
 	// A result of largeBytes waits for its turn here, where other jobs' small ones can pass it. In a lane's stream they could not.
 	largeBytes = 32 << 10
-	// Between leastWindow and mostWindow bytes of them are on their way to one lane: as many as delay it by at most queueTarget.
-	leastWindow = 2 << 20
-	mostWindow  = 32 << 20
+	// Between leastFlying and mostFlying bytes of them are on their way to one lane: as many as delay it by at most queueTarget.
+	leastFlying = 2 << 20
+	mostFlying  = 32 << 20
 	queueTarget = 10 * time.Millisecond
 	// The quickest acknowledgement stands for an empty queue, for one to two quickestLasts.
 	quickestLasts = time.Minute
@@ -33,19 +33,19 @@ type waitingInput struct {
 	contents offered
 }
 
-// bulkWindow bounds the large results that are on their way to one lane. Their delay shows a queue at any
+// bulkLimit bounds the large results that are on their way to one lane. Their delay shows a queue at any
 // stage up to the commit, be it this node's link, the leader's or a disk.
-type bulkWindow struct {
-	// extra is how far the window is above leastWindow.
+type bulkLimit struct {
+	// extra is how far the limit is above leastFlying.
 	flying, extra int
 	// quickest has, for this period and the last, the least delay of each power of two in size.
 	quickest [2][bits.UintSize]time.Duration
 	period   time.Duration
 }
 
-func (b *bulkWindow) open() bool { return b.flying < leastWindow+b.extra }
+func (b *bulkLimit) open() bool { return b.flying < leastFlying+b.extra }
 
-func (b *bulkWindow) saved(size int, delay, now time.Duration) {
+func (b *bulkLimit) saved(size int, delay, now time.Duration) {
 	if period := now / quickestLasts; period != b.period {
 		b.quickest, b.period = [2][bits.UintSize]time.Duration{1: b.quickest[0]}, period
 	}
@@ -61,7 +61,7 @@ func (b *bulkWindow) saved(size int, delay, now time.Duration) {
 	if delay > quickest+queueTarget {
 		b.extra = max(0, b.extra-size/2)
 	} else if !b.open() {
-		b.extra = min(mostWindow-leastWindow, b.extra+size/4)
+		b.extra = min(mostFlying-leastFlying, b.extra+size/4)
 	}
 	b.flying -= size
 }

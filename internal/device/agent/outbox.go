@@ -30,7 +30,7 @@ type outbox struct {
 type stream struct {
 	saved   uint64 // the highest Seq acknowledged
 	unsaved []offered
-	bulk    bulkWindow
+	bulk    bulkLimit
 }
 
 // offered is an input on its way to the journal.

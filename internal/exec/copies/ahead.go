@@ -68,15 +68,15 @@ func (a *ahead) passMarker(index uint64, epoch model.Epoch) {
 }
 
 // Basis returns the entry that must commit before anything that the machine has produced so far may take effect.
-func (f *Follower) Basis() Basis { return f.ahead.Basis }
+func (f *Subscriber) Basis() Basis { return f.ahead.Basis }
 
 // Committed reports whether an Index that Basis has given in this session is known to be committed.
-func (f *Follower) Committed(index uint64) bool {
+func (f *Subscriber) Committed(index uint64) bool {
 	return !f.ahead.unsure() || index <= f.ahead.confirmed
 }
 
 // Confirmed lowers an epoch through which the machine is complete to one whose end is committed.
-func (f *Follower) Confirmed(complete model.Epoch) model.Epoch {
+func (f *Subscriber) Confirmed(complete model.Epoch) model.Epoch {
 	if len(f.ahead.markers) == 0 {
 		return complete
 	}

@@ -7,8 +7,8 @@ import (
 )
 
 // The copy has taken entries 11 to 14 from the leader of term 3, who had committed entry 10.
-func runningAhead() *Follower {
-	f := &Follower{}
+func runningAhead() *Subscriber {
+	f := &Subscriber{}
 	f.ahead.take(&meshpb.Feed{From: 11, Next: 15, AheadTerm: 3, Committed: 10, CommittedTerm: 3})
 	f.ahead.passMarker(12, 7)
 	f.ahead.passMarker(14, 8)

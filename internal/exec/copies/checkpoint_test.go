@@ -23,7 +23,7 @@ type restoredMachine struct {
 	noRoom     error
 }
 
-// staged is a file that the follower does not take for its own buffer.
+// staged is a file that the subscriber does not take for its own buffer.
 type staged struct{ buffer }
 
 func (m *restoredMachine) Stage(int64) (stored.File, error) { return m.file, m.noRoom }
@@ -83,7 +83,7 @@ func TestTheOtherCopyKeepsACheckpointOnlyAfterOneWasMissed(t *testing.T) {
 		give(f, &meshpb.Feed{Inputs: next.Append(cut.Append(nil)), SealIndexes: []uint64{1, 2}})
 	}
 	if pass(1); f.Keep(1, true) != math.MaxInt || f.Keep(1, false) != chunkBytes {
-		t.Error("the first checkpoint is not for the keeper alone")
+		t.Error("the first checkpoint is not for the uploader alone")
 	}
 	if pass(3); f.Keep(3, false) != math.MaxInt {
 		t.Error("a second checkpoint could be missed")

@@ -9,7 +9,7 @@ import (
 const maxProgressDigests = 8192
 
 // Progress answers for one cell, which is done through that epoch, however far the others are.
-func (f *Follower) Progress(asked *meshpb.GetProgress, done model.Epoch) *meshpb.Progress {
+func (f *Subscriber) Progress(asked *meshpb.GetProgress, done model.Epoch) *meshpb.Progress {
 	r := &f.reporter
 	done = f.Confirmed(done)
 	after := max(model.Epoch(asked.After), r.oldest)

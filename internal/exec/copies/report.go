@@ -48,10 +48,10 @@ func (r *reporter) start(epoch model.Epoch) {
 }
 
 // AddDigest notes the digest of a block.
-func (f *Follower) AddDigest(d model.CellDigest) { f.reporter.open = append(f.reporter.open, d) }
+func (f *Subscriber) AddDigest(d model.CellDigest) { f.reporter.open = append(f.reporter.open, d) }
 
 // AddCrossing notes a crossing that a cell has sent.
-func (f *Follower) AddCrossing(in *model.Input) {
+func (f *Subscriber) AddCrossing(in *model.Input) {
 	r := &f.reporter
 	if in.Epoch > r.through {
 		at := int(in.Epoch - r.through - 1)
@@ -69,7 +69,7 @@ type Status struct {
 }
 
 // ReportDue reports whether Report would send something, were the copy complete through that epoch.
-func (f *Follower) ReportDue(complete model.Epoch) bool {
+func (f *Subscriber) ReportDue(complete model.Epoch) bool {
 	r := &f.reporter
 	now := f.env.Uptime()
 	if !f.Restored() || now < r.sentAt+reportGap {
@@ -81,7 +81,7 @@ func (f *Follower) ReportDue(complete model.Epoch) bool {
 
 // Report sends the leader the digests that it has not been sent. With none, it
 // draws an acknowledgement that shows what a new leader lacks.
-func (f *Follower) Report(status Status) {
+func (f *Subscriber) Report(status Status) {
 	r := &f.reporter
 	f.uploads.worth.millicores = status.Millicores
 	r.close(min(status.Complete, f.uploads.savedThrough()))
@@ -120,7 +120,7 @@ func (r *reporter) close(through model.Epoch) {
 	r.open, r.through = slices.Delete(r.open, 0, n), through
 }
 
-func (f *Follower) acknowledged(m *meshpb.ReportAck) {
+func (f *Subscriber) acknowledged(m *meshpb.ReportAck) {
 	if m.Session != f.session {
 		return
 	}

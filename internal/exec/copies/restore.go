@@ -71,7 +71,7 @@ func (r *restore) size() (size int64) {
 	return cmp.Or(size, int64(r.chunks())*chunkBytes)
 }
 
-func (f *Follower) askRestore() {
+func (f *Subscriber) askRestore() {
 	r := f.restore
 	if r.ref == nil {
 		f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)},
@@ -90,7 +90,7 @@ func (f *Follower) askRestore() {
 	}
 }
 
-func (f *Follower) stage(size int64) stored.File {
+func (f *Subscriber) stage(size int64) stored.File {
 	if spiller, ok := f.machine.(Spiller); ok {
 		if file, err := spiller.Stage(size); err != nil {
 			return nil
@@ -101,7 +101,7 @@ func (f *Follower) stage(size int64) stored.File {
 	return &buffer{make([]byte, 0, size)}
 }
 
-func (f *Follower) retryRestore() {
+func (f *Subscriber) retryRestore() {
 	r := f.restore
 	if r.idleTicks++; r.idleTicks > staleTicks {
 		failed := r.failed
@@ -118,7 +118,7 @@ func (f *Follower) retryRestore() {
 	}
 }
 
-func (f *Follower) askChunk() {
+func (f *Subscriber) askChunk() {
 	r := f.restore
 	r.asked = max(r.asked, r.joined)
 	for r.early[r.asked] != nil {
@@ -137,7 +137,7 @@ func (f *Follower) askChunk() {
 }
 
 // holder returns the replica whose turn it is to be asked for a pack.
-func (f *Follower) holder(p *journalpb.Pack) model.NodeID {
+func (f *Subscriber) holder(p *journalpb.Pack) model.NodeID {
 	r := f.restore
 	if turn := r.turns[p] % (len(r.others) + 1); turn > 0 {
 		return model.NodeID(r.others[turn-1])
@@ -145,13 +145,13 @@ func (f *Follower) holder(p *journalpb.Pack) model.NodeID {
 	return f.replica
 }
 
-func (f *Follower) askPiece(number int) {
+func (f *Subscriber) askPiece(number int) {
 	piece := f.restore.pieces[number]
 	f.env.Send(actor.Addr{Node: f.holder(piece.Pack), Port: actor.PacksPort(f.lane)},
 		&meshpb.GetPiece{Pack: piece.Pack, Offset: piece.Offset, Size: piece.Size, Tag: uint64(number)})
 }
 
-func (f *Follower) gotPiece(from model.NodeID, m *meshpb.GotPiece) error {
+func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) error {
 	r, number := f.restore, m.Asked.GetTag()
 	if r == nil || r.bytes == nil || number >= uint64(len(r.pieces)) {
 		return nil
@@ -176,7 +176,7 @@ func (f *Follower) gotPiece(from model.NodeID, m *meshpb.GotPiece) error {
 	return nil
 }
 
-func (f *Follower) found(from actor.Addr, m *meshpb.FoundCheckpoint) error {
+func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) error {
 	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
 		return nil
 	}
@@ -196,7 +196,7 @@ func (f *Follower) found(from actor.Addr, m *meshpb.FoundCheckpoint) error {
 	return nil
 }
 
-func (f *Follower) gotChunk(m *meshpb.GotChunk) error {
+func (f *Subscriber) gotChunk(m *meshpb.GotChunk) error {
 	r := f.restore
 	if r == nil || r.bytes == nil || r.pieces != nil || m.Source != r.ref.Source || m.Seq-1 >= uint64(r.chunks()) {
 		return nil
@@ -204,7 +204,7 @@ func (f *Follower) gotChunk(m *meshpb.GotChunk) error {
 	return f.take(int(m.Seq-1), m.Data)
 }
 
-func (f *Follower) take(number int, data []byte) error {
+func (f *Subscriber) take(number int, data []byte) error {
 	r := f.restore
 	if number < r.joined || r.early[number] != nil {
 		return nil
@@ -225,12 +225,12 @@ func (f *Follower) take(number int, data []byte) error {
 }
 
 // unstage gives up a checkpoint that the disk has failed. The next Tick begins again.
-func (f *Follower) unstage(err error) {
+func (f *Subscriber) unstage(err error) {
 	f.env.Log().Warn("a checkpoint that does not fit in memory cannot be kept on the disk either", "lane", f.lane, "shard", f.shard, "error", err)
 	f.restore = &restore{}
 }
 
-func (f *Follower) resume(epoch model.Epoch, index uint64, saved stored.File) error {
+func (f *Subscriber) resume(epoch model.Epoch, index uint64, saved stored.File) error {
 	f.restore, f.epoch, f.next = nil, epoch, index
 	f.reporter.start(epoch)
 	if inMemory, ok := saved.(*buffer); ok {

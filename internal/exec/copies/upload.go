@@ -26,8 +26,8 @@ const (
 	// Chunks go out at uploadRate bytes a second, or faster where that would take longer than uploadWithin.
 	uploadRate   = 256 << 10
 	uploadWithin = 15 * time.Second
-	// uploadWindow chunks may be unanswered.
-	uploadWindow = 8
+	// unansweredChunks chunks may be unanswered.
+	unansweredChunks = 8
 	// An upload that makes no progress is resent, and in the end begun again
 	// under a new source, well within the time that a lane remembers it.
 	uploadResend  = time.Second
@@ -79,14 +79,14 @@ func (u *uploads) cut(epoch model.Epoch, resumeIndex uint64) {
 }
 
 // Keep returns the most bytes that are worth keeping of the checkpoint at an epoch that the feed has passed.
-// A copy that does not upload would need it only if the keeper failed within seconds, and the shard
+// A copy that does not upload would need it only if the uploader failed within seconds, and the shard
 // can skip one checkpoint. After one that has not reached the lane, every copy keeps the next.
-func (f *Follower) Keep(epoch model.Epoch, keeper bool) int {
+func (f *Subscriber) Keep(epoch model.Epoch, uploader bool) int {
 	overdue := func(c checkpoint) bool { return c.epoch == epoch && c.previous > f.News.Checkpoint }
 	switch {
 	case epoch <= f.News.Checkpoint:
 		return 0
-	case keeper || slices.ContainsFunc(f.uploads.cuts, overdue):
+	case uploader || slices.ContainsFunc(f.uploads.cuts, overdue):
 		return math.MaxInt
 	}
 	return chunkBytes
@@ -101,13 +101,13 @@ func (u *uploads) savedThrough() model.Epoch {
 }
 
 // AddCheckpoint takes the machine's state at the next epoch that asked for one.
-func (f *Follower) AddCheckpoint(state *journalpb.ShardCheckpoint) {
+func (f *Subscriber) AddCheckpoint(state *journalpb.ShardCheckpoint) {
 	f.AddHashedCheckpoint(stored.Memory(state.State), xxhash.Sum64(state.State), state.Outbox)
 }
 
 // AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state.
 // Without the state itself, the checkpoint is compared but never uploaded.
-func (f *Follower) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox []byte) {
+func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox []byte) {
 	u := &f.uploads
 	c := u.cuts[0]
 	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
@@ -135,16 +135,16 @@ func (u *uploads) isAgreed(c checkpoint) bool {
 }
 
 // Upload moves checkpoints to the lane's replicas, at a pace that spreads them out. Only
-// the keeper of a shard sends, but any copy that has kept it can take over. A checkpoint
+// the uploader of a shard sends, but any copy that has kept it can take over. A checkpoint
 // is sent once the lane has journaled its very digest, and if its epoch is at most safe.
-func (f *Follower) Upload(keeper bool, safe model.Epoch) {
+func (f *Subscriber) Upload(uploader bool, safe model.Epoch) {
 	u := &f.uploads
 	u.saved = slices.DeleteFunc(u.saved, func(c checkpoint) bool { return c.epoch <= f.News.Checkpoint })
 	now := f.env.Uptime()
-	if a := u.active; a != nil && (!keeper || a.epoch <= f.News.Checkpoint || now > a.progressed+uploadRestart) {
+	if a := u.active; a != nil && (!uploader || a.epoch <= f.News.Checkpoint || now > a.progressed+uploadRestart) {
 		u.active = nil
 	}
-	if at := slices.IndexFunc(u.saved, u.isAgreed); u.active == nil && keeper && at >= 0 && u.saved[at].epoch <= safe {
+	if at := slices.IndexFunc(u.saved, u.isAgreed); u.active == nil && uploader && at >= 0 && u.saved[at].epoch <= safe {
 		u.active = &upload{
 			checkpoint: u.saved[at], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
 			total: u.saved[at].chunks(), began: now, progressed: now,
@@ -168,7 +168,7 @@ func (f *Follower) Upload(keeper bool, safe model.Epoch) {
 	}
 }
 
-func (f *Follower) uploaded(m packs.Uploaded) {
+func (f *Subscriber) uploaded(m packs.Uploaded) {
 	u := &f.uploads
 	switch a := u.active; {
 	case a == nil || a.source != m.ID:
@@ -192,13 +192,13 @@ func (a *upload) body(shard int, number uint64) (_ []byte, err error) {
 	return model.Marshal(chunk), err
 }
 
-func (f *Follower) sendChunks(a *upload, now time.Duration) {
+func (f *Subscriber) sendChunks(a *upload, now time.Duration) {
 	if now >= a.resendAt {
 		a.sent, a.resendAt = a.acked, now+uploadResend
 	}
 	rate := max(uploadRate, float64(a.total*chunkBytes)/uploadWithin.Seconds())
 	due := 1 + uint64((now-a.began).Seconds()*rate/chunkBytes)
-	for ; a.sent < min(a.total, due, a.acked+uploadWindow); a.sent++ {
+	for ; a.sent < min(a.total, due, a.acked+unansweredChunks); a.sent++ {
 		body, err := a.body(f.shard, a.sent)
 		if err != nil {
 			f.env.Log().Warn("a checkpoint cannot be read back from the disk, and is skipped", "lane", f.lane, "shard", f.shard, "error", err)
@@ -213,7 +213,7 @@ func (f *Follower) sendChunks(a *upload, now time.Duration) {
 	}
 }
 
-func (f *Follower) chunkAnswered(m *meshpb.OfferReply) bool {
+func (f *Subscriber) chunkAnswered(m *meshpb.OfferReply) bool {
 	a := f.uploads.active
 	if a == nil || m.Id-a.source-1 >= a.total {
 		return false
@@ -222,7 +222,7 @@ func (f *Follower) chunkAnswered(m *meshpb.OfferReply) bool {
 	if seq := m.Id - a.source; m.Status == meshpb.OfferReply_STATUS_SAVED && seq > a.acked {
 		a.acked, a.sent, a.progressed = seq, max(a.sent, seq), f.env.Uptime()
 		a.resendAt = a.progressed + uploadResend
-		f.sendChunks(a, a.progressed) // or a large state would get only one window for each tick
+		f.sendChunks(a, a.progressed) // or a large state would get only unansweredChunks for each tick
 	}
 	return true
 }

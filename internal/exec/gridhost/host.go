@@ -24,11 +24,11 @@ const watchLease = 3 * time.Second
 
 // Host is the actor at PortGrid.
 type Host struct {
-	env       actor.Env
-	follower  *copies.Follower
-	telemetry *cache.Writer
-	changes   *history.Changes
-	leader    model.NodeID
+	env        actor.Env
+	subscriber *copies.Subscriber
+	telemetry  *cache.Writer
+	changes    *history.Changes
+	leader     model.NodeID
 
 	grid *grid.Grid
 	seal model.Seal
@@ -48,7 +48,7 @@ type tick struct{}
 // New starts the grid from the latest checkpoint in the node's replica of the control lane.
 func New(env actor.Env, store *cache.Store, changes *history.Changes) *Host {
 	h := &Host{env: env, telemetry: store.Writer(), changes: changes}
-	h.follower = copies.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
+	h.subscriber = copies.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
 	actor.OnBeat(env, copies.TickEvery, tick{})
 	return h
 }
@@ -67,7 +67,7 @@ func (h *Host) leading() bool { return h.leader == h.env.Self().Node }
 
 // Receive implements actor.Actor.
 func (h *Host) Receive(from actor.Addr, msg any) {
-	if h.follower.Receive(from, msg) {
+	if h.subscriber.Receive(from, msg) {
 		return
 	}
 	switch m := msg.(type) {
@@ -79,16 +79,16 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 	case lane.BarrierPassed:
 		h.queries.passed(m)
 	case *meshpb.WatchSchedule:
-		if from.Node.Role() == model.Agent && h.follower.Restored() {
+		if from.Node.Role() == model.Agent && h.subscriber.Restored() {
 			h.watchSchedule(from, model.Epoch(m.Epoch))
 		}
 	case *meshpb.GridQuery:
 		// A worker asks whose a job is.
-		if role := from.Node.Role(); h.follower.Restored() && (role == model.Journal || role == model.Worker && m.Query.GetJob() != 0) {
+		if role := from.Node.Role(); h.subscriber.Restored() && (role == model.Journal || role == model.Worker && m.Query.GetJob() != 0) {
 			h.queries.add(h.env, from, m.Query)
 		}
 	}
-	if from.Node.Role() != model.Journal || !h.follower.Restored() {
+	if from.Node.Role() != model.Journal || !h.subscriber.Restored() {
 		return
 	}
 	switch m := msg.(type) {
@@ -105,17 +105,17 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 
 // Flush implements actor.Actor.
 func (h *Host) Flush() {
-	if !h.follower.Restored() {
+	if !h.subscriber.Restored() {
 		return
 	}
 	h.markers.push(h.env)
 	h.answerQueries()
-	if h.follower.ReportDue(h.seal.Epoch) {
+	if h.subscriber.ReportDue(h.seal.Epoch) {
 		h.telemetry.Flush(h.env)
-		h.follower.Report(copies.Status{Complete: h.seal.Epoch})
+		h.subscriber.Report(copies.Status{Complete: h.seal.Epoch})
 		h.upload()
 	}
-	h.follower.Flush()
+	h.subscriber.Flush()
 }
 
 // Lengthy implements actor.Lengthy. A marker must not wait for the seals after it, and least of all in only some lanes.
@@ -123,11 +123,11 @@ func (*Host) Lengthy() {}
 
 // upload waits until the checkpoint's epoch is chained. Every lane is past it
 // then, so a host that starts from it has every decision that is still needed.
-func (h *Host) upload() { h.follower.Upload(h.leading(), h.seal.Chained) }
+func (h *Host) upload() { h.subscriber.Upload(h.leading(), h.seal.Chained) }
 
 func (h *Host) tick() {
-	h.follower.Tick()
-	if h.follower.Restored() {
+	h.subscriber.Tick()
+	if h.subscriber.Restored() {
 		h.upload()
 		h.reportSilentAgents()
 		h.toOwnLane(lane.Congested(h.markers.congested()))
@@ -168,11 +168,11 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	h.jobs.add(h.env, seal, outcome)
 	if len(outcome.Records) > 0 {
 		digest := model.CellDigest{Epoch: seal.Epoch, Cell: model.Grid, Digest: sha256.Sum256(outcome.Records)}
-		h.follower.AddDigest(digest)
+		h.subscriber.AddDigest(digest)
 		h.telemetry.Add(h.env, digest, outcome.Records)
 	}
 	if seal.Checkpoint {
-		h.follower.AddCheckpoint(&journalpb.ShardCheckpoint{State: h.grid.SaveWith(sideBySide)})
+		h.subscriber.AddCheckpoint(&journalpb.ShardCheckpoint{State: h.grid.SaveWith(sideBySide)})
 	}
 	return nil
 }

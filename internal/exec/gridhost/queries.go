@@ -71,7 +71,7 @@ func (h *Host) answerQueries() {
 		h.toOwnLane(lane.ReadBarrier{Token: q.token})
 	}
 	for i := range q.waiting {
-		if w := &q.waiting[i]; w.epoch == 0 && w.index != 0 && w.index < h.follower.Next() {
+		if w := &q.waiting[i]; w.epoch == 0 && w.index != 0 && w.index < h.subscriber.Next() {
 			// Inputs take effect at their seal.
 			if w.epoch = h.seal.Epoch; h.unsealed {
 				w.epoch++

@@ -29,7 +29,7 @@ const (
 // orders tell a copy its part, and are sent again when they change.
 type orders struct {
 	leader, replica model.NodeID
-	keeper          bool
+	uploader        bool
 	quarantined     model.CellID
 }
 
@@ -43,13 +43,13 @@ type (
 // shardCopy is the actor that runs one copy of a shard. It is the
 // copies.Machine that takes the feed, and the shard.Sink that takes the results.
 type shardCopy struct {
-	env       actor.Env
-	lane      model.LaneID
-	orders    orders
-	placed    *placedCopy // only a name for the manager; never read here
-	programs  *cell.Programs
-	telemetry *cache.Writer
-	follower  *copies.Follower
+	env        actor.Env
+	lane       model.LaneID
+	orders     orders
+	placed     *placedCopy // only a name for the manager; never read here
+	programs   *cell.Programs
+	telemetry  *cache.Writer
+	subscriber *copies.Subscriber
 
 	cells    *shard.Set
 	outbox   outbox
@@ -72,7 +72,7 @@ func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed 
 	programs *cell.Programs, writer *cache.Writer, means means,
 ) *shardCopy {
 	c := &shardCopy{env: env, lane: lane, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
-	c.follower = copies.New(env, lane, index, o.replica, c, func(msg any) {
+	c.subscriber = copies.New(env, lane, index, o.replica, c, func(msg any) {
 		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
 	})
 	c.startGoverning(means)
@@ -85,14 +85,14 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		done.then(done.took)
 		c.restartIfLost()
 	}
-	if c.leaving || c.follower.Receive(from, msg) {
+	if c.leaving || c.subscriber.Receive(from, msg) {
 		return
 	}
 	switch msg := msg.(type) {
 	case runMore:
 		c.running = false
 	case retryHeld:
-		if c.governor.retrying = false; c.follower.Restored() {
+		if c.governor.retrying = false; c.subscriber.Restored() {
 			c.cells.Retry()
 		}
 	case *meshpb.GetProgress:
@@ -110,7 +110,7 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 			c.held = sent{}
 		}
 		c.orders = msg
-		c.follower.SetReplica(msg.replica)
+		c.subscriber.SetReplica(msg.replica)
 	case dismiss:
 		c.leaving = true
 		c.closeCells()
@@ -139,7 +139,7 @@ func (c *shardCopy) Flush() {
 		c.leave()
 		return
 	}
-	if !c.follower.Restored() {
+	if !c.subscriber.Restored() {
 		return
 	}
 	began := c.env.Uptime()
@@ -151,25 +151,25 @@ func (c *shardCopy) Flush() {
 	c.govern()
 
 	complete := c.complete()
-	report := c.follower.ReportDue(complete)
-	c.ready.crossings = c.unsure.sift(c.ready.crossings, c.lane, c.follower)
+	report := c.subscriber.ReportDue(complete)
+	c.ready.crossings = c.unsure.sift(c.ready.crossings, c.lane, c.subscriber)
 	if report || len(c.ready.crossings) > 0 {
 		c.handOver(complete)
 	}
 	c.sendOutputs()
 	if report {
 		c.telemetry.Flush(c.env)
-		c.follower.Report(copies.Status{Complete: complete, Wake: c.cells.Wake(), Millicores: c.millicores})
-		c.follower.Upload(c.orders.keeper, complete)
+		c.subscriber.Report(copies.Status{Complete: complete, Wake: c.cells.Wake(), Millicores: c.millicores})
+		c.subscriber.Upload(c.orders.uploader, complete)
 	}
-	c.follower.Flush()
+	c.subscriber.Flush()
 }
 
 // complete returns the epoch through which the cells are done, on committed entries alone.
-func (c *shardCopy) complete() model.Epoch { return c.follower.Confirmed(c.cells.Complete()) }
+func (c *shardCopy) complete() model.Epoch { return c.subscriber.Confirmed(c.cells.Complete()) }
 
 // Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog needs a thread of its own.
-func (c *shardCopy) Brief() bool { return c.follower.Restored() && !c.running }
+func (c *shardCopy) Brief() bool { return c.subscriber.Restored() && !c.running }
 
 func (c *shardCopy) sendOutputs() {
 	for rest := c.ready.outputs; len(rest) > 0; {
@@ -178,10 +178,10 @@ func (c *shardCopy) sendOutputs() {
 			size += len(rest[n].Payload.GetRaw()) + len(rest[n].Payload.GetJson())
 		}
 		outputs := &meshpb.Outputs{Outputs: rest[:n:n]}
-		if basis := c.follower.Basis(); basis.Term == 0 {
-			c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.PortMain}, outputs)
+		if basis := c.subscriber.Basis(); basis.Term == 0 {
+			c.env.Send(actor.Addr{Node: c.subscriber.Replica(), Port: actor.PortMain}, outputs)
 		} else {
-			c.env.Send(actor.Addr{Node: c.follower.Replica(), Port: actor.LanePort(c.lane)}, &meshpb.Tentative{Term: basis.Term, Index: basis.Index, Outputs: outputs})
+			c.env.Send(actor.Addr{Node: c.subscriber.Replica(), Port: actor.LanePort(c.lane)}, &meshpb.Tentative{Term: basis.Term, Index: basis.Index, Outputs: outputs})
 		}
 		rest = rest[n:]
 	}
@@ -197,22 +197,22 @@ func (c *shardCopy) handOver(complete model.Epoch) {
 	}
 	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
 		&crossings{
-			of: c.placed, lane: c.lane, session: c.follower.Session(), basis: c.follower.Basis(),
+			of: c.placed, lane: c.lane, session: c.subscriber.Session(), basis: c.subscriber.Basis(),
 			batch: c.ready.crossings, complete: complete, bytes: c.governor.bytes,
 		})
 	c.ready.crossings = nil
 }
 
 func (c *shardCopy) tick() {
-	c.follower.Tick()
-	if !c.follower.Restored() {
+	c.subscriber.Tick()
+	if !c.subscriber.Restored() {
 		return
 	}
 	c.outbox.trim()
 	c.review()
-	c.follower.Upload(c.orders.keeper, c.complete())
+	c.subscriber.Upload(c.orders.uploader, c.complete())
 	now := c.env.Uptime()
-	if now >= c.resendAt && c.cells.Complete() >= c.follower.News.Verified {
+	if now >= c.resendAt && c.cells.Complete() >= c.subscriber.News.Verified {
 		c.resendAt = now + resendCommandsEvery
 		for _, command := range c.cells.Commands() {
 			if model.CellID(command.Cell) != c.orders.quarantined {
@@ -268,27 +268,27 @@ func (c *shardCopy) destination(from model.CellID) *sent {
 
 func (c *shardCopy) Crossing(in *model.Input, last bool) {
 	c.outbox.sent = append(c.outbox.sent, *in)
-	c.follower.AddCrossing(in)
-	if in.Epoch > c.follower.News.Settled {
+	c.subscriber.AddCrossing(in)
+	if in.Epoch > c.subscriber.News.Settled {
 		to := c.destination(model.CellID(in.Source))
 		to.crossings = append(to.crossings, crossing{*in, last})
 	}
 }
 
 func (c *shardCopy) Output(out *meshpb.Output) {
-	if model.Epoch(out.Epoch) > c.follower.News.VerifiedAtStart {
+	if model.Epoch(out.Epoch) > c.subscriber.News.VerifiedAtStart {
 		to := c.destination(model.CellID(out.Cell))
 		to.outputs = append(to.outputs, out)
 	}
 }
 
 func (c *shardCopy) Block(d model.CellDigest, records []byte) {
-	c.follower.AddDigest(d)
-	if c.orders.keeper {
+	c.subscriber.AddDigest(d)
+	if c.orders.uploader {
 		c.telemetry.Add(c.env, d, records)
 	}
 }
 
 func (c *shardCopy) Checkpoint(_ model.Epoch, state shard.State) {
-	c.follower.AddHashedCheckpoint(state.Stored, state.Sum, c.outbox.save())
+	c.subscriber.AddHashedCheckpoint(state.Stored, state.Sum, c.outbox.save())
 }

@@ -24,7 +24,7 @@ type unsureCrossing struct {
 }
 
 // sift returns the crossings that may go on now, of those just sent and those held before.
-func (u *unsure) sift(sent []crossing, lane model.LaneID, f *copies.Follower) []crossing {
+func (u *unsure) sift(sent []crossing, lane model.LaneID, f *copies.Subscriber) []crossing {
 	basis := f.Basis().Index
 	if len(*u) == 0 && f.Committed(basis) {
 		return sent
@@ -66,7 +66,7 @@ type sentCrossings struct {
 	unstamped   []unstamped
 	held        int
 	complete    model.Epoch
-	window
+	inFlight
 }
 
 type unstamped struct {
@@ -79,7 +79,7 @@ type unstamped struct {
 func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 	if msg.session != s.session {
 		// The copy has started again, and sends all that is still due. What it sent before may rest on lost entries.
-		*s = sentCrossings{session: msg.session, window: window{throttled: s.throttled}}
+		*s = sentCrossings{session: msg.session, inFlight: inFlight{throttled: s.throttled}}
 	}
 	if s.lane, s.others = msg.lane, p; msg.basis.Term != 0 {
 		p = p.Tentative(msg.lane, msg.basis.Term, msg.basis.Index)

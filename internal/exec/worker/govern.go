@@ -59,11 +59,11 @@ func (g *governor) Lost(id model.CellID, err error)         { g.lost = fmt.Error
 
 func (*governor) Start(task func(pause func())) (resume func()) { return startOnStack(task) }
 
-// startGoverning must follow the making of the follower.
+// startGoverning must follow the making of the subscriber.
 func (c *shardCopy) startGoverning(m means) {
 	g := &c.governor
 	g.pool, g.files = m.pool, m.files
-	g.keep = func(epoch model.Epoch) int { return c.follower.Keep(epoch, c.orders.keeper) }
+	g.keep = func(epoch model.Epoch) int { return c.subscriber.Keep(epoch, c.orders.uploader) }
 	g.away = func(e shard.Errand) {
 		g.errands++
 		m.errands.run(c.env, e, func(took time.Duration) {
@@ -88,7 +88,7 @@ func (c *shardCopy) restartIfLost() {
 		c.env.Log().Error("a part cannot be read back from the disk; starting its shard again from a checkpoint", "error", err)
 		c.governor.lost = nil
 		c.closeCells()
-		c.follower.Begin()
+		c.subscriber.Begin()
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *shardCopy) review() {
 		g.bytes = max(1, c.cells.Size())
 	}
 	// Only later epochs wait, or the next one could never settle.
-	settled := c.follower.News.Settled
+	settled := c.subscriber.News.Settled
 	unsettled := slices.DeleteFunc(c.outbox.hoarders(settled), func(id model.CellID) bool {
 		epoch, _ := c.cells.Position(id)
 		return epoch <= settled+1
@@ -123,7 +123,7 @@ func (c *shardCopy) review() {
 }
 
 func (c *shardCopy) throttle() {
-	if c.follower.Restored() {
+	if c.subscriber.Restored() {
 		c.cells.Throttle(slices.Concat(c.governor.unstamped, c.governor.unsettled))
 	}
 }

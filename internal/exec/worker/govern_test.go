@@ -299,13 +299,13 @@ func TestACheckpointThatIsNotKeptIsOnlyHashed(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc
 	}
 	bodies := append(slices.Repeat([]string{"kept = words(8192)"}, 128), "kept = 'x' * (8 << 20)")
-	keeper, other := newBench(t, 1<<40, bodies...), newBench(t, 1<<40, bodies...)
+	uploader, other := newBench(t, 1<<40, bodies...), newBench(t, 1<<40, bodies...)
 	other.keep = 64 << 10
-	allocated(keeper)
+	allocated(uploader)
 	if bytes := allocated(other); bytes > stateBytes/4 || !other.skipped {
 		t.Errorf("the copy allocated %d bytes for a state that it does not keep", bytes)
 	}
-	if keeper.skipped || keeper.sum != other.sum || len(keeper.outputs["checkpoint 2"]) < stateBytes {
+	if uploader.skipped || uploader.sum != other.sum || len(uploader.outputs["checkpoint 2"]) < stateBytes {
 		t.Error("the copies disagree, or neither has the state")
 	}
 }

@@ -280,7 +280,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		return
 	}
 	next := orders{
-		leader: leader, replica: model.NodeID(a.Replica), keeper: a.Keeper, quarantined: model.CellID(a.Quarantined),
+		leader: leader, replica: model.NodeID(a.Replica), uploader: a.Keeper, quarantined: model.CellID(a.Quarantined),
 	}
 	switch {
 	case slices.Contains(m.closing, addr.Port):

@@ -23,12 +23,12 @@ type loads []shard.Standing
 
 // sendLoads leaves out a copy that is still catching up. Its lag says nothing of the present, and the lowest ceiling would hold on every copy.
 func (c *shardCopy) sendLoads() {
-	if session := c.follower.Session(); c.governor.current != session && c.cells.Complete() >= c.follower.News.Verified && c.cells.Unfinished() <= currentEpochs {
+	if session := c.subscriber.Session(); c.governor.current != session && c.cells.Complete() >= c.subscriber.News.Verified && c.cells.Unfinished() <= currentEpochs {
 		c.governor.current = session
 	}
 	if now := c.env.Uptime(); now >= c.governor.loadsAt {
 		c.governor.loadsAt = now - now%shares.Every + shares.Every
-		if busy := c.cells.Loads(); len(busy) > 0 && c.governor.current == c.follower.Session() {
+		if busy := c.cells.Loads(); len(busy) > 0 && c.governor.current == c.subscriber.Session() {
 			c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, loads(busy))
 		}
 	}

@@ -11,13 +11,13 @@ func (c *shardCopy) tellProgress(to actor.Addr, asked *meshpb.GetProgress) {
 	if to.Node.Role() != model.Journal {
 		return
 	}
-	if !c.follower.Restored() {
+	if !c.subscriber.Restored() {
 		c.env.Send(to, &meshpb.Progress{Id: asked.Id})
 		return
 	}
 	c.telemetry.Flush(c.env)
 	load := c.cells.Standing(model.CellID(asked.Cell))
-	progress := c.follower.Progress(asked, load.Done)
+	progress := c.subscriber.Progress(asked, load.Done)
 	progress.Strain = &meshpb.Strain{
 		StrainedMs: uint64(load.Strained.Milliseconds()), Hindered: load.Hindered, Ceiling: uint32(load.Ceiling),
 		MailBytes: uint64(load.MailBytes), LagMs: uint64(load.Lag.Milliseconds()), Spilled: load.Spilled,

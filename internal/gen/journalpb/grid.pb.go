@@ -269,7 +269,7 @@ type GridDevice struct {
 	Retired bool                   `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The faults that keep it down.
 	Down []uint64 `protobuf:"varint,6,rep,packed,name=down,proto3" json:"down,omitempty"`
-	// Semantics 1: ledgers, as a start, an end and a label for each span.
+	// Semantics 1: sets of spans, as a start, an end and a label for each span.
 	Calendar    []int64        `protobuf:"varint,7,rep,packed,name=calendar,proto3" json:"calendar,omitempty"`
 	Spare       []int64        `protobuf:"varint,8,rep,packed,name=spare,proto3" json:"spare,omitempty"`
 	Voided      []int64        `protobuf:"varint,9,rep,packed,name=voided,proto3" json:"voided,omitempty"`
@@ -282,7 +282,7 @@ type GridDevice struct {
 	// The start of the window that has been offered an earlier one, and whether its cell has yet to hear.
 	Offered       int64 `protobuf:"varint,15,opt,name=offered,proto3" json:"offered,omitempty"`
 	OfferWithheld bool  `protobuf:"varint,16,opt,name=offer_withheld,json=offerWithheld,proto3" json:"offer_withheld,omitempty"`
-	// Since semantics 2: ledgers, as ledger.Pack gives them. The calendar follows from these and the windows.
+	// Since semantics 2: sets of spans, as spans.Set.Pack gives them. The calendar follows from these and the windows.
 	PackedSpare   []byte `protobuf:"bytes,17,opt,name=packed_spare,json=packedSpare,proto3" json:"packed_spare,omitempty"`
 	PackedVoided  []byte `protobuf:"bytes,18,opt,name=packed_voided,json=packedVoided,proto3" json:"packed_voided,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -145,7 +145,7 @@ func (f *front) closed(full *page) {
 		f.toShelf(full)
 	}
 	f.closedBytes += full.size()
-	// Dropping the oldest keeps the blocks that followers are about to ask for.
+	// Dropping the oldest keeps the blocks that tails are about to ask for.
 	for f.closedBytes > maxUnwrittenBytes && len(f.pages) > 2 {
 		f.store.dropped.Add(int64(f.pages[1].directory.count()))
 		f.discard(1)

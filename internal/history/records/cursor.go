@@ -34,7 +34,7 @@ func shardOf(cell model.CellID) shardID { return shardID{cell.Lane(), cell.Shard
 type cursor struct {
 	reader *reader
 	id     shardID
-	// digests are those still to come in this window, and blocks is what the cache
+	// digests are those still to come in this batch, and blocks is what the cache
 	// held for the first of them.
 	digests  []model.CellDigest
 	blocks   [][]byte
@@ -79,7 +79,7 @@ func (c *cursor) next() ([]byte, error) {
 	return block, nil
 }
 
-func (c *cursor) endWindow(through model.Epoch) {
+func (c *cursor) endBatch(through model.Epoch) {
 	c.digests, c.blocks = nil, nil
 	if c.derivation != nil && c.derivation.at+idleEpochs < through {
 		c.stopDeriving()
@@ -118,7 +118,7 @@ func (c *cursor) startDeriving(from model.Epoch) {
 	d := &derivation{blocks: make(chan derivedBlock, 4), stop: stop}
 	c.derivation = d
 	cells := slices.DeleteFunc(slices.Clone(r.cells), func(cell model.CellID) bool { return shardOf(cell) != c.id })
-	// A follower can learn of its job's end while it is already beyond it.
+	// A tail can learn of its job's end while it is already beyond it.
 	through := max(model.Epoch(r.last.Load()), c.digests[len(c.digests)-1].Epoch)
 	go func() {
 		defer close(d.blocks)

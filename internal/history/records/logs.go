@@ -26,12 +26,12 @@ import (
 )
 
 const (
-	// followPace is the least time between a follower's looks at the journal.
+	// followPace is the least time between a tail's looks at the journal.
 	followPace = 50 * time.Millisecond
-	// endPace is how often a follower asks whether its job has ended.
+	// endPace is how often a tail asks whether its job has ended.
 	endPace = 200 * time.Millisecond
-	// briskFollowers keep those paces. More share the same number of looks, as each costs the node messages and reads.
-	briskFollowers = 100
+	// briskTails keep those paces. More share the same number of looks, as each costs the node messages and reads.
+	briskTails = 100
 	// forever is the last epoch of a query whose end is not known yet.
 	forever = model.Epoch(1 << 62)
 )
@@ -59,8 +59,8 @@ type Service struct {
 	// refills leave most of the node to its journal.
 	deriving        chan struct{}
 	cached, derived atomic.Int64
-	// followers counts the open queries that had no end when they began.
-	followers atomic.Int64
+	// tails counts the open queries that had no end when they began, and so follow the log.
+	tails atomic.Int64
 }
 
 // New returns a service that reads src.
@@ -71,9 +71,9 @@ func New(src Source) *Service {
 // Counts returns how many blocks have been taken from the cache, and how many derived again.
 func (s *Service) Counts() (cached, derived int64) { return s.cached.Load(), s.derived.Load() }
 
-// stretch returns a follower's pace at the present number of followers.
+// stretch returns a tail's pace at the present number of tails.
 func (s *Service) stretch(pace time.Duration) time.Duration {
-	return pace * time.Duration(max(s.followers.Load(), briskFollowers)) / briskFollowers
+	return pace * time.Duration(max(s.tails.Load(), briskTails)) / briskTails
 }
 
 // Query is a request whose access has been checked.
@@ -124,8 +124,8 @@ func (s *Service) Stream(ctx context.Context, query Query, send func(*reprisev1.
 		r.last.Store(max(uint64(head.Chained), job.GetEndEpoch()))
 	default:
 		r.last.Store(uint64(forever))
-		s.followers.Add(1)
-		defer s.followers.Add(-1)
+		s.tails.Add(1)
+		defer s.tails.Add(-1)
 		if job != nil {
 			go func() {
 				if err := r.watchForEnd(job.Id); err != nil {

@@ -197,7 +197,7 @@ func TestLogs(t *testing.T) {
 		})
 	}
 
-	t.Run("a follower without a cache keeps up with a job that has no inputs", func(t *testing.T) {
+	t.Run("a tail without a cache keeps up with a job that has no inputs", func(t *testing.T) {
 		ticking := c.Submit("def main(args):\n    while not recv(timeout = 0.02):\n        emit('tick', 1)", nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -212,7 +212,7 @@ func TestLogs(t *testing.T) {
 			t.Fatal(err, finishing)
 		}
 	})
-	t.Run("a follower that leaves a running job stops asking about it", func(t *testing.T) {
+	t.Run("a tail that leaves a running job stops asking about it", func(t *testing.T) {
 		waiting := c.Submit("def main(args):\n    emit('up', 1)\n    recv()", nil)
 		catalog, left := &endless{Source: source}, errors.New("left")
 		err := records.New(catalog).Stream(t.Context(), records.Query{Job: waiting, Request: &reprisev1.LogsRequest{Follow: true}},

@@ -17,16 +17,16 @@ import (
 )
 
 const (
-	// windowDigests is about how many digests a query holds at once.
-	windowDigests = 32 << 10
-	// windowBytes is about how much of the cache it holds at once.
-	windowBytes     = 16 << 20
+	// batchDigests is about how many digests a query holds at once.
+	batchDigests = 32 << 10
+	// batchBytes is about how much of the cache it holds at once.
+	batchBytes      = 16 << 20
 	parallelFetches = 16
 )
 
-var errWindowFull = errors.New("the window is full")
+var errBatchFull = errors.New("the batch is full")
 
-// reader is one query in progress. It works through windows of epochs.
+// reader is one query in progress. It works through batches of epochs.
 type reader struct {
 	*Service
 	src Source
@@ -104,7 +104,7 @@ func (r *reader) run(from model.Epoch, head history.Head) error {
 				return err
 			}
 		}
-		digests, through, err := r.window(head, from, max(from, min(head.Chained, model.Epoch(r.last.Load()))))
+		digests, through, err := r.batch(head, from, max(from, min(head.Chained, model.Epoch(r.last.Load()))))
 		if err == nil {
 			err = r.send(digests, through)
 		}
@@ -117,23 +117,23 @@ func (r *reader) run(from model.Epoch, head history.Head) error {
 	return nil
 }
 
-// window returns the digests, in order, of as many of those epochs as fit.
-func (r *reader) window(head history.Head, from, through model.Epoch) ([]model.CellDigest, model.Epoch, error) {
+// batch returns the digests, in order, of as many of those epochs as fit.
+func (r *reader) batch(head history.Head, from, through model.Epoch) ([]model.CellDigest, model.Epoch, error) {
 	streams := len(r.cells)
 	if r.everything {
 		streams = len(head.Topology.GetLanes())
 	}
 	var digests []model.CellDigest
 	for i := range streams {
-		limit := len(digests) + max(windowDigests/streams, 1)
-		// A piece holds whole epochs, so the window can end with any epoch of it.
+		limit := len(digests) + max(batchDigests/streams, 1)
+		// A piece holds whole epochs, so the batch can end with any epoch of it.
 		collect := func(piece []model.CellDigest) error {
 			piece = slices.DeleteFunc(piece, func(d model.CellDigest) bool { return r.filter.Excludes(d.Contents) })
 			if digests = append(digests, piece...); len(digests) < limit {
 				return nil
 			}
 			through = digests[limit-1].Epoch
-			return errWindowFull
+			return errBatchFull
 		}
 		var err error
 		switch {
@@ -142,7 +142,7 @@ func (r *reader) window(head history.Head, from, through model.Epoch) ([]model.C
 		case head.Topology.Lanes[i].AfterEpoch < uint64(through):
 			err = r.src.LaneDigests(r.ctx, model.LaneID(i), from, through, collect)
 		}
-		if errors.Is(err, errWindowFull) {
+		if errors.Is(err, errBatchFull) {
 			digests = slices.DeleteFunc(digests, func(d model.CellDigest) bool { return d.Epoch > through })
 		} else if err != nil {
 			return nil, 0, err
@@ -152,7 +152,7 @@ func (r *reader) window(head history.Head, from, through model.Epoch) ([]model.C
 	return digests, through, nil
 }
 
-// send sends the blocks of a window that ends with that epoch.
+// send sends the blocks of a batch that ends with that epoch.
 func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 	var busy []*cursor
 	for _, d := range digests {
@@ -166,10 +166,10 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 	var held atomic.Int64
 	fetching.SetLimit(parallelFetches)
 	for _, c := range busy {
-		c.maxBytes = windowBytes / max(len(busy), 8)
+		c.maxBytes = batchBytes / max(len(busy), 8)
 		fetching.Go(func() error {
-			// One block can be larger than a cursor's part of the window.
-			if held.Load() < windowBytes && c.prepare() == nil {
+			// One block can be larger than a cursor's part of the batch.
+			if held.Load() < batchBytes && c.prepare() == nil {
 				held.Add(int64(len(c.blocks[0])))
 			}
 			return nil // a failure is met again below, after the blocks that come before it
@@ -187,7 +187,7 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 		}
 	}
 	for _, c := range r.shards {
-		c.endWindow(through)
+		c.endBatch(through)
 	}
 	return r.out.flush(r.ctx, through)
 }

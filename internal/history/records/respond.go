@@ -40,7 +40,7 @@ type responder struct {
 	timesFrom model.Epoch
 }
 
-// add appends a checked block of a window that ends with that epoch.
+// add appends a checked block of a batch that ends with that epoch.
 func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte, through model.Epoch) error {
 	if r.raw != nil {
 		return r.raw(d, records)

@@ -73,7 +73,7 @@ func (v *View) setWorkers(shard int, workers []model.NodeID) {
 	v.workers[shard] = workers
 }
 
-// Workers returns the workers that ran a shard when this replica last led, its keeper first.
+// Workers returns the workers that ran a shard when this replica last led, its uploader first.
 func (v *View) Workers(shard int) []model.NodeID {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -118,7 +118,7 @@ func (f *fetcher) sources(w *want) (sources []actor.Addr) {
 	return sources
 }
 
-// ask begins transfers and fills their windows. Those that an upload waits for go first, and then the newest, which copies start from.
+// ask begins transfers and asks for as many pieces as may be in flight. Those that an upload waits for go first, and then the newest, which copies start from.
 func (f *fetcher) ask() {
 	now := f.env.Uptime()
 	if !f.idle && len(f.transfers) < packsAtOnce && f.log.Writable() {

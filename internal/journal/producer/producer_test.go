@@ -238,7 +238,7 @@ func TestOffersOnASlowLinkAreNotRepeated(t *testing.T) {
 	w.drain(t, 500)
 }
 
-func TestALeaderThatRefusesIsNotSentTheWholeWindowAgain(t *testing.T) {
+func TestALeaderThatRefusesIsNotSentEverythingAgain(t *testing.T) {
 	w := newWorld(1)
 	sent := 0
 	w.Filter = func(_, _ actor.Addr, msg any) bool {

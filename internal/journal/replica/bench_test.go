@@ -117,10 +117,10 @@ func BenchmarkCommitLatency(b *testing.B) {
 }
 
 func BenchmarkThroughput(b *testing.B) {
-	const window = 4
+	const inFlight = 4
 	propose, applied := startLive(b, 1)
 	data := make([]byte, 256<<10)
-	for range window {
+	for range inFlight {
 		propose(0, data)
 	}
 	b.SetBytes(int64(len(data)))

@@ -150,7 +150,7 @@ func (g *Group) checkLeadership() {
 	}
 	lead.steerAt = g.now + steerGap
 	g.retrySnapshots()
-	g.trimWindows()
+	g.trimReadAheads()
 	if g.Leading() {
 		g.steer()
 		g.watchAbsences()

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	windowBytes = 4 << 20
-	maxWindows  = 4
+	readAheadBytes = 4 << 20
+	maxReadAheads  = 4
 )
 
 // storage shows Raft one lane of the log. Raft treats a failed read as fatal but takes an empty one
@@ -32,8 +32,8 @@ type storage struct {
 	applying bool
 	stuck    bool // the next of those cannot be read
 
-	windows    [][]wal.Entry // read ahead for followers that are behind the log's cache
-	generation uint64        // changes whenever windows may have gone stale
+	readAheads [][]wal.Entry // read ahead for followers that are behind the log's cache
+	generation uint64        // changes whenever readAheads may have gone stale
 	fetching   bool
 }
 
@@ -76,12 +76,12 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		return convert(entries, raftEntry), nil
 	}
 	entries := s.log.Cached(s.lane, lo, hi, maxBytes)
-	for i := 0; entries == nil && i < len(s.windows); i++ {
-		entries = wal.Clip(s.windows[i], lo, hi, maxBytes)
+	for i := 0; entries == nil && i < len(s.readAheads); i++ {
+		entries = wal.Clip(s.readAheads[i], lo, hi, maxBytes)
 	}
 	if entries == nil && !s.fetching && s.log.Damage(s.lane) != lo {
 		s.fetching = true
-		s.fetch(fetch{lo: lo, hi: hi, maxBytes: windowBytes, generation: s.generation})
+		s.fetch(fetch{lo: lo, hi: hi, maxBytes: readAheadBytes, generation: s.generation})
 	}
 	return convert(entries, raftEntry), nil
 }
@@ -91,7 +91,7 @@ func (s *storage) fetch(f fetch) {
 }
 
 func (s *storage) forget() {
-	s.windows = nil
+	s.readAheads = nil
 	s.generation++
 }
 
@@ -106,26 +106,26 @@ func (g *Group) fetched(f fetched) {
 	if f.generation != s.generation || len(f.entries) == 0 {
 		return
 	}
-	s.windows = append(s.windows, f.entries)
-	// Raft sends more when a follower answers, so stand in for those that wait for this window.
-	for _, waiting := range g.trimWindows() {
+	s.readAheads = append(s.readAheads, f.entries)
+	// Raft sends more when a follower answers, so stand in for those that wait for this read-ahead.
+	for _, waiting := range g.trimReadAheads() {
 		g.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(waiting)})
 	}
 }
 
-// trimWindows drops the windows that no follower is reading, and returns those that are reading one.
-func (g *Group) trimWindows() (readers []uint64) {
+// trimReadAheads drops the read-aheads that no follower is reading, and returns those that are reading one.
+func (g *Group) trimReadAheads() (readers []uint64) {
 	s := g.store
-	s.windows = slices.DeleteFunc(s.windows, func(window []wal.Entry) bool {
+	s.readAheads = slices.DeleteFunc(s.readAheads, func(readAhead []wal.Entry) bool {
 		before := len(readers)
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-			if id != uint64(g.self) && pr.Next >= window[0].Index && pr.Next <= window[len(window)-1].Index {
+			if id != uint64(g.self) && pr.Next >= readAhead[0].Index && pr.Next <= readAhead[len(readAhead)-1].Index {
 				readers = append(readers, id)
 			}
 		})
 		return len(readers) == before
 	})
-	s.windows = slices.Delete(s.windows, 0, max(len(s.windows)-maxWindows, 0))
+	s.readAheads = slices.Delete(s.readAheads, 0, max(len(s.readAheads)-maxReadAheads, 0))
 	return readers
 }
 

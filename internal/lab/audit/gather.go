@@ -48,7 +48,7 @@ func (r *run) gather(ctx context.Context) error {
 		return fmt.Errorf("reading the logs: %w", err)
 	}
 	r.recorder.Edit(func(t *trace.Trace) { t.LastEpoch, t.Log = last, log })
-	r.recorder.Must(trace.Telemetry, "following the logs to the end", r.stage.Load.AwaitFollowers(ctx, last))
+	r.recorder.Must(trace.Telemetry, "following the logs to the end", r.stage.Load.AwaitTails(ctx, last))
 
 	var catalogs []trials.Catalog
 	for _, direct := range r.cluster.direct {

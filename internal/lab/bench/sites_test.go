@@ -48,7 +48,7 @@ func TestProvidersOnOtherSites(t *testing.T) {
 	if report.Covered.ReplayWorkers != options.Sites {
 		t.Errorf("%d workers replayed the run, not the sites", report.Covered.ReplayWorkers)
 	}
-	// The first check balances the sites' ledgers against the jobs', and the fourth their failures against the grid's.
+	// The first check balances the sites' totals against the jobs', and the fourth their failures against the grid's.
 	if report.ChecksFailed > 0 || report.MissingReplies > 0 || report.Covered.Faults == 0 || report.Classes[0].Route.Samples == 0 {
 		t.Error("the run failed", report.WriteText(t.Output()))
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
@@ -47,7 +47,7 @@ type wish struct{ stated, anyDevice bool }
 type windowName struct{ job, id uint64 }
 
 type window struct {
-	ledger.Span
+	spans.Span
 	wish
 	device *device
 }
@@ -114,7 +114,7 @@ func (b *books) observe(outcome *grid.Outcome) {
 }
 
 func (b *books) follow(e *reprisev1.ReservationEvent) {
-	name, span := windowName{e.Job, e.Id}, ledger.Span{Start: model.Time(e.Start), End: model.Time(e.End)}
+	name, span := windowName{e.Job, e.Id}, spans.Span{Start: model.Time(e.Start), End: model.Time(e.End)}
 	w := b.windows[name]
 	if e.Kind == reprisev1.ReservationEvent_KIND_OFFERED || w == nil && e.Kind != reprisev1.ReservationEvent_KIND_GRANTED {
 		return

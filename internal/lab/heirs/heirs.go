@@ -8,7 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
-	"github.com/reprise-grid/reprise/internal/core/grid/ledger"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -26,7 +26,7 @@ type Watch struct {
 }
 
 // device holds forfeited time, labelled with its fault, and the part of it that no window has had since.
-type device struct{ freed, untaken ledger.Ledger }
+type device struct{ freed, untaken spans.Set }
 
 // New returns a watch that has seen no record.
 func New() *Watch {
@@ -56,10 +56,10 @@ func (w *Watch) follow(now model.Time, e *reprisev1.ReservationEvent) (err error
 	if w.devices[e.Device] == nil {
 		w.devices[e.Device] = new(device)
 	}
-	d, span := w.devices[e.Device], ledger.Span{Start: model.Time(e.Start), End: model.Time(e.End)}
+	d, span := w.devices[e.Device], spans.Span{Start: model.Time(e.Start), End: model.Time(e.End)}
 	switch e.Kind {
 	case reprisev1.ReservationEvent_KIND_FORFEITED:
-		for _, l := range []*ledger.Ledger{&d.freed, &d.untaken} {
+		for _, l := range []*spans.Set{&d.freed, &d.untaken} {
 			l.Forget(now)
 			l.Add(span.After(now+grid.Handover), e.Fault)
 		}

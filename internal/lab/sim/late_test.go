@@ -23,7 +23,7 @@ func TestARetryAfterALongBreakIsRecognised(t *testing.T) {
 	service.ending = true
 	w.client.finish()
 	w.net.Run(5 * time.Second)
-	w.clocks.skipped = 2 * ledger.RetryWindow
+	w.clocks.skipped = 2 * ledger.RetryPeriod
 	w.setClocks(w.clocks.skipped, w.net.Nodes())
 	w.net.RunUntil(time.Minute, func() bool { return w.trueTime()-w.clocks.last < model.Time(time.Second) })
 	// Lanes sweep their streams every 512 epochs, and ask about ended jobs every 30 s.

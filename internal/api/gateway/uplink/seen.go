@@ -1,31 +1,31 @@
 package uplink
 
 const (
-	// seenWindow of a cell's latest replies are remembered, for the latest seenCells. That is
+	// seenReach of a cell's latest replies are remembered, for the latest seenCells. That is
 	// enough to drop what its second copy sends soon after the first.
-	seenWindow = 4096
-	seenCells  = 1 << 13
+	seenReach = 4096
+	seenCells = 1 << 13
 )
 
-// seenReplies is one cell's window.
+// seenReplies is what is remembered of one cell.
 type seenReplies struct {
 	highest uint64
-	bits    [seenWindow / 64]uint64
+	bits    [seenReach / 64]uint64
 }
 
 // repeated notes a reply's number, and reports whether it is known to have come before.
 func (s *seenReplies) repeated(number uint64) bool {
-	if number+seenWindow <= s.highest {
+	if number+seenReach <= s.highest {
 		return false
 	}
-	if number >= s.highest+seenWindow {
+	if number >= s.highest+seenReach {
 		*s = seenReplies{highest: number}
 	}
 	for s.highest < number {
 		s.highest++
-		s.bits[s.highest%seenWindow/64] &^= 1 << (s.highest % 64)
+		s.bits[s.highest%seenReach/64] &^= 1 << (s.highest % 64)
 	}
-	word, bit := &s.bits[number%seenWindow/64], uint64(1)<<(number%64)
+	word, bit := &s.bits[number%seenReach/64], uint64(1)<<(number%64)
 	was := *word&bit != 0
 	*word |= bit
 	return was

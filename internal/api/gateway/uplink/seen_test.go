@@ -9,12 +9,12 @@ func TestOnlyAReplyThatCameBeforeIsDropped(t *testing.T) {
 	var seen seenReplies
 	came, highest, r := map[uint64]bool{}, uint64(0), rand.New(rand.NewPCG(1, 1))
 	for i := range 200_000 {
-		reach := []int{4, 100, 2 * seenWindow}[i/100%3]
+		reach := []int{4, 100, 2 * seenReach}[i/100%3]
 		number := uint64(max(1, int(highest)-reach+r.IntN(reach+reach/4+1)))
 		if i%5000 == 0 {
-			number = highest + seenWindow + uint64(r.IntN(3)) - 1
+			number = highest + seenReach + uint64(r.IntN(3)) - 1
 		}
-		if got, want := seen.repeated(number), came[number] && number+seenWindow > highest; got != want {
+		if got, want := seen.repeated(number), came[number] && number+seenReach > highest; got != want {
 			t.Fatalf("reply %d, after %d, is called repeated: %t", number, highest, got)
 		}
 		came[number], highest = true, max(highest, number)

@@ -28,7 +28,7 @@ func (s *Streams) mayBeForgotten(in *model.Input) bool {
 }
 
 func (s *Streams) idleClient(key streamKey, at position) bool {
-	return model.Kind(key.kind) == model.KindClient && int64(s.now)-at.touched > int64(RetryWindow)
+	return model.Kind(key.kind) == model.KindClient && int64(s.now)-at.touched > int64(RetryPeriod)
 }
 
 // IdleJobs lists the jobs of which something could be forgotten, if they have ended.

@@ -49,9 +49,9 @@ func TestSixNeverHidesALostFive(t *testing.T) {
 	want(t, l, message(6, 5), Gap)
 	want(t, l, message(5, 0), Next)
 
-	pass(t, l, sweepEvery, RetryWindow/sweepEvery/2, false)
+	pass(t, l, sweepEvery, RetryPeriod/sweepEvery/2, false)
 	want(t, l, message(1, 0), Duplicate)
-	pass(t, l, 2*sweepEvery, RetryWindow/sweepEvery, false)
+	pass(t, l, 2*sweepEvery, RetryPeriod/sweepEvery, false)
 	if n := len(l.Streams.last); n != 0 {
 		t.Errorf("%d idle streams are still remembered", n)
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// After RetryWindow without an input, the stream of a client or of an upload is idle.
-	RetryWindow = 10 * time.Minute
+	// After RetryPeriod without an input, the stream of a client or of an upload is idle.
+	RetryPeriod = 10 * time.Minute
 	// agentMemory is the same for an agent's incarnation, which never gives up.
 	agentMemory = 30 * 24 * time.Hour
 	// The latest keptIncarnations of a node are remembered however idle. One before them is long fenced off.
@@ -133,7 +133,7 @@ func (s *Streams) expired(key streamKey, at position) bool {
 	case model.KindCrossing:
 		return model.Epoch(at.touched)+sweepEvery <= s.settled
 	case model.KindChunk:
-		return int64(s.now)-at.touched > int64(RetryWindow)
+		return int64(s.now)-at.touched > int64(RetryPeriod)
 	default:
 		return !s.rules.KeepsStreams() && (s.idleClient(key, at) || s.idleIncarnation(key, at))
 	}

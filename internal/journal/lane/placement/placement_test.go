@@ -214,17 +214,17 @@ func TestLargeShardsLeaveACrowdedWorkerAndStayAway(t *testing.T) {
 	}
 }
 
-func TestAKeeperStaysUntilItsCheckpointIsUploaded(t *testing.T) {
+func TestAnUploaderStaysUntilItsCheckpointIsUploaded(t *testing.T) {
 	r := newRig(1, 2, 3)
 	var sizes [model.ShardsPerLane]int64
 	sizes[0], r.shards[0].Uploading = 1<<20, true
 	r.withMemory(1, nil, &sizes)
 	r.leaving = r.Workers[0][0]
 	if r.run(20); r.Workers[0][0] != r.leaving {
-		t.Fatal("the keeper left in the middle of an upload")
+		t.Fatal("the uploader left in the middle of an upload")
 	}
 	r.shards[0].Uploading = false
 	if r.run(1); slices.Contains(r.Workers[0], r.leaving) {
-		t.Error("the keeper stayed after it")
+		t.Error("the uploader stayed after it")
 	}
 }

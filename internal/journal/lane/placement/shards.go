@@ -17,7 +17,7 @@ const (
 	// A shard that is not idle moves only after the gap has lasted patience ticks, and
 	// one at a time: a move replays part of the lane, which an overloaded cluster can ill afford.
 	patience = 50
-	// Only the keeper may hold the checkpoint that it is uploading, so a move waits this many ticks for that.
+	// Only the uploader may hold the checkpoint that it is uploading, so a move waits this many ticks for that.
 	uploadPatience = 200
 )
 

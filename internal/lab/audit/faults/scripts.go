@@ -244,11 +244,11 @@ func (s *Stage) forget(ctx context.Context, rolledBack bool) error {
 	if len(journals) != 3 || s.Cluster.Replicas != 3 {
 		return errors.New("this fault needs three journal nodes that each hold every lane")
 	}
-	keeper, err := s.pick(ctx, leader)
+	survivor, err := s.pick(ctx, leader)
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(journals, func(id model.NodeID) bool { return id == keeper })
+	others := slices.DeleteFunc(journals, func(id model.NodeID) bool { return id == survivor })
 	first := s.Random.IntN(2)
 	forgetful, behind, lose := others[first], others[1-first], s.empty
 	if s.fault.Node = forgetful.String(); rolledBack {
@@ -259,7 +259,7 @@ func (s *Stage) forget(ctx context.Context, rolledBack bool) error {
 	}
 	if err := s.during(ctx, workload.Isolate, behind, func() error {
 		s.hold(ctx)
-		return errors.Join(s.Cluster.Kill(forgetful), s.Cluster.Kill(keeper), lose(forgetful))
+		return errors.Join(s.Cluster.Kill(forgetful), s.Cluster.Kill(survivor), lose(forgetful))
 	}); err != nil {
 		return err
 	}
@@ -268,7 +268,7 @@ func (s *Stage) forget(ctx context.Context, rolledBack bool) error {
 	}
 	load.Sleep(ctx, takesEffect)
 	s.silent(ctx, true, others...)
-	return s.Cluster.StartNode(keeper)
+	return s.Cluster.StartNode(survivor)
 }
 
 func (s *Stage) full(ctx context.Context, id model.NodeID) error {

@@ -52,7 +52,7 @@ func (j *judge) checkReplies() {
 		if in := j.inputs[r.Tag]; in != nil {
 			outcomes = j.outcomes[entryOf(in)]
 		}
-		agrees := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.count == r.Count && j.ledgers[o.cell].had(r.State) })
+		agrees := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.count == r.Count && j.tallies[o.cell].had(r.State) })
 		j.expect(trace.Answers, agrees, "the reply to input %d, at %v, had %+v, which does not follow from the log: %+v", r.Tag, r.At, r.State, outcomes)
 	}
 }
@@ -95,7 +95,7 @@ func (j *judge) checkResults() {
 	for _, job := range j.Jobs {
 		end, ended := j.final[job.ID]
 		j.expect(trace.Recovery, ended, "job %d never ended", job.ID)
-		if l := j.ledgers[cell{job.ID, 0}]; l != nil && end.State == reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		if l := j.tallies[cell{job.ID, 0}]; l != nil && end.State == reprisev1.JobState_JOB_STATE_SUCCEEDED {
 			want := fmt.Sprintf(`"%d %#x"`, l.count, l.chain)
 			j.expect(trace.Answers, end.Result == want, "job %d returned %s, but its deliveries give %s", job.ID, end.Result, want)
 		}

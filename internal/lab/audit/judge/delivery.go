@@ -40,13 +40,13 @@ func (j *judge) destination(in *trace.Input) (at cell, reservation uint64) {
 type outcome struct {
 	cell
 	epoch uint64
-	// reason is set for a rejection, and count is the ledger's after a delivery.
+	// reason is set for a rejection, and count is the tally's after a delivery.
 	reason reprisev1.Reason
 	count  uint64
 }
 
-// ledger is the state that a part must have, worked out from its logged deliveries.
-type ledger struct {
+// tally is the state that a part must have, worked out from its logged deliveries.
+type tally struct {
 	count, chain uint64
 	// taken holds the messages in the order of their delivery, and states the state after each.
 	taken  []message
@@ -57,7 +57,7 @@ type ledger struct {
 }
 
 // had reports whether the part was ever in a state. The program's clock is a float, and so rounds.
-func (l *ledger) had(s trace.State) bool {
+func (l *tally) had(s trace.State) bool {
 	if l == nil || s.Count == 0 || s.Count > uint64(len(l.states)) {
 		return false
 	}
@@ -72,10 +72,10 @@ func (j *judge) readCells() {
 			continue
 		}
 		at := cell{e.Job, e.Part}
-		if j.ledgers[at] == nil {
-			j.ledgers[at] = &ledger{chain: j.jobs[e.Job].Salt, terminated: map[uint64]bool{}}
+		if j.tallies[at] == nil {
+			j.tallies[at] = &tally{chain: j.jobs[e.Job].Salt, terminated: map[uint64]bool{}}
 		}
-		l := j.ledgers[at]
+		l := j.tallies[at]
 		switch r := e.Record.Kind.(type) {
 		case *reprisev1.Record_Delivery:
 			j.expect(trace.Delivery, !l.terminated[r.Delivery.Process], "job %d: a delivery in epoch %d to a terminated process", e.Job, e.Epoch)
@@ -97,12 +97,12 @@ func (j *judge) readCells() {
 			}
 		}
 	}
-	for at, l := range j.ledgers {
+	for at, l := range j.tallies {
 		j.expect(trace.Telemetry, l.owed == nil, "job %d: the link %v is missing", at.job, l.owed)
 	}
 }
 
-func (j *judge) deliver(l *ledger, o outcome, at int64, d *reprisev1.Delivery) {
+func (j *judge) deliver(l *tally, o outcome, at int64, d *reprisev1.Delivery) {
 	m := message{d.Tag, d.Kind}
 	if d.Command != 0 || d.Kind > kindAnswer || d.Tag == trace.News {
 		return
@@ -178,7 +178,7 @@ func (j *judge) checkOrder() {
 		from        cell
 		reservation uint64
 	}
-	for at, l := range j.ledgers {
+	for at, l := range j.tallies {
 		latest := map[stream]uint64{}
 		var lastSent time.Duration
 		for _, m := range l.taken {
@@ -236,7 +236,7 @@ func (j *judge) checkCommands() {
 		j.expect(trace.Delivery, !started[p], "a device was told twice to start %+v", c)
 		j.expect(trace.Answers, logged[p], "a device started a command that is not in the log: %+v", c)
 		if started[p] = true; c.State != (trace.State{}) {
-			j.expect(trace.Answers, j.ledgers[p.cell].had(c.State), "a device started a command from a state that the log does not give: %+v", c)
+			j.expect(trace.Answers, j.tallies[p.cell].had(c.State), "a device started a command from a state that the log does not give: %+v", c)
 		}
 	}
 }

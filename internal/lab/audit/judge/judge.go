@@ -56,9 +56,9 @@ type judge struct {
 	verdict *Verdict
 	jobs    map[uint64]*trace.Job
 	inputs  map[int64]*trace.Input
-	// outcomes holds what the log says became of each message, and ledgers each part's state at the end.
+	// outcomes holds what the log says became of each message, and tallies each part's state at the end.
 	outcomes map[message][]outcome
-	ledgers  map[cell]*ledger
+	tallies  map[cell]*tally
 	// revoked holds the windows that the grid logged as lost to a fault.
 	revoked map[window]bool
 	// final holds each job's final state, as first seen.
@@ -69,7 +69,7 @@ type judge struct {
 func Judge(t *trace.Trace) *Verdict {
 	j := &judge{
 		Trace: t, verdict: &Verdict{Inputs: len(t.Inputs)}, jobs: map[uint64]*trace.Job{}, inputs: map[int64]*trace.Input{},
-		outcomes: map[message][]outcome{}, ledgers: map[cell]*ledger{}, revoked: map[window]bool{}, final: map[uint64]trace.Sighting{},
+		outcomes: map[message][]outcome{}, tallies: map[cell]*tally{}, revoked: map[window]bool{}, final: map[uint64]trace.Sighting{},
 	}
 	for _, check := range trace.Checks {
 		j.verdict.Result(check)

@@ -47,7 +47,7 @@ func (l *Load) submit(ctx context.Context, spec *reprisev1.JobSpec, a args) (*tr
 		return nil, err
 	}
 	spec.ArgsJson = string(text)
-	req := &reprisev1.SubmitRequest{Filename: "ledger.star", Source: fmt.Sprintf("%s\nSALT = %d\n", program, a.salt), Spec: spec}
+	req := &reprisev1.SubmitRequest{Filename: "tally.star", Source: fmt.Sprintf("%s\nSALT = %d\n", program, a.salt), Spec: spec}
 	for range 2 {
 		asked := l.Recorder.Now()
 		answer, err := l.owner().Submit(ctx, req)

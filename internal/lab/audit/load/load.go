@@ -20,7 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 )
 
-//go:embed ledger.star
+//go:embed tally.star
 var program string
 
 // Patience is how long anything may take before the cluster counts as stuck.
@@ -34,7 +34,7 @@ type Size struct {
 	Messages, Results int
 	// Holders are jobs that each hold Windows on the first provider, and have Idlers processes.
 	Holders, Windows, Idlers int
-	// Bulk is telemetry records per second, besides those of the ledgers.
+	// Bulk is telemetry records per second, besides those of the tallies.
 	Bulk int
 }
 
@@ -70,7 +70,7 @@ type Load struct {
 	sessions []*client.Session
 	// owned says of each job in the logs whether it is this run's.
 	owned sync.Map
-	// followed holds how far the follower of the grid, and that of a job, have come.
+	// followed holds how far the tail of the grid, and that of a job, have come.
 	followed [2]atomic.Uint64
 
 	stopSending, stopAll context.CancelFunc

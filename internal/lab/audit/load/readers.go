@@ -22,9 +22,9 @@ const (
 
 func (l *Load) startReaders(reading context.Context) {
 	first := l.Recorder.Trace().FirstEpoch
-	l.readers.Go(func() { l.follow(reading, l.API, "the grid's follower", 0, first, &l.followed[0]) })
+	l.readers.Go(func() { l.follow(reading, l.API, "the grid's tail", 0, first, &l.followed[0]) })
 	l.readers.Go(func() {
-		l.follow(reading, l.owner(), "a job's follower", l.steady[len(l.steady)-1].ID, first, &l.followed[1])
+		l.follow(reading, l.owner(), "a job's tail", l.steady[len(l.steady)-1].ID, first, &l.followed[1])
 	})
 	l.readers.Go(func() {
 		// Short reads of young jobs start on whichever node and cache there is at the time.
@@ -92,13 +92,13 @@ func (l *Load) follow(ctx context.Context, api *client.Client, reader string, jo
 	l.Recorder.Edit(func(t *trace.Trace) { t.Views = append(t.Views, view) })
 }
 
-// AwaitFollowers waits until the readers that have followed all along reach an epoch. They may lag, but not stand still.
-func (l *Load) AwaitFollowers(ctx context.Context, last uint64) (err error) {
+// AwaitTails waits until the readers that have followed all along reach an epoch. They may lag, but not stand still.
+func (l *Load) AwaitTails(ctx context.Context, last uint64) (err error) {
 	for i := range l.followed {
 		for at := l.followed[i].Load(); at < last && err == nil; at = l.followed[i].Load() {
 			err = Await(ctx, func() error {
 				if l.followed[i].Load() == at {
-					return fmt.Errorf("a follower of the logs is stuck at epoch %d of %d", at, last)
+					return fmt.Errorf("a tail of the logs is stuck at epoch %d of %d", at, last)
 				}
 				return nil
 			})

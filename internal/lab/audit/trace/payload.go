@@ -14,7 +14,7 @@ const (
 	Ops
 )
 
-// News is the tag of the messages that pass a ledger's state on within its part.
+// News is the tag of the messages that pass a tally's state on within its part.
 const News = -1
 
 // OpOf returns a tag's op.

@@ -96,7 +96,7 @@ type Input struct {
 	Epochs []uint64
 }
 
-// State is a part's ledger just after it took a message. A run that was undone
+// State is a part's tally just after it took a message. A run that was undone
 // may have taken the same messages in the same order, but hardly at the same time.
 type State struct {
 	Count, Chain uint64

@@ -19,7 +19,7 @@ func (c *checker) account(ctx context.Context, j *job) {
 		c.violation(Answers, "job %d: %v", j.ID, err)
 		return
 	}
-	class, handled := c.Plan.Classes[j.Class], j.tally.Ledger()
+	class, handled := c.Plan.Classes[j.Class], j.tally.Totals()
 	c.note(func(v *Verdict) {
 		v.Delivered.Add(load.Volume{Inputs: handled.Inputs, Messages: handled.Messages, Telemetry: handled.Messages * uint64(class.Telemetry)})
 		if v.Stamped += uint64(j.tally.Crossed); class.Shape == workload.Service {
@@ -49,7 +49,7 @@ func (c *checker) account(ctx context.Context, j *job) {
 	}
 }
 
-func sameInputs(a, b traffic.Ledger) bool {
+func sameInputs(a, b traffic.Totals) bool {
 	a.Messages = b.Messages
 	return a == b
 }
@@ -75,9 +75,9 @@ func (c *checker) readTally(ctx context.Context, j *job) (err error) {
 	}
 }
 
-// addRejections adds the job's rejected inputs to a ledger. None is valid before
+// addRejections adds the job's rejected inputs to totals. None is valid before
 // the job began to end or lost a reservation, so earlier epochs are not read.
-func (c *checker) addRejections(ctx context.Context, j *job, ledger *traffic.Ledger) error {
+func (c *checker) addRejections(ctx context.Context, j *job, totals *traffic.Totals) error {
 	j.rejected = map[int64]bool{}
 	req := &reprisev1.LogsRequest{Job: j.ID, FromEpoch: j.closingAt, Kinds: []string{"rejection"}}
 	for _, epoch := range j.revoked {
@@ -94,7 +94,7 @@ func (c *checker) addRejections(ctx context.Context, j *job, ledger *traffic.Led
 		}
 		c.judgeRejection(j, block, r)
 		j.rejected[in.Tag] = true
-		c.Plan.Enter(ledger, in)
+		c.Plan.Enter(totals, in)
 		return nil
 	})
 	c.note(func(v *Verdict) { v.Rejected += uint64(len(j.rejected)) })

@@ -53,7 +53,7 @@ type auditor struct {
 	class *workload.Class
 	// logged follows the logged deliveries, and implied the whole routes of the inputs among them.
 	logged, implied *oracle.Job
-	inputs          traffic.Ledger
+	inputs          traffic.Totals
 	// open holds the routes that have begun, until all their messages have been seen.
 	open map[int64]*route
 	// owed holds each process's last message, until its telemetry has been seen.

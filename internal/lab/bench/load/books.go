@@ -14,7 +14,7 @@ import (
 type books struct {
 	sync.Mutex
 	*shared
-	ledgers        map[uint64]*traffic.Ledger
+	byJob          map[uint64]*traffic.Totals
 	open           map[int64]*openInput
 	waits          []Waits
 	warmUp         Volume
@@ -30,22 +30,22 @@ type openInput struct {
 }
 
 func newBooks(s *shared) *books {
-	return &books{shared: s, ledgers: map[uint64]*traffic.Ledger{}, open: map[int64]*openInput{}, waits: make([]Waits, len(s.plan.Classes))}
+	return &books{shared: s, byJob: map[uint64]*traffic.Totals{}, open: map[int64]*openInput{}, waits: make([]Waits, len(s.plan.Classes))}
 }
 
-func (b *books) ledger(job uint64) *traffic.Ledger {
-	l := b.ledgers[job]
+func (b *books) totals(job uint64) *traffic.Totals {
+	l := b.byJob[job]
 	if l == nil {
-		l = new(traffic.Ledger)
-		b.ledgers[job] = l
+		l = new(traffic.Totals)
+		b.byJob[job] = l
 	}
 	return l
 }
 
-// offer notes an input that was due at that time, in its job's ledger.
-func (b *books) offer(job uint64, ledger *traffic.Ledger, in traffic.Input, due time.Duration) {
+// offer notes an input that was due at that time, in its job's totals.
+func (b *books) offer(job uint64, totals *traffic.Totals, in traffic.Input, due time.Duration) {
 	b.offered++
-	b.plan.Enter(ledger, in)
+	b.plan.Enter(totals, in)
 	switch {
 	case in.Timeout:
 	case due < b.plan.WarmUp():
@@ -85,7 +85,7 @@ func (b *books) reply(tag int64, now time.Duration) {
 
 // Account is what one sender offered and saw, once its books are closed.
 type Account struct {
-	Ledgers        map[uint64]*traffic.Ledger
+	Totals         map[uint64]*traffic.Totals
 	Unanswered     []Unanswered
 	Waits          []Waits
 	WarmUp         Volume
@@ -100,21 +100,21 @@ type Account struct {
 func (b *books) close() Account {
 	b.Lock()
 	defer b.Unlock()
-	a := Account{Ledgers: b.ledgers, Waits: b.waits, WarmUp: b.warmUp, Unacknowledged: b.offered - b.saved, LastReply: b.lastReply}
+	a := Account{Totals: b.byJob, Waits: b.waits, WarmUp: b.warmUp, Unacknowledged: b.offered - b.saved, LastReply: b.lastReply}
 	for _, in := range b.open {
 		in.Outside = b.outside(in.Job)
 		a.Unanswered = append(a.Unanswered, in.Unanswered)
 	}
-	b.ledgers, b.open, b.waits = map[uint64]*traffic.Ledger{}, map[int64]*openInput{}, make([]Waits, len(b.waits))
+	b.byJob, b.open, b.waits = map[uint64]*traffic.Totals{}, map[int64]*openInput{}, make([]Waits, len(b.waits))
 	return a
 }
 
 // addTo adds the account to the outcome, whose jobs are given by id.
 func (a *Account) addTo(o *Outcome, jobs map[uint64]*Job, warmUp time.Duration) {
-	for id, ledger := range a.Ledgers {
+	for id, totals := range a.Totals {
 		// Another user's job may have booked one of the devices.
 		if job := jobs[id]; job != nil {
-			job.Offered.Add(*ledger)
+			job.Offered.Add(*totals)
 		}
 	}
 	for _, in := range a.Unanswered {

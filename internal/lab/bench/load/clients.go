@@ -106,7 +106,7 @@ func (c *clients) post(s *sender) error {
 	in, payload := c.plan.Make(c.plan.ClientSource(s.class), s.ordinal, nil)
 	part, key := c.plan.ClientKey(in)
 	c.Lock()
-	c.offer(job.ID, c.ledger(job.ID), in, s.next)
+	c.offer(job.ID, c.totals(job.ID), in, s.next)
 	c.Unlock()
 	return c.sessions[senderOf(job.Owner)].Post(client.Message{
 		Job: job.ID, Part: part, Key: key, Tag: in.Tag, WantReply: c.plan.WantsReply(in),

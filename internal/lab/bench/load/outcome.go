@@ -43,7 +43,7 @@ type Job struct {
 	Owner       int
 	Replaces    uint64
 	// Offered sums up the inputs that were handed to the cluster for this job.
-	Offered traffic.Ledger
+	Offered traffic.Totals
 	// Finished says that the generator asked the job to finish.
 	Finished bool
 

@@ -45,9 +45,9 @@ type device struct {
 	number int
 	// failures counts the crashes and outages that keep it down at its next result, and reported those that do now.
 	failures, reported int
-	// window is the latest that held the device, and ledger that of its job.
+	// window is the latest that held the device, and totals those of its job.
 	window *agent.Window
-	ledger *traffic.Ledger
+	totals *traffic.Totals
 }
 
 // change is the start (+1) or end (-1) of a failure of some of a provider's devices.
@@ -178,9 +178,9 @@ func (p *provider) produce(before time.Duration, report agent.Reporter) {
 			}
 			job := uint64(window.Cell.Job())
 			if window != d.window {
-				d.window, d.ledger = window, p.ledger(job)
+				d.window, d.totals = window, p.totals(job)
 			}
-			p.offer(job, d.ledger, in, p.released(d.next))
+			p.offer(job, d.totals, in, p.released(d.next))
 		}
 		p.next = min(p.next, d.next)
 	}

@@ -57,7 +57,7 @@ func TestDevicesFollowTheEvents(t *testing.T) {
 	})
 	var now time.Duration
 	var produced, reported [9]float64
-	var offered traffic.Ledger
+	var offered traffic.Totals
 	report := &recorder{window: agent.Window{Cell: model.CellOf(1, 0, 1)}, results: func(_ int, r *agent.Result) {
 		produced[p.clock.since(r.At)/time.Second]++
 		reported[now/time.Second]++
@@ -79,8 +79,8 @@ func TestDevicesFollowTheEvents(t *testing.T) {
 			t.Errorf("second %d: %v produced and %v reported, want %v times %d", second, produced[second], reported[second], want, perSecond)
 		}
 	}
-	if *p.ledgers[1] != offered {
-		t.Errorf("the ledger is %+v, but the tags give %+v", p.ledgers[1], offered)
+	if *p.byJob[1] != offered {
+		t.Errorf("the totals are %+v, but the tags give %+v", p.byJob[1], offered)
 	}
 	for _, in := range p.open {
 		if in.Due > 5*time.Second && in.Due < 6*time.Second {
@@ -136,7 +136,7 @@ func TestARouteEndsWithItsLastDistinctReply(t *testing.T) {
 	const wide = 4
 	in := traffic.Input{Tag: 5 * p.plan.SampledBit(), Class: wide, Sampled: true}
 	due, fanout := 3*time.Second, int64(p.plan.Classes[wide].Fanout)
-	p.offer(1, p.ledger(1), in, due)
+	p.offer(1, p.totals(1), in, due)
 	p.reply(in.Tag, due+time.Millisecond)
 	for j := range fanout {
 		if p.waits[wide].Route.Count() > 0 {

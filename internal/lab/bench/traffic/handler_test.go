@@ -194,7 +194,7 @@ func TestHandlerAgreesWithTheOracle(t *testing.T) {
 func agree(t *testing.T, r *rig) {
 	plan, c := r.plan, r.plan.Classes[0]
 	job, service := oracle.NewJob(c), oracle.NewJob(plan.Service())
-	var offered Ledger
+	var offered Totals
 	var inputs []model.Input
 	owed := map[int64]int{}
 	for number := range uint64(1000) {
@@ -216,7 +216,7 @@ func agree(t *testing.T, r *rig) {
 	}
 	r.step(inputs...)
 	tally := r.finish(2)
-	if tally.Ledger() != offered || uint64(tally.Count) != job.Count() || uint64(tally.Digest) != job.Digest() {
+	if tally.Totals() != offered || uint64(tally.Count) != job.Count() || uint64(tally.Digest) != job.Digest() {
 		t.Errorf("the job reports %+v; want %+v and digest %d", tally, offered, int64(job.Digest()))
 	}
 	if tally := r.finish(1); uint64(tally.Count) != service.Count() || uint64(tally.Digest) != service.Digest() {
@@ -318,7 +318,7 @@ func BenchmarkHandler(b *testing.B) {
 		b.Run(string(shape), func(b *testing.B) {
 			r := start(b, workload.Class{Shape: shape, Processes: 8, Fanout: fanout, Work: 1, MessageBytes: 64, StateBytes: 512, Telemetry: 7}, Layout{Parts: 1, group: 2})
 			var inputs []model.Input
-			var offered Ledger
+			var offered Totals
 			for number := range uint64(200) {
 				in, packed := r.input(2, 0, number+1)
 				inputs = append(inputs, packed)

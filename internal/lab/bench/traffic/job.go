@@ -90,7 +90,7 @@ func (p *Plan) serviceName(slot int) string { return fmt.Sprintf("%s-service-%d"
 type Tally struct {
 	// Count, Digest and Chain are as workloads/FORMAT.md defines them. A terminated job has no Digest.
 	Count, Digest, Chain int64
-	// Inputs, Proof and Timeouts are as in a Ledger.
+	// Inputs, Proof and Timeouts are as in Totals.
 	Inputs, Proof, Timeouts int64
 	// Told counts fault notices, and Crossed the messages that went to another part.
 	Told, Crossed int64
@@ -115,7 +115,7 @@ func (t *Tally) AddRecord(ints []int64) error {
 	return nil
 }
 
-// Ledger returns the inputs that the job says it handled.
-func (t Tally) Ledger() Ledger {
-	return Ledger{Inputs: uint64(t.Inputs), Timeouts: uint64(t.Timeouts), Proof: uint64(t.Proof), Messages: uint64(t.Count)}
+// Totals returns the inputs that the job says it handled.
+func (t Tally) Totals() Totals {
+	return Totals{Inputs: uint64(t.Inputs), Timeouts: uint64(t.Timeouts), Proof: uint64(t.Proof), Messages: uint64(t.Count)}
 }

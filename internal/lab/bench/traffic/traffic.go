@@ -132,9 +132,9 @@ func (p *Plan) Messages(in Input) (inside, atService uint64) {
 	}
 }
 
-// Ledger sums up a set of inputs. Payloads are random, so a lost, repeated or
+// Totals sum up a set of inputs. Payloads are random, so a lost, repeated or
 // changed input gives another Proof, except with a chance of about 2^-64.
-type Ledger struct {
+type Totals struct {
 	Inputs, Timeouts uint64
 	// Proof is the sum of all the payloads' words.
 	Proof uint64
@@ -142,18 +142,18 @@ type Ledger struct {
 	Messages uint64
 }
 
-// Enter adds one input to a ledger.
-func (p *Plan) Enter(l *Ledger, in Input) {
+// Enter adds one input to totals.
+func (p *Plan) Enter(l *Totals, in Input) {
 	if in.Timeout {
 		l.Timeouts++
 		return
 	}
 	inside, _ := p.Messages(in)
-	l.Add(Ledger{Inputs: 1, Proof: in.Sum, Messages: inside})
+	l.Add(Totals{Inputs: 1, Proof: in.Sum, Messages: inside})
 }
 
 // Add adds another set of inputs.
-func (l *Ledger) Add(other Ledger) {
+func (l *Totals) Add(other Totals) {
 	l.Inputs += other.Inputs
 	l.Timeouts += other.Timeouts
 	l.Proof += other.Proof

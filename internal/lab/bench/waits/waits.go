@@ -12,8 +12,8 @@ import (
 const (
 	// Infinite stands for a reply that never came. It is finite, about 31 years, so that JSON can hold it.
 	Infinite = 1e12 * time.Millisecond
-	// Window is the length of the period that Worst looks for.
-	Window = 5 * time.Second
+	// Stretch is the length of the period that Worst looks for.
+	Stretch = 5 * time.Second
 
 	// growth is the ratio between the bounds of a bucket. A percentile is rounded up to a bound.
 	growth = 1.01
@@ -80,13 +80,13 @@ func (t *Timeline) Percentile(share float64) time.Duration {
 	return min(t.sum(0, len(t.seconds)).percentile(share), t.longest)
 }
 
-// Worst returns the highest 99th percentile of any Window that overlaps a
-// period. Windows start on whole seconds, and lie inside the timeline if it is long enough.
+// Worst returns the highest 99th percentile of any Stretch that overlaps a
+// period. Stretches start on whole seconds, and lie inside the timeline if it is long enough.
 func (t *Timeline) Worst(from, to time.Duration) (worst time.Duration) {
-	const length = int(Window / time.Second)
+	const length = int(Stretch / time.Second)
 	first := max(0, slices.IndexFunc(t.seconds, func(h histogram) bool { return len(h) > 0 }))
 	for start := first; start <= max(first, len(t.seconds)-length); start++ {
-		if begins := time.Duration(start) * time.Second; begins < to && begins+Window > from {
+		if begins := time.Duration(start) * time.Second; begins < to && begins+Stretch > from {
 			worst = max(worst, t.sum(start, start+length).percentile(0.99))
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 func near(got, want time.Duration) bool { return got >= want && got <= want+want/100 }
 
-func TestOneBadSecondShowsInTheWorstWindow(t *testing.T) {
+func TestOneBadSecondShowsInTheWorstStretch(t *testing.T) {
 	var early, late Timeline
 	for second := range 100 {
 		for i := range 100 {
@@ -23,10 +23,10 @@ func TestOneBadSecondShowsInTheWorstWindow(t *testing.T) {
 		t.Errorf("p99 of %d waits is %v", early.Count(), got)
 	}
 	if got := early.Worst(0, 100*time.Second); !near(got, 300*time.Millisecond) {
-		t.Errorf("the worst window has %v", got)
+		t.Errorf("the worst stretch has %v", got)
 	}
 	if got := early.Worst(10*time.Second, 60*time.Second); !near(got, 2*time.Millisecond) {
-		t.Errorf("the worst window before the bad second has %v", got)
+		t.Errorf("the worst stretch before the bad second has %v", got)
 	}
 }
 

@@ -273,16 +273,16 @@ func BenchmarkStream(b *testing.B) {
 	for _, size := range []int{64, 4 << 10, 256 << 10} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			journal, worker := connected(b)
-			window, seen, drained := min(4096, 4<<20/size), 0, make(chan struct{}, 4)
+			inFlight, seen, drained := min(4096, 4<<20/size), 0, make(chan struct{}, 4)
 			to := sink(journal, actor.PortLog, func(any) {
-				if seen++; seen%window == 0 {
+				if seen++; seen%inFlight == 0 {
 					drained <- struct{}{}
 				}
 			})
 			msg := wrapperspb.Bytes(make([]byte, size))
 			b.SetBytes(int64(size))
 			for sent := 1; b.Loop(); sent++ {
-				if worker.Post(to, msg); sent%window == 0 && sent > window {
+				if worker.Post(to, msg); sent%inFlight == 0 && sent > inFlight {
 					<-drained
 				}
 			}

@@ -62,7 +62,7 @@ type Stats struct {
 // receiver is what listens at a port.
 type receiver interface {
 	// deliver takes a message. size is 0 for one from this node, which is never refused.
-	deliver(m mail, size int, later *errands) bool
+	deliver(m mail, size int, later *chores) bool
 }
 
 // Node is one process's actors and connections. It is safe for concurrent use.
@@ -171,7 +171,7 @@ func (n *Node) Learn(node model.NodeID, address string) {
 func (n *Node) Post(to actor.Addr, msg any) { n.send(0, to, msg, nil, 0) }
 
 // send lets a message for another node wait until the uptime due, unless that is 0.
-func (n *Node) send(from actor.Port, to actor.Addr, msg any, later *errands, due time.Duration) {
+func (n *Node) send(from actor.Port, to actor.Addr, msg any, later *chores, due time.Duration) {
 	if to.Node == n.id {
 		n.dispatch(to.Port, mail{actor.Addr{Node: n.id, Port: from}, msg}, 0, later)
 		return
@@ -185,7 +185,7 @@ func (n *Node) send(from actor.Port, to actor.Addr, msg any, later *errands, due
 	n.dropped.Add(1)
 }
 
-func (n *Node) dispatch(to actor.Port, m mail, size int, later *errands) {
+func (n *Node) dispatch(to actor.Port, m mail, size int, later *chores) {
 	if r, ok := n.ports.Load(to); ok && !r.(receiver).deliver(m, size, later) {
 		n.dropped.Add(1)
 	}
@@ -214,7 +214,7 @@ type call struct {
 	reply chan any
 }
 
-func (c *call) deliver(m mail, _ int, _ *errands) bool {
+func (c *call) deliver(m mail, _ int, _ *chores) bool {
 	if m.from.Node == c.node {
 		offer(c.reply, m.msg)
 	}

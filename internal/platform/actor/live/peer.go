@@ -24,8 +24,8 @@ const (
 	// maxHandshakes bounds the memory that callers can hold before they prove who they are.
 	maxHandshakes          = 1024
 	minBackoff, maxBackoff = 10 * time.Millisecond, 200 * time.Millisecond
-	// crossingWindow is how close two connections must be to count as dialled at once.
-	crossingWindow = time.Second
+	// dialledTogether is how close two connections must be to count as dialled at once.
+	dialledTogether = time.Second
 )
 
 // peer is the way to one other node, across connections.
@@ -57,7 +57,7 @@ func (n *Node) peer(id model.NodeID) *peer {
 	return p.(*peer)
 }
 
-func (p *peer) enqueue(f wire.Frame, later *errands, due time.Duration) bool {
+func (p *peer) enqueue(f wire.Frame, later *chores, due time.Duration) bool {
 	p.mu.Lock()
 	if p.bytes >= queueBytes || p.link == nil && p.address.Load() == nil {
 		p.mu.Unlock()
@@ -196,7 +196,7 @@ func (p *peer) adopt(l *link) bool {
 	defer p.mu.Unlock()
 	if old := p.link; old != nil {
 		preferred := p.node.id < p.id
-		if old.dialled == preferred && l.dialled != preferred && time.Since(old.began) < crossingWindow {
+		if old.dialled == preferred && l.dialled != preferred && time.Since(old.began) < dialledTogether {
 			return false
 		}
 		old.stop(errReplaced)

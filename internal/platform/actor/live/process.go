@@ -54,7 +54,7 @@ type process struct {
 
 	// The rest belongs to whoever has the claim.
 	actor   actor.Actor
-	later   *errands
+	later   *chores
 	batch   []mail
 	alarm   *time.Timer
 	alarmAt time.Duration
@@ -117,7 +117,7 @@ func (p *process) rouse() {
 	}
 }
 
-func (p *process) deliver(m mail, size int, later *errands) bool {
+func (p *process) deliver(m mail, size int, later *chores) bool {
 	p.mu.Lock()
 	for size > 0 && p.bytes >= mailboxBytes {
 		if p.room == nil {
@@ -168,7 +168,7 @@ func (p *process) run(start func(actor.Env) actor.Actor) {
 	}
 	p.actor = start(p.env())
 	p.actor.Flush()
-	var later errands
+	var later chores
 	deferred := &later
 	if _, lengthy := p.actor.(actor.Lengthy); lengthy {
 		deferred = nil
@@ -184,7 +184,7 @@ func (p *process) run(start func(actor.Env) actor.Actor) {
 
 // turn lets the actor handle what has come. It keeps the claim, and returns
 // true, if there is more to do or the actor has stopped.
-func (p *process) turn(later *errands) (more bool) {
+func (p *process) turn(later *chores) (more bool) {
 	p.later, p.batch = later, p.take(p.batch)
 	// Timers come last, so that after a stall an actor hears its peers before it times them out.
 	at, pending := p.timers.Next()

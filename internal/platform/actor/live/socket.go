@@ -15,7 +15,7 @@ type socket struct {
 	net.Conn
 	in *bufio.Reader
 	// later holds what the frames read so far have made ready.
-	later errands
+	later chores
 	// watched is when the read deadline was last moved.
 	watched time.Time
 

@@ -40,7 +40,7 @@ func (u *unhurried) wakeBy(due time.Duration) {
 }
 
 func (u *unhurried) sendDue() {
-	var later errands
+	var later chores
 	u.mu.Lock()
 	u.alarmAt = 0
 	now := u.node.uptime()

@@ -16,16 +16,16 @@ func crossingOf(job int, to model.CellID, epoch model.Epoch, bytes int) model.In
 	return model.Input{Kind: model.KindCrossing, Cell: to, Source: uint64(cellOf(job)), Epoch: epoch, Body: make([]byte, bytes)}
 }
 
-func TestOnlyCellsPastTheirWindowWaitAndOnlyUntilTheirStamps(t *testing.T) {
+func TestOnlyCellsPastTheirLimitWaitAndOnlyUntilTheirStamps(t *testing.T) {
 	journal := model.NodeOf(model.Journal, 1)
 	replicas := &journalpb.LaneConfig{Replicas: []uint32{uint32(journal)}}
 	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
 	p := producer.New(env, &journalpb.Topology{Lanes: []*journalpb.LaneConfig{replicas, replicas}})
 	var sent sentCrossings
 	sent.add(p, &crossings{batch: []crossing{
-		{Input: crossingOf(1, cellOf(9), 1, cellWindow)},
-		{Input: crossingOf(2, cellOf(9), 1, cellWindow/gridWeight)},
-		{Input: crossingOf(3, model.Grid, 1, cellWindow/gridWeight)},
+		{Input: crossingOf(1, cellOf(9), 1, cellInFlight)},
+		{Input: crossingOf(2, cellOf(9), 1, cellInFlight/gridWeight)},
+		{Input: crossingOf(3, model.Grid, 1, cellInFlight/gridWeight)},
 	}})
 	if cells, changed := sent.recount(0); !changed || !slices.Equal(cells, throttle{cellOf(1), cellOf(3)}) {
 		t.Fatalf("cells %v wait", cells)

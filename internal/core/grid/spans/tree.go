@@ -1,4 +1,4 @@
-package ledger
+package spans
 
 import "github.com/reprise-grid/reprise/internal/core/model"
 

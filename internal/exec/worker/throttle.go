@@ -10,9 +10,9 @@ import (
 // A cell waits while too many of its crossings are on their way. That bounds the worker's buffers
 // when a lane is down, and what another job's crossing can find ahead of it when the lane is up.
 const (
-	cellWindow = 2 << 20
-	// Past copyWindow in all, every cell with a crossing on its way waits.
-	copyWindow = 32 << 20
+	cellInFlight = 2 << 20
+	// Past copyInFlight in all, every cell with a crossing on its way waits.
+	copyInFlight = 32 << 20
 	// crossingWeight is what each counts for besides its body.
 	crossingWeight = 256
 	// A byte for the grid counts as gridWeight, since one goroutine answers the requests of all jobs.
@@ -26,8 +26,8 @@ const (
 // throttle goes from the manager to a copy, and lists the cells that must wait.
 type throttle []model.CellID
 
-// window is the state of one copy's limits.
-type window struct {
+// inFlight is the state of one copy's limits.
+type inFlight struct {
 	weight    int // of its unstamped crossings
 	throttled throttle
 	countedAt time.Duration
@@ -42,13 +42,13 @@ func weightOf(in *model.Input) int {
 
 // recount returns the cells that must wait, and whether they have changed.
 func (s *sentCrossings) recount(now time.Duration) (cells throttle, changed bool) {
-	if s.weight <= cellWindow && len(s.throttled) == 0 || len(s.unstamped) > manyUnstamped && now < s.countedAt+recountEvery {
+	if s.weight <= cellInFlight && len(s.throttled) == 0 || len(s.unstamped) > manyUnstamped && now < s.countedAt+recountEvery {
 		return nil, false
 	}
 	s.countedAt = now
 	s.settle()
-	limit := cellWindow
-	if s.weight > copyWindow {
+	limit := cellInFlight
+	if s.weight > copyInFlight {
 		limit = 0
 	}
 	if s.weight > limit {

@@ -23,14 +23,14 @@ func (idleMachine) Push(*model.Input) error                               { retu
 func (idleMachine) Backlog() int                                          { return 0 }
 
 // started returns a copy at the start of lane 1.
-func started() (*Follower, *actortest.Env) {
+func started() (*Subscriber, *actortest.Env) {
 	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
 	f := New(env, 1, 0, replica.Node, idleMachine{}, func(msg any) { env.Send(replica, msg) })
 	f.Receive(replica, &meshpb.FoundCheckpoint{Session: f.session})
 	return f, env
 }
 
-func give(f *Follower, m *meshpb.Feed) {
+func give(f *Subscriber, m *meshpb.Feed) {
 	m.Session, m.Attempt, m.From, m.Next = f.session, f.attempt, f.next, f.next+uint64(len(m.SealIndexes))
 	f.Receive(replica, m)
 }

@@ -1,4 +1,4 @@
-package ledger
+package spans
 
 import (
 	"math/rand/v2"
@@ -8,11 +8,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// The reference holds a label for each instant, or 0 where the ledger has nothing.
-func TestLedgerAgreesWithAnArray(t *testing.T) {
+// The reference holds a label for each instant, or 0 where the set has nothing.
+func TestSetAgreesWithAnArray(t *testing.T) {
 	const end = 120
 	random := rand.New(rand.NewPCG(1, 1))
-	var l Ledger
+	var l Set
 	var instants [end]uint64
 	for range 20_000 {
 		start := model.Time(random.IntN(end))
@@ -61,7 +61,7 @@ func TestLedgerAgreesWithAnArray(t *testing.T) {
 }
 
 func TestForgetKeepsWhatIsNotOver(t *testing.T) {
-	var l Ledger
+	var l Set
 	for _, s := range []Span{{0, 5}, {7, 10}, {12, 20}} {
 		l.Add(s, 0)
 	}
@@ -78,7 +78,7 @@ func TestTreeStaysShallow(t *testing.T) {
 	for name, place := range map[string]func(i int) int{
 		"rising": func(i int) int { return i }, "falling": func(i int) int { return count - i }, "random": func(int) int { return random.IntN(count) },
 	} {
-		var l Ledger
+		var l Set
 		for i := range count {
 			start := model.Time(2 * place(i))
 			l.Add(Span{start, start + 1}, 0)

@@ -1,7 +1,7 @@
-// Package ledger keeps sets of time spans, such as the time that is still free on a device. It is pure.
+// Package spans keeps sets of time spans, such as the time that is still free on a device. It is pure.
 //
 // Each operation takes time logarithmic in the number of spans, and linear in those that it returns or removes.
-package ledger
+package spans
 
 import (
 	"iter"
@@ -35,18 +35,18 @@ func (s Span) After(t model.Time) Span { return Span{max(s.Start, t), s.End} }
 // Within returns the part of the span that lies inside another.
 func (s Span) Within(other Span) Span { return Span{max(s.Start, other.Start), min(s.End, other.End)} }
 
-// Entry is a span in a ledger, with a label of the caller's choosing.
+// Entry is a span in a set, with a label of the caller's choosing.
 type Entry struct {
 	Span
 	Label uint64
 }
 
-// Ledger is a set of disjoint spans in time order. Neighbours with the same
+// Set is a set of disjoint spans in time order. Neighbours with the same
 // label are joined. The zero value is empty.
-type Ledger struct{ tree }
+type Set struct{ tree }
 
-// Add puts a span into the ledger, in place of whatever it overlaps.
-func (l *Ledger) Add(s Span, label uint64) {
+// Add puts a span into the set, in place of whatever it overlaps.
+func (l *Set) Add(s Span, label uint64) {
 	if s.Length() == 0 {
 		return
 	}
@@ -68,8 +68,8 @@ func (l *Ledger) Add(s Span, label uint64) {
 	}
 }
 
-// Remove takes a span out of the ledger.
-func (l *Ledger) Remove(s Span) {
+// Remove takes a span out of the set.
+func (l *Set) Remove(s Span) {
 	for s.Start < s.End {
 		e, found := l.firstEndingAfter(s.Start)
 		if !found || e.Start >= s.End {
@@ -90,7 +90,7 @@ func (l *Ledger) Remove(s Span) {
 }
 
 // Forget drops the entries that are over at t.
-func (l *Ledger) Forget(t model.Time) {
+func (l *Set) Forget(t model.Time) {
 	for e, found := l.firstEndingAfter(math.MinInt64); found && e.End <= t; e, found = l.firstEndingAfter(math.MinInt64) {
 		l.delete(e.Start)
 	}
@@ -98,7 +98,7 @@ func (l *Ledger) Forget(t model.Time) {
 
 // Earliest returns the first span of the least length that starts at or after from
 // and lies inside one entry. It is made as long as the entry allows, up to most.
-func (l *Ledger) Earliest(from, least, most model.Time) (Span, bool) {
+func (l *Set) Earliest(from, least, most model.Time) (Span, bool) {
 	e, found := l.firstEndingAfter(from)
 	if found && e.After(from).Length() < least {
 		e, found = l.firstWithLength(l.root, e.End, least, math.MaxInt64)
@@ -111,12 +111,12 @@ func (l *Ledger) Earliest(from, least, most model.Time) (Span, bool) {
 }
 
 // FirstUpTo returns the first entry that starts at or after from, and is no longer than most.
-func (l *Ledger) FirstUpTo(from, most model.Time) (Entry, bool) {
+func (l *Set) FirstUpTo(from, most model.Time) (Entry, bool) {
 	return l.firstWithLength(l.root, from, 0, most)
 }
 
-// Next returns the first instant at or after from that the ledger holds, or the end of time.
-func (l *Ledger) Next(from model.Time) model.Time {
+// Next returns the first instant at or after from that the set holds, or the end of time.
+func (l *Set) Next(from model.Time) model.Time {
 	if e, found := l.firstEndingAfter(from); found {
 		return max(e.Start, from)
 	}
@@ -124,15 +124,15 @@ func (l *Ledger) Next(from model.Time) model.Time {
 }
 
 // Back returns the start of the entry that reaches up to t, or t if none does.
-func (l *Ledger) Back(t model.Time) model.Time {
+func (l *Set) Back(t model.Time) model.Time {
 	if e, found := l.firstEndingAfter(t - 1); found {
 		return min(e.Start, t)
 	}
 	return t
 }
 
-// Overlapping yields the entries that share an instant with s, in order. The ledger must not change meanwhile.
-func (l *Ledger) Overlapping(s Span) iter.Seq[Entry] {
+// Overlapping yields the entries that share an instant with s, in order. The set must not change meanwhile.
+func (l *Set) Overlapping(s Span) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		if s.Start < s.End {
 			l.visit(l.root, s, yield)

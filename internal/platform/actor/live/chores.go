@@ -5,21 +5,21 @@ import (
 	"time"
 )
 
-// errandTime is about the longest that one goroutine keeps running other actors before it shares them out.
-const errandTime = 500 * time.Microsecond
+// choreTime is about the longest that one goroutine keeps running other actors before it shares them out.
+const choreTime = 500 * time.Microsecond
 
-// errands are what a goroutine's sends have made ready. It does them itself when
+// chores are what a goroutine's sends have made ready. It does them itself when
 // its own work pauses, since waking another thread costs more time and CPU than
 // most of them take. They are only reminders: any goroutine may get there first,
-// so one that blocks with errands left delays nothing but its own messages.
+// so one that blocks with chores left delays nothing but its own messages.
 //
-// A nil *errands wakes the other goroutines instead.
-type errands struct {
+// A nil *chores wakes the other goroutines instead.
+type chores struct {
 	actors []*process
 	peers  []*peer
 }
 
-func (e *errands) addActor(p *process) {
+func (e *chores) addActor(p *process) {
 	switch {
 	case e == nil || !p.brief.Load():
 		p.rouse()
@@ -31,7 +31,7 @@ func (e *errands) addActor(p *process) {
 // mostPeers bounds both the search and how long the last peer waits for the others' writes.
 const mostPeers = 16
 
-func (e *errands) addPeer(p *peer) {
+func (e *chores) addPeer(p *peer) {
 	switch {
 	case e != nil && slices.Contains(e.peers, p):
 	case e != nil && len(e.peers) < mostPeers:
@@ -41,8 +41,8 @@ func (e *errands) addPeer(p *peer) {
 	}
 }
 
-// run does the errands, and those that they lead to. The actors come first, so that what they send shares writes.
-func (e *errands) run() {
+// run does the chores, and those that they lead to. The actors come first, so that what they send shares writes.
+func (e *chores) run() {
 	if len(e.actors) > 0 {
 		e.share()
 		e.runActors()
@@ -53,13 +53,13 @@ func (e *errands) run() {
 	e.peers = e.peers[:0]
 }
 
-// share keeps about an errandTime of the actors' usual work, and starts a goroutine for each further one.
-func (e *errands) share() {
+// share keeps about a choreTime of the actors' usual work, and starts a goroutine for each further one.
+func (e *chores) share() {
 	var work time.Duration
 	for i := len(e.actors) - 1; i > 0; i-- {
 		p := e.actors[i]
-		if work += time.Duration(p.usualTurn.Load()); work >= errandTime {
-			others := &errands{actors: slices.Clone(e.actors[i:])}
+		if work += time.Duration(p.usualTurn.Load()); work >= choreTime {
+			others := &chores{actors: slices.Clone(e.actors[i:])}
 			if p.node.launch(others.run) {
 				e.actors, work = slices.Delete(e.actors, i, len(e.actors)), 0
 			}
@@ -67,14 +67,14 @@ func (e *errands) share() {
 	}
 }
 
-func (e *errands) runActors() {
+func (e *chores) runActors() {
 	began := time.Now()
 	for i := 0; i < len(e.actors); i++ {
 		p := e.actors[i]
 		e.actors[i] = nil
 		switch {
 		case !p.claim():
-		case !p.brief.Load() || time.Since(began) > 2*errandTime || p.turn(e):
+		case !p.brief.Load() || time.Since(began) > 2*choreTime || p.turn(e):
 			p.handOver()
 		}
 	}

@@ -36,8 +36,8 @@ type Machine interface {
 	Backlog() int
 }
 
-// Follower is embedded in the actor that runs a copy.
-type Follower struct {
+// Subscriber is embedded in the actor that runs a copy.
+type Subscriber struct {
 	env     actor.Env
 	lane    model.LaneID
 	shard   int
@@ -73,33 +73,33 @@ type News struct {
 }
 
 // New starts a copy that is fed by replica.
-func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, machine Machine, leader func(msg any)) *Follower {
-	f := &Follower{env: env, lane: lane, shard: shard, machine: machine, leader: leader, replica: replica}
+func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, machine Machine, leader func(msg any)) *Subscriber {
+	f := &Subscriber{env: env, lane: lane, shard: shard, machine: machine, leader: leader, replica: replica}
 	f.Begin()
 	return f
 }
 
 // Begin starts a new session from the latest checkpoint.
-func (f *Follower) Begin() {
+func (f *Subscriber) Begin() {
 	f.session = f.env.Rand().Uint64()
 	f.restore, f.reporter, f.uploads, f.ahead, f.cutPending = &restore{}, reporter{}, uploads{}, ahead{}, false
 	f.askRestore()
 }
 
 // Restored reports whether the machine has a state.
-func (f *Follower) Restored() bool { return f.restore == nil }
+func (f *Subscriber) Restored() bool { return f.restore == nil }
 
 // Session names this run of the copy, from one checkpoint on.
-func (f *Follower) Session() uint64 { return f.session }
+func (f *Subscriber) Session() uint64 { return f.session }
 
 // Next returns the first entry that has not been passed to the machine.
-func (f *Follower) Next() uint64 { return f.next }
+func (f *Subscriber) Next() uint64 { return f.next }
 
 // Replica returns the node that feeds the copy.
-func (f *Follower) Replica() model.NodeID { return f.replica }
+func (f *Subscriber) Replica() model.NodeID { return f.replica }
 
 // SetReplica moves the feed to another replica.
-func (f *Follower) SetReplica(replica model.NodeID) {
+func (f *Subscriber) SetReplica(replica model.NodeID) {
 	if replica == f.replica {
 		return
 	}
@@ -111,8 +111,8 @@ func (f *Follower) SetReplica(replica model.NodeID) {
 	}
 }
 
-// Receive handles msg and returns true if it is the follower's.
-func (f *Follower) Receive(from actor.Addr, msg any) bool {
+// Receive handles msg and returns true if it is the subscriber's.
+func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	if m, ok := msg.(packs.Uploaded); ok {
 		f.uploaded(m)
 		return true
@@ -144,7 +144,7 @@ func (f *Follower) Receive(from actor.Addr, msg any) bool {
 }
 
 // Tick retries whatever has gone unanswered.
-func (f *Follower) Tick() {
+func (f *Subscriber) Tick() {
 	if !f.Restored() {
 		f.retryRestore()
 	} else if f.env.Uptime() >= f.renewAt {
@@ -153,30 +153,30 @@ func (f *Follower) Tick() {
 }
 
 // Flush gives the replica more credit once half is used.
-func (f *Follower) Flush() {
+func (f *Subscriber) Flush() {
 	if f.Restored() && f.allowed() >= f.limit+creditBytes/2 {
 		f.subscribe()
 	}
 }
 
-func (f *Follower) allowed() uint64 {
+func (f *Subscriber) allowed() uint64 {
 	return f.received + uint64(max(0, creditBytes-f.machine.Backlog()))
 }
 
-func (f *Follower) rewind() {
+func (f *Subscriber) rewind() {
 	f.attempt++
 	f.received, f.limit, f.rewound = 0, 0, f.env.Uptime()
 	f.subscribe()
 }
 
-func (f *Follower) subscribe() {
+func (f *Subscriber) subscribe() {
 	f.limit, f.renewAt = max(f.limit, f.allowed()), f.env.Uptime()+renewEvery
 	f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)}, &meshpb.Subscribe{
 		Shard: uint32(f.shard), Session: f.session, Attempt: f.attempt, Next: f.next, Limit: f.limit, Received: f.received,
 	})
 }
 
-func (f *Follower) feed(m *meshpb.Feed) error {
+func (f *Subscriber) feed(m *meshpb.Feed) error {
 	if m.Session != f.session || m.Attempt != f.attempt || !f.Restored() {
 		return nil
 	}
@@ -228,7 +228,7 @@ func (f *Follower) feed(m *meshpb.Feed) error {
 	return model.Validate(unread)
 }
 
-func (f *Follower) advance(in *model.Input, index uint64) error {
+func (f *Subscriber) advance(in *model.Input, index uint64) error {
 	seal, err := in.Seal()
 	if err != nil {
 		return err

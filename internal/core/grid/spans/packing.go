@@ -1,4 +1,4 @@
-package ledger
+package spans
 
 import (
 	"encoding/binary"
@@ -8,7 +8,7 @@ import (
 )
 
 // Pack returns three varints for each entry: the time since the one before, its length and its label.
-func (l *Ledger) Pack() (packed []byte) {
+func (l *Set) Pack() (packed []byte) {
 	const usualBytes = 12
 	packed = make([]byte, 0, usualBytes*pageNodes*max(len(l.pages)-1, 0))
 	var end model.Time
@@ -22,13 +22,13 @@ func (l *Ledger) Pack() (packed []byte) {
 }
 
 // Unpack adds the entries that Pack returned.
-func (l *Ledger) Unpack(packed []byte) error {
+func (l *Set) Unpack(packed []byte) error {
 	for end := model.Time(0); len(packed) > 0; {
 		var fields [3]uint64
 		for i := range fields {
 			var n int
 			if fields[i], n = binary.Uvarint(packed); n <= 0 {
-				return errors.New("a ledger is cut short")
+				return errors.New("a set of spans is cut short")
 			}
 			packed = packed[n:]
 		}

@@ -10,7 +10,7 @@ import (
 
 // Options say what part of the history Grid replays, and on what.
 type Options struct {
-	// From is the checkpoint to start at, or 0 for the beginning.
+	// From is the checkpoint to start at, or 0 for the beginning. If it is lost, the replay starts earlier, as its report says.
 	From model.Epoch
 	// Through is the last epoch. 0 means the latest whose hash is saved.
 	Through model.Epoch

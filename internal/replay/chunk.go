@@ -132,7 +132,7 @@ func (r *reader) checkpoint(ctx context.Context, lane model.LaneID, shard int) (
 		return nil, fmt.Errorf("read the checkpoint of lane %d shard %d: %w", lane, shard, err)
 	}
 	if epoch != r.from || model.Validate(checkpoint.GetOutbox()) != nil {
-		return nil, fmt.Errorf("lane %d shard %d has no sound checkpoint at epoch %d; start at an earlier one", lane, shard, r.from)
+		return nil, &unsoundError{lane: lane, shard: shard, wanted: r.from, before: min(epoch, r.from-1)}
 	}
 	return checkpoint, nil
 }

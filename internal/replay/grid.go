@@ -65,16 +65,18 @@ func Grid(ctx context.Context, src history.Source, options Options) (*Report, er
 		return nil, err
 	}
 	whole.bare = options.WithoutCarried
-	cuts, err := chooseCuts(ctx, whole, options)
-	if err != nil {
-		return nil, err
-	}
 	var threads *pool
 	if options.Workers > 0 {
 		threads = newPool(threadsFor(options.Workers))
 		defer threads.close()
 	}
-	return newRelay(whole, options, threads).run(ctx, cuts)
+	return fallingBack(ctx, whole, func(whole *reader) (*Report, error) {
+		cuts, err := chooseCuts(ctx, whole, options)
+		if err != nil {
+			return nil, err
+		}
+		return newRelay(whole, options, threads).run(ctx, cuts)
+	})
 }
 
 // replayStretch replays the epochs of one reader, and leaves the outcome in the stretch.

@@ -23,10 +23,14 @@ func WhatIf(ctx context.Context, src history.Source, fault uint64, options WhatI
 	if options.Test != KeepCrossings && options.Test != DeriveCrossings {
 		return nil, fmt.Errorf("there is no containment test %d; choose 1 or 2", options.Test)
 	}
-	reader, err := newReader(ctx, src, options.From, options.Through)
+	whole, err := newReader(ctx, src, options.From, options.Through)
 	if err != nil {
 		return nil, err
 	}
+	return fallingBack(ctx, whole, func(r *reader) (*Containment, error) { return playWithout(ctx, r, fault, options) })
+}
+
+func playWithout(ctx context.Context, reader *reader, fault uint64, options WhatIfOptions) (*Containment, error) {
 	reader.carried = true
 	reader.only(dealRound(0, reader.dataLanes()*model.ShardsPerLane, model.ShardsPerLane), true)
 	w := &whatIf{reader: reader, parallel: cmp.Or(options.Parallel, -1), courier: newCourier(reader, options.Test == DeriveCrossings)}

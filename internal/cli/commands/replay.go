@@ -137,6 +137,9 @@ func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src histor
 	if end(); err != nil {
 		return err
 	}
+	if report.From != from {
+		fmt.Fprintf(out.command.ErrOrStderr(), "The checkpoint at epoch %d is lost or damaged, so the replay began at epoch %d.\n", from, report.From)
+	}
 	subject := fmt.Sprintf("The grid, from epoch %d through %d on %d workers", report.From, report.Through, options.Workers)
 	return out.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", options.Workers,
 		"logical_seconds", report.LogicalTime.Seconds()), "", verdictOf(subject, report, began))

@@ -68,8 +68,7 @@ type Lane struct {
 	tables    *lru.Cache[uint64, []byte]
 	summaries *lru.Cache[uint64, *historypb.Summary]
 	presence  presence
-	// lost has the source of each checkpoint whose packs could not be found anywhere.
-	lost sync.Map
+	lost      losses
 
 	mu sync.RWMutex
 	// rows has a summary for each segment before the open one.

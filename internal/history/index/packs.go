@@ -3,11 +3,14 @@ package index
 import (
 	"context"
 	"errors"
+	"fmt"
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
@@ -57,14 +60,52 @@ func (l *Lane) CheckpointsIn(ctx context.Context, number uint64) ([]*journalpb.C
 	return t.GetCheckpoints(), err
 }
 
+// LocalPacks yields the packs of the lasting checkpoints that the node's log still names, newest first.
+func (l *Lane) LocalPacks(ctx context.Context) iter.Seq2[*journalpb.Pack, error] {
+	return func(yield func(*journalpb.Pack, error) bool) {
+		l.mu.RLock()
+		count := l.open.number + 1
+		l.mu.RUnlock()
+		later := map[uint32]*journalpb.Layout{}
+		for refs := l.Lasting(); ; count-- {
+			for _, ref := range slices.Backward(refs) {
+				if ref.GetLayout() == nil {
+					continue
+				}
+				for _, p := range packs.Beyond(ref.Layout, later[ref.Shard]) {
+					if !yield(p, nil) {
+						return
+					}
+				}
+				later[ref.Shard] = ref.Layout
+			}
+			if count == 0 {
+				return
+			}
+			s, err := l.segment(count - 1)
+			if err == nil && s.Start.GetIndex()+1 < l.Journal.First(l.Lane) {
+				return
+			} else if err == nil {
+				refs, err = l.CheckpointsIn(ctx, count-1)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
 // readPack remembers a checkpoint that is lost, so that the reader's next try is given the one before.
 func (l *Lane) readPack(ctx context.Context, ref *journalpb.CheckpointRef, r packs.Range) ([]byte, error) {
 	data, err := l.Packs.Read(ctx, r)
-	if errors.Is(err, packs.ErrLost) {
-		l.Log.Warn("a checkpoint is lost; replay starts from an earlier one", "lane", l.Lane, "shard", ref.Shard, "epoch", ref.Epoch)
-		l.lost.Store(ref.Source, true)
+	if !errors.Is(err, packs.ErrLost) && !errors.Is(err, packs.ErrOutOfReach) {
+		return data, err
 	}
-	return data, err
+	l.Log.Warn("a checkpoint cannot be read; replay starts from an earlier one", "lane", l.Lane, "shard", ref.Shard, "epoch", ref.Epoch, "error", err)
+	l.lost.add(ref)
+	// The reader is getting on, so it must not give up however many are lost.
+	return nil, fmt.Errorf("%w: %w", history.ErrBehind, err)
 }
 
 func (l *Lane) eachPiece(ctx context.Context, ref *journalpb.CheckpointRef, visit func([]byte) error) error {
@@ -83,7 +124,7 @@ func (l *Lane) eachPiece(ctx context.Context, ref *journalpb.CheckpointRef, visi
 func (l *Lane) findUnlost(ctx context.Context, shard int, at model.Epoch) (*journalpb.CheckpointRef, error) {
 	for {
 		ref, err := l.FindCheckpoint(ctx, shard, at)
-		if _, lost := l.lost.Load(ref.GetSource()); ref == nil || !lost {
+		if ref == nil || !l.lost.has(ref) {
 			return ref, err
 		}
 		at = model.Epoch(ref.Epoch - 1)

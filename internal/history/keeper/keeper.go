@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -59,11 +60,12 @@ type Config struct {
 type Keeper struct {
 	config Config
 	// end is set for an archive that is read by itself: nothing is said to be verified beyond it.
-	end     model.Epoch
-	dir     *disk.Dir
-	source  *cluster.Source
-	caches  caches
-	fetched *fetchedPacks
+	end         model.Epoch
+	dir         *disk.Dir
+	source      *cluster.Source
+	caches      caches
+	fetched     *fetchedPacks
+	checkupRate *rate.Limiter
 	// archive is nil if the cluster has none.
 	archive      *archive.Archive
 	carriers     *rederive.Carriers
@@ -116,6 +118,7 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 		config: config, end: model.Epoch(at.GetEpoch()), dir: dir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
 		caches:   caches{mesh: config.Mesh, silent: map[actor.Addr]time.Time{}},
 		replicas: map[model.LaneID]*replica{}, fetched: newFetchedPacks(),
+		checkupRate: rate.NewLimiter(checkupBytesPerSecond, checkupBytesPerSecond/8),
 	}
 	k.source = cluster.OnNode(config.Self, config.Journal, k, config.Client)
 	k.carriers = rederive.NewCarriers(k.source)
@@ -232,6 +235,9 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	r.running.Go(func() { r.index.Run(ctx) })
 	if k.end != 0 {
 		return r
+	}
+	if k.config.Disk != nil && k.config.Mesh != nil {
+		r.running.Go(func() { lanePacks{k, id}.checkUp(ctx, r.index) })
 	}
 	if id == model.ControlLane {
 		r.catalog = catalog.New(k.dir, k.source, k.config.Changes, k.config.Log)

@@ -66,29 +66,34 @@ func (l lanePacks) Read(ctx context.Context, r packs.Range) ([]byte, error) {
 
 // fetch calls a pack lost only if the archive and every other replica have answered.
 func (l lanePacks) fetch(ctx context.Context, p *journalpb.Pack) ([]byte, error) {
-	var sources []func() ([]byte, error)
+	var unanswered []error
 	if l.archive != nil {
-		sources = append(sources, func() ([]byte, error) { return l.archive.ReadPack(ctx, l.lane, p) })
+		if data, err := l.archive.ReadPack(ctx, l.lane, p); err == nil {
+			return data, nil
+		} else if !errors.Is(err, packs.ErrLost) {
+			unanswered = append(unanswered, err)
+		}
 	}
+	archiveDown := len(unanswered) > 0
+	var replicas []uint32
 	if lanes := l.config.Journal.Topology().GetLanes(); l.config.Mesh != nil && int(l.lane) < len(lanes) {
-		for _, node := range lanes[l.lane].Replicas {
-			if peer := model.NodeID(node); peer != l.config.Self {
-				sources = append(sources, func() ([]byte, error) { return l.fromPeer(ctx, peer, p) })
+		replicas = lanes[l.lane].Replicas
+	}
+	for _, node := range replicas {
+		if peer := model.NodeID(node); peer != l.config.Self {
+			if data, err := l.fromPeer(ctx, peer, p); err == nil {
+				return data, nil
+			} else if !errors.Is(err, packs.ErrLost) {
+				unanswered = append(unanswered, err)
 			}
 		}
 	}
-	var unanswered error
-	for _, source := range sources {
-		if data, err := source(); err == nil {
-			return data, nil
-		} else if !errors.Is(err, packs.ErrLost) {
-			unanswered = errors.Join(unanswered, err)
-		}
+	if len(unanswered) == 0 {
+		return nil, packs.ErrLost
+	} else if !archiveDown && 2*len(unanswered) < len(replicas) && ctx.Err() == nil {
+		unanswered = append(unanswered, packs.ErrOutOfReach)
 	}
-	if unanswered != nil {
-		return nil, fmt.Errorf("fetching pack %s of lane %d: %w", packs.IDOf(p), l.lane, unanswered)
-	}
-	return nil, packs.ErrLost
+	return nil, fmt.Errorf("fetching pack %s of lane %d: %w", packs.IDOf(p), l.lane, errors.Join(unanswered...))
 }
 
 func (l lanePacks) fromPeer(ctx context.Context, peer model.NodeID, p *journalpb.Pack) ([]byte, error) {

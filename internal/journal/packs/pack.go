@@ -35,6 +35,9 @@ var ErrDamaged = errors.New("a pack of a checkpoint is damaged")
 // ErrLost marks a pack that neither a replica nor the archive has.
 var ErrLost = errors.New("a pack of a checkpoint is lost")
 
+// ErrOutOfReach marks a pack that the archive and most replicas lack, while the others do not answer.
+var ErrOutOfReach = errors.New("a pack of a checkpoint is on no replica that answers")
+
 // ID names a pack within its lane.
 type ID struct {
 	Shard uint32

@@ -1,0 +1,50 @@
+package keeper
+
+import (
+	"context"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// checkupBytesPerSecond, for all lanes together, leaves the disk to a node that is catching up.
+	checkupBytesPerSecond = 64 << 20
+	// checkupFileBytes is what opening a file counts as.
+	checkupFileBytes = 16 << 10
+)
+
+// checkUp reads the packs of a lane's lasting checkpoints once, newest first, and has those mended that are damaged
+// or missing. Most damage comes with a stop, and the peers' copies may not last until the daily scrub.
+func (l lanePacks) checkUp(ctx context.Context, lane *index.Lane) {
+	for ; ctx.Err() == nil; history.Sleep(ctx, time.Second) {
+		if l.readAll(ctx, lane) == nil {
+			return
+		}
+	}
+}
+
+func (l lanePacks) readAll(ctx context.Context, lane *index.Lane) error {
+	committed, err := l.config.Journal.Await(ctx, l.lane, 1)
+	if err == nil {
+		err = lane.Reach(ctx, committed)
+	}
+	if err != nil {
+		return err
+	}
+	for pack, err := range lane.LocalPacks(ctx) {
+		if err == nil {
+			err = l.checkupRate.WaitN(ctx, int(pack.Size)+checkupFileBytes)
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := l.files().Read(packs.Whole(pack)); err != nil {
+			l.config.Mesh.Post(actor.Addr{Node: l.config.Self, Port: actor.PacksPort(l.lane)}, packs.Repair{Pack: pack})
+		}
+	}
+	return nil
+}

@@ -16,7 +16,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/lab/bench/check"
@@ -154,7 +153,7 @@ func (r *run) offer(ctx context.Context) (err error) {
 		}
 	}
 	r.meter = &meter{api: api.RetryingFor(clusterWait), nodes: map[string]*metered{}}
-	r.evidence = check.Evidence{Plan: plan, NodeFaults: r.NodeFaults || r.OutsideFaults, Logs: api.Logs}
+	r.evidence = check.Evidence{Plan: plan, NodeFaults: r.NodeFaults || r.OutsideFaults}
 	r.say("submitting the first jobs")
 	r.evidence.Outcome, err = generator.Run(ctx, load.Hooks{Ready: r.checkpoint, Running: r.accompany})
 	if err != nil && !r.cluster.owned {
@@ -166,16 +165,14 @@ func (r *run) offer(ctx context.Context) (err error) {
 
 // checkpoint takes the checkpoint that the sixth check replays from.
 func (r *run) checkpoint(ctx context.Context) error {
-	taken, err := client.CallSlow(ctx, r.cluster.api, statusWait, client.API.Checkpoint, &reprisev1.CheckpointRequest{})
+	ctx, cancel := context.WithTimeout(ctx, clusterWait)
+	defer cancel()
+	epoch, err := operator.Checkpoint(ctx, r.cluster.api)
 	if err != nil {
 		return fmt.Errorf("taking a checkpoint: %w", err)
 	}
-	_, err = awaitStatus(ctx, r.cluster.api, "a checkpoint", func(status *reprisev1.GetClusterResponse) bool {
-		// A periodic checkpoint right after it may take its place.
-		r.evidence.Grid.From = max(taken.Epoch, status.Lanes[model.ControlLane].CheckpointEpoch)
-		return !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return lane.CheckpointEpoch != r.evidence.Grid.From })
-	})
-	return err
+	r.evidence.Grid.From = uint64(epoch)
+	return nil
 }
 
 // accompany meters the cluster and injects the node faults while the clock runs.
@@ -273,6 +270,9 @@ func (r *run) judge(ctx context.Context) (*Report, error) {
 	r.replayGrid(ctx, r.cluster.history())
 	r.say("checking the logs")
 	r.evidence.Progress = r.Progress
+	if r.evidence.Logs, err = r.cluster.spreadLogs(); err != nil {
+		return nil, err
+	}
 	verdict, err := check.Run(ctx, &r.evidence)
 	if err != nil {
 		return nil, err
@@ -326,5 +326,6 @@ func (r *run) replayGrid(ctx context.Context, source history.Source) {
 		grid.EpochsVerified, grid.Divergence = result.EpochsVerified, result.Divergence
 		// The quiet time before and after the load would flatter the figure.
 		r.replaySpeedup = min(result.LogicalTime, r.Workload.Duration()).Seconds() / time.Since(began).Seconds()
+		r.say("replayed them in %.1f s, in %d stretches", time.Since(began).Seconds(), result.Stretches)
 	}
 }

@@ -12,12 +12,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/lab/bench/check"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/lab/nodefault"
 	"github.com/reprise-grid/reprise/internal/node"
@@ -39,6 +41,8 @@ const (
 type cluster struct {
 	*local.Cluster
 	api *client.Client
+	// readers are further clients, for the checks.
+	readers []*client.Client
 	// owned is set if the run started it, and faults if its nodes can be made to fail.
 	owned  bool
 	faults *nodefault.Injector
@@ -122,6 +126,22 @@ func (c *cluster) connect() (*client.Client, error) {
 	return client.New(settings)
 }
 
+// spreadLogs returns a way to read logs that uses all the journal nodes. One client sends all its queries to the same.
+func (c *cluster) spreadLogs() (check.Logs, error) {
+	const clientsPerNode = 2 // each picks its node at random
+	for range clientsPerNode * len(c.api.Endpoints()) {
+		reader, err := client.New(c.api.Config())
+		if err != nil {
+			return nil, err
+		}
+		c.readers = append(c.readers, reader)
+	}
+	var turn atomic.Int64
+	return func(ctx context.Context, req *reprisev1.LogsRequest, yield func(*reprisev1.LogsResponse) error) error {
+		return c.readers[int(turn.Add(1))%len(c.readers)].Logs(ctx, req, yield)
+	}, nil
+}
+
 // addAgent runs a provider's agent in this process, as a node of its own.
 func (c *cluster) addAgent(provider string, driver agent.Driver, log *slog.Logger) error {
 	id := model.NodeOf(model.Agent, c.nextAgent)
@@ -171,6 +191,9 @@ func (c *cluster) close() (err error) {
 	}
 	for _, site := range slices.Concat(c.sites, c.replayers) {
 		site.Close()
+	}
+	for _, reader := range c.readers {
+		reader.Close()
 	}
 	if c.api != nil {
 		c.api.Close()

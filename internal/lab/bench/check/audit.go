@@ -1,10 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/lab/bench/oracle"
@@ -43,6 +45,8 @@ func (c *checker) sample() []*job {
 			messages[s] += j.tally.Count
 		}
 	}
+	// A log is read in order, so the longest must not be the last to begin.
+	slices.SortFunc(chosen, func(a, b *job) int { return cmp.Compare(b.tally.Count, a.tally.Count) })
 	return chosen
 }
 

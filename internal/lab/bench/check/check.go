@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
@@ -40,6 +39,10 @@ const (
 	maxIdleShare = 0.05
 	// maxExamples is how many violations of one check are described.
 	maxExamples = 5
+	// A short query is mostly round trips, so many more are open than there are cores.
+	accountsAtOnce, auditsAtOnce = 128, 48
+	// responsesAhead of a query are fetched and decoded while an earlier one is checked.
+	responsesAhead = 4
 )
 
 // Logs is client.Client.Logs.
@@ -131,8 +134,8 @@ func Run(ctx context.Context, e *Evidence) (*Verdict, error) {
 		c.jobs = append(c.jobs, c.byID[submitted.ID])
 	}
 	c.stage("the grid's log", func() { c.checkGrid(ctx) })
-	c.stage("every job's inputs", func() { c.each(ctx, c.jobs, c.account) })
-	c.stage("a sample of jobs", func() { c.each(ctx, c.sample(), c.audit) })
+	c.stage("every job's inputs", func() { c.each(ctx, c.jobs, accountsAtOnce, c.account) })
+	c.stage("a sample of jobs", func() { c.each(ctx, c.sample(), auditsAtOnce, c.audit) })
 	c.checkTotals()
 	c.checkReplays()
 	return &c.verdict, ctx.Err()
@@ -144,9 +147,9 @@ func (c *checker) stage(what string, check func()) {
 	fmt.Fprintf(c.Progress, "checked %s in %.1f s\n", what, time.Since(began).Seconds())
 }
 
-func (c *checker) each(ctx context.Context, jobs []*job, do func(context.Context, *job)) {
+func (c *checker) each(ctx context.Context, jobs []*job, atOnce int, do func(context.Context, *job)) {
 	var group errgroup.Group
-	group.SetLimit(max(4, runtime.GOMAXPROCS(0)))
+	group.SetLimit(atOnce)
 	for _, j := range jobs {
 		if ctx.Err() == nil {
 			group.Go(func() error { do(ctx, j); return nil })
@@ -173,16 +176,36 @@ func (c *checker) note(change func(*Verdict)) {
 // read calls visit with each record that a query finds.
 func (c *checker) read(ctx context.Context, req *reprisev1.LogsRequest, visit func(*reprisev1.Block, *reprisev1.Record) error) error {
 	req.ThroughEpoch = c.Through
-	return c.Logs(ctx, req, func(response *reprisev1.LogsResponse) error {
-		for _, block := range response.Blocks {
-			for _, record := range block.Records {
-				if err := visit(block, record); err != nil {
-					return err
+	group, ctx := errgroup.WithContext(ctx)
+	responses := make(chan *reprisev1.LogsResponse, responsesAhead)
+	var failure error
+	group.Go(func() error {
+		defer close(responses)
+		failure = c.Logs(ctx, req, func(response *reprisev1.LogsResponse) error {
+			select {
+			case responses <- response:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+		return nil // what came before a failure is still checked
+	})
+	group.Go(func() error {
+		for response := range responses {
+			for _, block := range response.Blocks {
+				for _, record := range block.Records {
+					if err := visit(block, record); err != nil {
+						return err
+					}
 				}
 			}
 		}
 		return nil
 	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return failure
 }
 
 func (c *checker) checkTotals() {

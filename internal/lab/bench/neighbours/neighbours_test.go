@@ -1,6 +1,7 @@
 package neighbours
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"flag"
@@ -24,6 +25,7 @@ var (
 	binary   = flag.String("binary", "reprise", "the release to measure")
 	duration = flag.Duration("for", 30*time.Second, "how long the busy jobs run")
 	seed     = flag.Uint64("seed", rand.Uint64N(1<<30), "picks the busy jobs, and when things happen")
+	folder   = flag.String("dir", "", "a folder for the cluster, which stays with its logs (default: a temporary one)")
 	busyJobs = flag.Int("busy", 4*runtime.NumCPU(), "how many busy jobs, each of which wants half a core")
 )
 
@@ -37,6 +39,8 @@ const (
 	patience = 10 * time.Second
 	// settling is the time after the busy jobs' start whose waits are reported apart.
 	settling = 5 * time.Second
+	// A wait of remarkable or more is printed as it ends, to be compared with the nodes' logs.
+	remarkable = 700 * time.Millisecond
 )
 
 // owners of the busy jobs, by how often each is drawn.
@@ -47,14 +51,15 @@ type run struct {
 	api   *client.Client
 	began time.Time
 
-	mu    sync.Mutex
-	rand  *rand.Rand
-	waits map[string][]time.Duration
-	busy  []*reprisev1.Job
+	mu       sync.Mutex
+	rand     *rand.Rand
+	waits    map[string][]time.Duration
+	busy     []*reprisev1.Job
+	remarked map[string]time.Time
 }
 
 func BenchmarkLightJobBesideBusyOnes(b *testing.B) {
-	r := &run{B: b, api: startCluster(b), rand: rand.New(rand.NewPCG(*seed, 0)), waits: map[string][]time.Duration{}}
+	r := &run{B: b, api: startCluster(b), rand: rand.New(rand.NewPCG(*seed, 0)), waits: map[string][]time.Duration{}, remarked: map[string]time.Time{}}
 	light := r.submit(b.Context(), "light", echo, "{}")
 	r.trivialJob(b.Context()) // by then the workers have their shards
 	clear(r.waits)
@@ -79,7 +84,7 @@ func BenchmarkLightJobBesideBusyOnes(b *testing.B) {
 }
 
 func startCluster(b *testing.B) *client.Client {
-	dir := b.TempDir()
+	dir := cmp.Or(*folder, b.TempDir())
 	b.Cleanup(func() { _ = exec.CommandContext(context.Background(), *binary, "down", "--dir", dir).Run() })
 	if out, err := exec.CommandContext(b.Context(), *binary, "up", "--dir", dir, "--detach").CombinedOutput(); err != nil {
 		b.Fatalf("%v: %s", err, out)
@@ -118,6 +123,10 @@ func (r *run) note(what string, began time.Time, wait time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waits[what] = append(r.waits[what], wait)
+	if wait >= remarkable && time.Since(r.remarked[what]) >= remarkable {
+		r.remarked[what] = time.Now()
+		fmt.Printf("%s %s: %v\n", time.Now().Format("15:04:05.000"), what, wait.Round(time.Millisecond))
+	}
 }
 
 // timed fails the benchmark on any error but a lack of patience.

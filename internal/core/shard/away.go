@@ -14,7 +14,7 @@ const yieldsPerTrip = 16
 // takes its stack and its Env along, and comes back for anything that involves the Set. It is
 // that Env's cell.Sink meanwhile. Where a cell runs changes none of its output.
 type trip struct {
-	set  *Set
+	set  *Governed
 	slot *slot
 	place
 	// fuel is the work that the Governor was told of.
@@ -36,44 +36,44 @@ type sending struct {
 }
 
 // long is called from deep within the running cell, and returns on the other thread.
-func (s *Set) long(fuel int64) {
-	if sl := s.running; sl != nil {
+func (g *Governed) long(fuel int64) {
+	if sl := g.running; sl != nil {
 		sl.spent += sliceFuel
-		s.depart(sl, fuel, false)
+		g.depart(sl, fuel, false)
 	}
 }
 
 // depart returns on the other thread.
-func (s *Set) depart(sl *slot, fuel int64, brief bool) {
-	s.fuel += turnFuel
-	s.noteTrip(sl)
-	t := &trip{set: s, slot: sl, fuel: fuel, brief: brief, yield: s.env.Yield, long: s.env.Long}
-	t.place = s.stepAside(sl)
+func (g *Governed) depart(sl *slot, fuel int64, brief bool) {
+	g.fuel += turnFuel
+	g.noteTrip(sl)
+	t := &trip{set: g, slot: sl, fuel: fuel, brief: brief, yield: g.env.Yield, long: g.env.Long}
+	t.place = g.stepAside(sl)
 	t.env.Sink, t.env.Yield, t.env.Long = t, t.yieldAway, t.longAway
 	sl.trip, sl.away = t, true
-	s.departing = append(s.departing, sl)
+	g.departing = append(g.departing, sl)
 	t.stack.pause()
 }
 
 // sendAway starts the trips of the cells whose stacks have come to rest.
-func (s *Set) sendAway() {
-	for _, sl := range s.departing {
+func (g *Governed) sendAway() {
+	for _, sl := range g.departing {
 		timed := sl.inRun
-		s.governor.Away(Errand{Fuel: sl.trip.fuel, Rank: sl.rank(), Work: sl.resume, Back: func(took time.Duration) {
+		g.governor.Away(Errand{Fuel: sl.trip.fuel, Rank: sl.rank(), Work: sl.resume, Back: func(took time.Duration) {
 			if timed {
 				sl.timed += took
 			}
-			s.comeBack(sl)
+			g.comeBack(sl)
 		}})
 	}
-	s.departing = nil
+	g.departing = nil
 }
 
-func (s *Set) comeBack(sl *slot) {
-	if sl.away = false; s.closed {
-		s.abandon(sl)
+func (g *Governed) comeBack(sl *slot) {
+	if sl.away = false; g.closed {
+		g.abandon(sl)
 	} else {
-		s.enqueue(sl)
+		g.enqueue(sl)
 	}
 }
 
@@ -89,14 +89,6 @@ func (t *trip) end() {
 			t.set.sink.Crossing(&sent.crossing, sent.last)
 		}
 	}
-}
-
-// endRunning follows each call into a cell that may have gone away in it.
-func (s *Set) endRunning(sl *slot) {
-	if sl.trip != nil {
-		sl.trip.end()
-	}
-	s.running = nil
 }
 
 func (t *trip) yieldAway(allocating int64) {

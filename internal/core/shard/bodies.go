@@ -1,5 +1,8 @@
 package shard
 
+// bodies holds those of the crossings that are pushed or supplied, but not both.
+type bodies map[stamp]*body
+
 type stamp struct{ source, seq uint64 }
 
 type body struct {
@@ -11,7 +14,7 @@ type body struct {
 // first, and is then kept until that Push. Comparing the body with the stamp's
 // Check is up to the caller.
 func (s *Set) Supply(source, seq uint64, bytes []byte) {
-	b := s.meet(stamp{source, seq})
+	b := s.bodies.meet(stamp{source, seq})
 	b.bytes = bytes
 	if b.waiter != nil && b.waiter.at != nil {
 		s.enqueue(b.waiter)
@@ -19,13 +22,13 @@ func (s *Set) Supply(source, seq uint64, bytes []byte) {
 }
 
 // meet returns the same body to the first two callers with one stamp.
-func (s *Set) meet(key stamp) *body {
-	b := s.bodies[key]
+func (all bodies) meet(key stamp) *body {
+	b := all[key]
 	if b == nil {
 		b = new(body)
-		s.bodies[key] = b
+		all[key] = b
 	} else {
-		delete(s.bodies, key)
+		delete(all, key)
 	}
 	return b
 }

@@ -56,18 +56,18 @@ type computing struct {
 	taken          int
 	timedFuel      int64
 	timed          time.Duration
-	listedComputer bool // in Set.computers
+	listedComputer bool // in Governed.computers
 
 	strain        cell.Strain
 	strainedSince model.Time
 }
 
 // lag returns how far a cell is behind the latest marker.
-func (s *Set) lag(sl *slot) model.Time {
+func (g *Governed) lag(sl *slot) model.Time {
 	if sl.at == nil {
 		return 0
 	}
-	return s.time - sl.at.time
+	return g.time - sl.at.time
 }
 
 func (sl *slot) rank() Rank {
@@ -90,8 +90,8 @@ func (s *Set) compute(sl *slot, limit int64) {
 	trips := sl.trips
 	s.running, sl.inRun = sl, true
 	var used int64
-	if s.governor != nil && (sl.spent >= homeFuel || sl.strain.Hindered) {
-		used = s.computeAway(sl)
+	if s.governed != nil && (sl.spent >= homeFuel || sl.strain.Hindered) {
+		used = s.governed.computeAway(sl)
 		sl.spend(used)
 	} else {
 		var settled bool
@@ -105,7 +105,7 @@ func (s *Set) compute(sl *slot, limit int64) {
 }
 
 // computeAway takes the cell's next inputs along, so that many small ones are worth a trip too.
-func (s *Set) computeAway(sl *slot) (used int64) {
+func (g *Governed) computeAway(sl *slot) (used int64) {
 	var inputs []model.Input
 	for _, next := range sl.inputs.all() {
 		if next.at != sl.at || next.late != nil || next.program != nil || len(inputs) == awayInputs {
@@ -113,11 +113,11 @@ func (s *Set) computeAway(sl *slot) (used int64) {
 		}
 		inputs = append(inputs, next.input)
 	}
-	if !s.accountOf(sl).Scarce(awayBytes) {
+	if !g.accountOf(sl).Scarce(awayBytes) {
 		sl.granted = sl.cell.Footprint() + awayBytes
 	}
 	taken, settled := 0, false
-	s.depart(sl, awayFuel, true)
+	g.depart(sl, awayFuel, true)
 	for most := int64(awayFuel); used < most && sl.cell.Footprint() <= sl.granted; {
 		if settled && taken == len(inputs) {
 			break
@@ -131,10 +131,10 @@ func (s *Set) computeAway(sl *slot) (used int64) {
 			most = min(most, sendFuel)
 		}
 	}
-	s.endRunning(sl)
+	g.endRunning(sl)
 	for range taken {
 		next := sl.inputs.pop()
-		s.backlog -= next.size()
+		g.backlog -= next.size()
 	}
 	sl.unsettled, sl.taken = !settled, sl.taken+taken
 	return used

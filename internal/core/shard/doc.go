@@ -7,8 +7,8 @@
 // the size of the slices, the batching of inputs, which cells share a Set, nor
 // saving and restoring. Only the order between different cells' outputs varies.
 //
-// A worker gives the Set a Governor, through which cells are suspended, sent to
-// other cores and spilled to the disk. None of that changes a byte either.
+// A worker wraps the Set in a Governed, which suspends cells, sends them to
+// other cores and spills them to the disk. None of that changes a byte either.
 //
 // The caller's one duty is to push a marker and its decisions, which a lane
 // keeps in one entry, with no Run between them.

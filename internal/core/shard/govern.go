@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 )
@@ -52,18 +51,27 @@ const (
 	reweighAfter = 20
 )
 
-// governing is the part of a Set that only a Governor brings into use.
-type governing struct {
-	governor         Governor // may be nil
-	spareEnv         *cell.Env
-	departing        []*slot // they leave for another thread when Run ends
-	stack            *stack  // the one that is running
-	turn             *slot   // the cell whose turn it is
-	running          *slot   // the same, while it may be suspended by Yield
-	held, throttled  []*slot
-	weighing, closed bool
-	spilled          int     // slots with an image
-	computers        []*slot // for Loads
+// Governed is a Set on a worker. It adds all that depends on the machine: memory, the disk and other cores.
+type Governed struct {
+	*Set
+	governor        Governor
+	departing       []*slot // they leave for another thread when Run ends
+	held, throttled []*slot
+	computers       []*slot // for Loads
+}
+
+// Govern makes the Set suspend long operations and keep to the Governor's
+// limits. Call it before the first Run, and call Close in the end.
+func (s *Set) Govern(governor Governor) *Governed {
+	g := &Governed{Set: s, governor: governor}
+	s.governed = g
+	for _, sl := range s.slots {
+		if sl.image == nil && g.accountOf(sl).Scarce(0) {
+			g.weigh(sl)
+		}
+	}
+	s.env.Yield, s.env.Long = g.yield, g.long
+	return g
 }
 
 // governed is the part of a slot that only a Set with a Governor uses.
@@ -80,7 +88,7 @@ type governed struct {
 	// asking says that the account has the cell's size, and has given it no room yet.
 	asking    bool
 	throttled bool
-	held      bool // in Set.held
+	held      bool // in Governed.held
 	// resume is set while the cell is suspended within an operation.
 	resume func()
 	// away says that the cell has left for another thread. The Set must not touch it, nor its trip.
@@ -89,26 +97,8 @@ type governed struct {
 	spilling
 }
 
-// Govern makes the Set suspend long operations and keep to the Governor's
-// limits. Call it before the first Run, and call Close in the end.
-func (s *Set) Govern(governor Governor) {
-	s.governor = governor
-	for _, sl := range s.slots {
-		if sl.image == nil && s.accountOf(sl).Scarce(0) {
-			s.weigh(sl)
-		}
-	}
-	s.env.Yield, s.env.Long = s.yield, s.long
-}
-
-// savesInTurns reports whether a parked cell must be saved in turns of its own, where it can be suspended.
-func (s *Set) savesInTurns(sl *slot) bool {
-	const large = 1 << 20
-	return s.governor != nil && (sl.away || sl.resume != nil || sl.cell.Footprint() > large)
-}
-
 // mayRun reports whether a cell may go on, and allocate that much at once. Only one at rest can be weighed.
-func (s *Set) mayRun(sl *slot, allocating int64, atRest bool) bool {
+func (g *Governed) mayRun(sl *slot, allocating int64, atRest bool) bool {
 	// Others may wait for this cell's memory, and it for their crossings.
 	if sl.throttled && !sl.leaving() {
 		return false
@@ -120,11 +110,11 @@ func (s *Set) mayRun(sl *slot, allocating int64, atRest bool) bool {
 			return true
 		}
 		switch {
-		case !s.accountOf(sl).Scarce(allocating):
+		case !g.accountOf(sl).Scarce(allocating):
 			sl.granted, sl.step, sl.credit = size+plentyStep, plentyStep, 0
 			return true
 		case atRest:
-			s.weigh(sl)
+			g.weigh(sl)
 			size = sl.cell.Footprint()
 		default:
 			sl.account.Note(size - allocating)
@@ -136,109 +126,109 @@ func (s *Set) mayRun(sl *slot, allocating int64, atRest bool) bool {
 	return !sl.asking
 }
 
-func (s *Set) accountOf(sl *slot) Account {
+func (g *Governed) accountOf(sl *slot) Account {
 	if sl.account == nil {
-		sl.account = s.governor.Open(sl.id)
-		sl.account.Used(s.time)
+		sl.account = g.governor.Open(sl.id)
+		sl.account.Used(g.time)
 	}
 	return sl.account
 }
 
-func (s *Set) weigh(sl *slot) {
-	s.running, s.weighing = sl, true
+func (g *Governed) weigh(sl *slot) {
+	g.running, g.weighing = sl, true
 	fuel := sl.cell.Weigh() + 10*turnFuel
-	s.endRunning(sl)
-	s.weighing = false
-	s.fuel += fuel
+	g.endRunning(sl)
+	g.weighing = false
+	g.fuel += fuel
 	sl.credit, sl.weighDue = reweighAfter*fuel, false
 	sl.weight = sl.cell.Footprint()
 	if program := sl.cell.Program(); program != nil {
-		s.accountOf(sl).Hold(program, program.Footprint())
+		g.accountOf(sl).Hold(program, program.Footprint())
 	} else {
 		sl.credit = 0 // it may be about to start
 	}
 	sl.savedBytes = min(sl.savedBytes, sl.weight)
-	s.accountOf(sl).Note(sl.weight)
+	g.accountOf(sl).Note(sl.weight)
 }
 
 // Weigh has the next Run bring every account up to date. It returns what the cells weighed before.
-func (s *Set) Weigh() (bytes int64) {
-	for _, sl := range s.slots {
+func (g *Governed) Weigh() (bytes int64) {
+	for _, sl := range g.slots {
 		bytes += max(sl.weight, sl.savedBytes)
 		if sl.unwritable = false; sl.credit <= 0 && sl.resume == nil && sl.image == nil && !sl.away {
 			sl.weighDue = true
-			s.enqueue(sl)
+			g.enqueue(sl)
 		}
 	}
 	return bytes
 }
 
 // Size is a guess at what the cells hold, which costs them no work.
-func (s *Set) Size() (bytes int64) {
-	for _, sl := range s.slots {
+func (g *Governed) Size() (bytes int64) {
+	for _, sl := range g.slots {
 		bytes += sl.savedBytes
 	}
 	return bytes
 }
 
-func (s *Set) hold(sl *slot) {
+func (g *Governed) hold(sl *slot) {
 	if !sl.held {
 		sl.held = true
-		s.held = append(s.held, sl)
+		g.held = append(g.held, sl)
 	}
 }
 
 // Held reports whether any cell waits for memory or for Throttle.
-func (s *Set) Held() bool { return len(s.held) > 0 }
+func (g *Governed) Held() bool { return len(g.held) > 0 }
 
 // Retry has the cells that wait try again at the next Run.
-func (s *Set) Retry() {
-	for _, sl := range s.held {
-		if sl.held = false; s.byID[sl.id] == sl {
-			s.enqueue(sl)
+func (g *Governed) Retry() {
+	for _, sl := range g.held {
+		if sl.held = false; g.byID[sl.id] == sl {
+			g.enqueue(sl)
 		}
 	}
-	s.held = nil
+	g.held = nil
 }
 
 // Throttle makes those cells wait, and lets all others go on.
-func (s *Set) Throttle(ids []model.CellID) {
-	for _, sl := range s.throttled {
+func (g *Governed) Throttle(ids []model.CellID) {
+	for _, sl := range g.throttled {
 		sl.throttled = false
 	}
-	s.throttled = nil
+	g.throttled = nil
 	for _, id := range ids {
-		if sl := s.byID[id]; sl != nil {
+		if sl := g.byID[id]; sl != nil {
 			sl.throttled = true
-			s.throttled = append(s.throttled, sl)
+			g.throttled = append(g.throttled, sl)
 		}
 	}
-	s.Retry()
+	g.Retry()
 }
 
 // Position returns the epoch that a cell has come to, and whether it waits for an input.
-func (s *Set) Position(id model.CellID) (epoch model.Epoch, idle bool) {
-	sl := s.byID[id]
+func (g *Governed) Position(id model.CellID) (epoch model.Epoch, idle bool) {
+	sl := g.byID[id]
 	if sl == nil || sl.at == nil {
-		return s.epoch, true
+		return g.epoch, true
 	}
 	return sl.at.epoch, !sl.queued && !sl.held && !sl.away
 }
 
 // Close frees the stacks and accounts of a governed Set, which must not be used further.
 // Those of a cell that is away are freed when it comes back.
-func (s *Set) Close() {
-	s.closed = true
-	for _, sl := range slices.Clone(s.slots) {
+func (g *Governed) Close() {
+	g.closed = true
+	for _, sl := range slices.Clone(g.slots) {
 		if !sl.away {
-			s.abandon(sl)
+			g.abandon(sl)
 		}
 	}
 }
 
-func (s *Set) abandon(sl *slot) {
+func (g *Governed) abandon(sl *slot) {
 	if sl.resume != nil {
 		sl.resume()
 	}
-	s.drop(sl)
+	g.drop(sl)
 }

@@ -105,3 +105,12 @@ func (s *Set) loadCell(encoded stored.Bytes, programs [][]byte) (model.CellID, e
 	}
 	return id, err
 }
+
+// addUnread adds a cell that stays in a checkpoint's file until the first marker, since only it knows when it wakes.
+func (s *Set) addUnread(id model.CellID, bytecode string, state stored.Bytes) {
+	sl := s.add(cell.New(id, s.env))
+	sl.image, sl.savedBytes = &image{bytecode: bytecode, state: state, unread: true}, state.Size()
+	sl.weight = (LoadFactor - 1) * sl.savedBytes
+	s.spilled++
+	s.timers.set(sl, 1)
+}

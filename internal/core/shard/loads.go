@@ -28,17 +28,17 @@ type Standing struct {
 }
 
 // Standing describes any cell. One that the Set does not hold has nothing to do.
-func (s *Set) Standing(id model.CellID) Standing {
-	load := Standing{Cell: id, Done: s.epoch, At: s.time}
-	if s.current != nil {
+func (g *Governed) Standing(id model.CellID) Standing {
+	load := Standing{Cell: id, Done: g.epoch, At: g.time}
+	if g.current != nil {
 		load.Done--
 	}
-	sl := s.byID[id]
+	sl := g.byID[id]
 	if sl == nil {
 		return load
 	}
 	if sl.at != nil {
-		load.Done, load.At, load.Lag = sl.at.epoch-1, sl.at.time, time.Duration(s.lag(sl))
+		load.Done, load.At, load.Lag = sl.at.epoch-1, sl.at.time, time.Duration(g.lag(sl))
 	}
 	if sl.strainedSince != 0 {
 		load.Strained = time.Duration(load.At - sl.strainedSince)
@@ -50,21 +50,21 @@ func (s *Set) Standing(id model.CellID) Standing {
 
 // Loads describes the cells that have computed on other threads since the last call, or wait to.
 // It leaves out those whose rules have no pace, since nothing can be done about them.
-func (s *Set) Loads() (loads []Standing) {
-	s.computers = slices.DeleteFunc(s.computers, func(sl *slot) bool {
-		if s.byID[sl.id] == sl {
-			loads = append(loads, s.Standing(sl.id))
+func (g *Governed) Loads() (loads []Standing) {
+	g.computers = slices.DeleteFunc(g.computers, func(sl *slot) bool {
+		if g.byID[sl.id] == sl {
+			loads = append(loads, g.Standing(sl.id))
 		}
-		sl.timed, sl.timedFuel, sl.taken, sl.listedComputer = 0, 0, 0, sl.inRun && s.byID[sl.id] == sl
+		sl.timed, sl.timedFuel, sl.taken, sl.listedComputer = 0, 0, 0, sl.inRun && g.byID[sl.id] == sl
 		return !sl.listedComputer
 	})
 	return loads
 }
 
-func (s *Set) noteTrip(sl *slot) {
+func (g *Governed) noteTrip(sl *slot) {
 	if sl.trips++; sl.inRun && !sl.listedComputer && sl.at.rules.PacesCells() {
 		sl.listedComputer = true
-		s.computers = append(s.computers, sl)
+		g.computers = append(g.computers, sl)
 	}
 }
 

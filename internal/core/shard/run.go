@@ -18,7 +18,7 @@ const (
 type slot struct {
 	id     model.CellID
 	cell   *cell.Cell // not live while it is on the disk
-	index  int        // in Set.slots
+	index  int        // in table.slots
 	inputs queue[pending]
 
 	// at is the epoch that the cell is in or enters next. It is nil while the
@@ -57,8 +57,8 @@ func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
 // is spent. It reports whether work is left.
 func (s *Set) Run(fuel int64) (more bool) {
 	s.deciding = false
-	if s.governor != nil && s.busy() {
-		s.runGoverned(fuel)
+	if s.governed != nil && s.busy() {
+		s.governed.runOnStack(fuel)
 	} else {
 		s.takeTurns(fuel)
 	}
@@ -77,7 +77,7 @@ func (s *Set) takeTurns(fuel int64) {
 		case sl.away:
 			sl.queued = false // it gets a turn when it is back
 		case sl.resume != nil:
-			s.continueTurn(sl)
+			s.governed.continueTurn(sl)
 		default:
 			if s.runTurn(sl, limit(sliceFuel)); st != nil && st.owner != nil {
 				sl.resume = nil
@@ -93,9 +93,9 @@ func (s *Set) runTurn(sl *slot, limit int64) {
 	s.turn, sl.queued, sl.chargedAt = sl, false, s.fuel
 	sl.cell.Use(s.env)
 	if sl.weighDue && sl.saver == nil && sl.image == nil {
-		s.weigh(sl)
+		s.governed.weigh(sl)
 	}
-	if sl.at == nil && s.spill(sl) {
+	if sl.at == nil && s.governed != nil && s.governed.spill(sl) {
 		s.turn = nil
 		return
 	}
@@ -119,17 +119,17 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 		case s.fuel >= limit:
 			return true
 		case sl.unsettled:
-			if s.governor != nil && !s.mayRun(sl, 0, true) {
-				s.hold(sl)
+			if s.governed != nil && !s.governed.mayRun(sl, 0, true) {
+				s.governed.hold(sl)
 				return false
 			}
 			s.compute(sl, limit)
 		case sl.image != nil:
 			s.save(sl, sl.at.epoch, limit) // an image is saved at once
-			s.recall(sl)
+			s.governed.recall(sl)
 			return false
 		case !sl.entered:
-			if sl.mayLeave(s.current) && s.spill(sl) {
+			if sl.mayLeave(s.current) && s.governed != nil && s.governed.spill(sl) {
 				return false
 			}
 			if s.save(sl, sl.at.epoch, limit) {
@@ -179,7 +179,7 @@ func (s *Set) apply(sl *slot) {
 	if next.program != nil {
 		sl.cell.Provide(next.program)
 	}
-	if next.input.Kind == model.KindDecision && s.governor != nil {
+	if next.input.Kind == model.KindDecision && s.governed != nil {
 		// A fault reaches every process, so the cell may be suspended, and its queue move meanwhile.
 		in := next.input
 		s.running = sl
@@ -220,7 +220,7 @@ func (s *Set) moveOn(sl *slot, after model.Epoch) {
 	case sl.cell.Live():
 		s.timers.set(sl, wake)
 		if len(sl.owed) > 0 {
-			s.unsaved.push(sl)
+			s.checkpoints.unsaved.push(sl)
 		}
 	default:
 		s.save(sl, s.epoch+1, s.fuel) // an ended cell has nothing to write
@@ -230,9 +230,9 @@ func (s *Set) moveOn(sl *slot, after model.Epoch) {
 
 func (s *Set) digest(sl *slot, block []byte) model.CellDigest {
 	at := sl.at
-	if s.governor != nil && len(block) >= vm.LongFuel {
+	if s.governed != nil && len(block) >= vm.LongFuel {
 		s.running = sl
-		s.long(int64(len(block)))
+		s.governed.long(int64(len(block)))
 		defer s.endRunning(sl)
 	}
 	return record.Describe(at.epoch, sl.cell.ID(), block, at.rules)

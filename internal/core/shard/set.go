@@ -25,36 +25,29 @@ type Sink interface {
 // Set is the cells of one shard, or any other group of one lane's cells. It
 // belongs to one goroutine at a time.
 type Set struct {
-	env  *cell.Env
 	sink Sink
+	only model.CellID // set by Keep
+	open []*slot      // they have done all that the open epoch holds so far
+	// deciding says that nothing but decisions has followed the marker.
+	deciding bool
+	backlog  int
+	fuel     int64
 
-	slots  []*slot // in no meaningful order
-	byID   map[model.CellID]*slot
-	only   model.CellID // set by Keep
-	open   []*slot      // they have done all that the open epoch holds so far
-	timers timerHeap
-
+	table
 	turns
 	timeline
-	deciding bool // nothing but decisions has followed the marker
-
-	// kept is the bytecode, by hash, that starts have brought since the last checkpoint.
-	// Decoded, it would be many times the size, and in no cell's account.
-	kept map[string]string
-
-	bodies  map[stamp]*body // of crossings that are pushed or supplied, but not both
-	backlog int
-	fuel    int64
-
-	checkpoints
-	governing
+	thread
+	kept        keptPrograms
+	bodies      bodies
+	checkpoints checkpoints
+	governed    *Governed // nil without Govern
 }
 
 // New returns an empty Set.
 func New(programs *cell.Programs, sink Sink) *Set {
 	return &Set{
-		env: &cell.Env{Programs: programs, Sink: sink}, sink: sink,
-		byID: make(map[model.CellID]*slot), bodies: make(map[stamp]*body), kept: make(map[string]string),
+		sink: sink, table: table{byID: map[model.CellID]*slot{}}, thread: thread{env: &cell.Env{Programs: programs, Sink: sink}},
+		kept: keptPrograms{programs, map[string]string{}}, bodies: bodies{},
 	}
 }
 
@@ -62,10 +55,12 @@ func New(programs *cell.Programs, sink Sink) *Set {
 func (s *Set) Observe(observer cell.Observer) { s.env.Observer = observer }
 
 // SkipCheckpoints spares a caller that wants no checkpoints the cost of them.
-func (s *Set) SkipCheckpoints() { s.skipCheckpoints = true }
+func (s *Set) SkipCheckpoints() { s.checkpoints.skip = true }
 
 // CheckpointOnly is SkipCheckpoints for all but the one at that epoch.
-func (s *Set) CheckpointOnly(epoch model.Epoch) { s.skipCheckpoints, s.exceptAt = true, epoch }
+func (s *Set) CheckpointOnly(epoch model.Epoch) {
+	s.checkpoints.skip, s.checkpoints.exceptAt = true, epoch
+}
 
 // Push takes the lane's next input: a marker, decision, crossing, results or
 // client message. It ignores other kinds. It keeps in.Body, but not in. After
@@ -92,7 +87,7 @@ func (s *Set) Push(in *model.Input) error {
 		s.Overhear(in)
 		return nil
 	}
-	program, err := s.programFor(in)
+	program, err := s.kept.programFor(in)
 	if err != nil {
 		return err
 	}
@@ -102,7 +97,7 @@ func (s *Set) Push(in *model.Input) error {
 	}
 	next := pending{input: *in, at: s.current, program: program}
 	if in.Kind == model.KindCrossing && len(in.Body) == 0 {
-		next.late = s.meet(stamp{in.Source, in.Seq})
+		next.late = s.bodies.meet(stamp{in.Source, in.Seq})
 		next.late.waiter = sl
 	}
 	sl.decided = sl.decided || in.Kind == model.KindDecision
@@ -140,9 +135,9 @@ func (s *Set) End() {
 		return
 	}
 	if s.current.checkpoint {
-		clear(s.kept)
-		if !s.skipCheckpoints || s.current.epoch == s.exceptAt {
-			s.startCut(s.current.epoch)
+		s.kept.forget()
+		if !s.checkpoints.skip || s.current.epoch == s.checkpoints.exceptAt {
+			s.startCut()
 		}
 	}
 	s.current, s.deciding = nil, false
@@ -211,25 +206,4 @@ func (s *Set) Inspect(id model.CellID) *cell.View {
 		return sl.cell.Inspect()
 	}
 	return nil
-}
-
-func (s *Set) add(c *cell.Cell) *slot {
-	sl := &slot{id: c.ID(), cell: c, index: len(s.slots), governed: governed{granted: plentyStep, step: plentyStep}}
-	s.slots = append(s.slots, sl)
-	s.byID[c.ID()] = sl
-	return sl
-}
-
-func (s *Set) drop(sl *slot) {
-	if sl.account != nil {
-		sl.account.Close()
-	}
-	sl.governed = governed{}
-	s.timers.set(sl, 0)
-	delete(s.byID, sl.id)
-	last := len(s.slots) - 1
-	s.slots[sl.index] = s.slots[last]
-	s.slots[sl.index].index = sl.index
-	s.slots[last] = nil
-	s.slots = s.slots[:last]
 }

@@ -50,14 +50,14 @@ func (sl *slot) mayLeave(open *marker) bool {
 }
 
 // Spilled returns how many cells are on the disk.
-func (s *Set) Spilled() int { return s.spilled }
+func (g *Governed) Spilled() int { return g.spilled }
 
 // Evict has the next Run spill those of the cells that are parked, and reports whether there are any.
 // The others look at their accounts after each epoch.
-func (s *Set) Evict(ids []model.CellID) (any bool) {
+func (g *Governed) Evict(ids []model.CellID) (any bool) {
 	for _, id := range ids {
-		if sl := s.byID[id]; sl != nil && sl.at == nil && !sl.away && sl.leaving() {
-			s.enqueue(sl)
+		if sl := g.byID[id]; sl != nil && sl.at == nil && !sl.away && sl.leaving() {
+			g.enqueue(sl)
 			any = true
 		}
 	}
@@ -65,40 +65,40 @@ func (s *Set) Evict(ids []model.CellID) (any bool) {
 }
 
 // AwaitsMarker reports whether a cell has done all that the open epoch holds so far.
-func (s *Set) AwaitsMarker(id model.CellID) bool {
-	sl := s.byID[id]
+func (g *Governed) AwaitsMarker(id model.CellID) bool {
+	sl := g.byID[id]
 	return sl != nil && sl.listedOpen
 }
 
 // spill sends a cell that is between two epochs to the disk, if its account says so.
-func (s *Set) spill(sl *slot) (left bool) {
+func (g *Governed) spill(sl *slot) (left bool) {
 	if !sl.leaving() || sl.saver != nil || !sl.cell.Live() {
 		return false
 	}
 	// It may have been picked for its garbage.
-	if s.weigh(sl); !sl.leaving() {
+	if g.weigh(sl); !sl.leaving() {
 		return false
 	}
-	c, env, size := sl.cell, &cell.Env{Programs: s.env.Programs}, sl.weight
+	c, env, size := sl.cell, &cell.Env{Programs: g.env.Programs}, sl.weight
 	var saved *image
 	sl.away = true
-	s.governor.Away(Errand{Fuel: size, Rank: Short, Work: func() {
+	g.governor.Away(Errand{Fuel: size, Rank: Short, Work: func() {
 		c.Use(env)
-		if file, err := s.governor.Create(size); err == nil {
+		if file, err := g.governor.Create(size); err == nil {
 			saved = write(c, file)
 		}
 	}, Back: func(time.Duration) {
 		if sl.unwritable = saved == nil; !sl.unwritable {
 			sl.account.Close()
-			sl.cell, sl.account, sl.granted, sl.asking = cell.New(sl.id, s.env), nil, 0, false
+			sl.cell, sl.account, sl.granted, sl.asking = cell.New(sl.id, g.env), nil, 0, false
 			sl.image, sl.savedBytes = saved, saved.state.Size()
-			s.spilled++
+			g.spilled++
 		}
-		if sl.unwritable || sl.at == nil || s.closed {
-			s.comeBack(sl)
+		if sl.unwritable || sl.at == nil || g.closed {
+			g.comeBack(sl)
 		} else {
 			sl.away = false
-			s.hold(sl) // or it would take back the room that others have waited for
+			g.hold(sl) // or it would take back the room that others have waited for
 		}
 	}})
 	return true
@@ -124,39 +124,30 @@ func write(c *cell.Cell, file stored.File) *image {
 	return &image{bytecode: c.Program().Bytecode(), state: file, hash: hash.Sum64(), commands: c.AppendCommands(nil)}
 }
 
-// addUnread adds a cell that stays in a checkpoint's file until the first marker, since only it knows when it wakes.
-func (s *Set) addUnread(id model.CellID, bytecode string, state stored.Bytes) {
-	sl := s.add(cell.New(id, s.env))
-	sl.image, sl.savedBytes = &image{bytecode: bytecode, state: state, unread: true}, state.Size()
-	sl.weight = (LoadFactor - 1) * sl.savedBytes
-	s.spilled++
-	s.timers.set(sl, 1)
-}
-
 // recall starts to load a cell that has work, or has it wait for room.
-func (s *Set) recall(sl *slot) {
-	if sl.throttled || s.accountOf(sl).Room(sl.weight+sl.savedBytes) == 0 {
-		s.hold(sl)
+func (g *Governed) recall(sl *slot) {
+	if sl.throttled || g.accountOf(sl).Room(sl.weight+sl.savedBytes) == 0 {
+		g.hold(sl)
 		return
 	}
-	id, saved, env := sl.id, sl.image, &cell.Env{Programs: s.env.Programs}
+	id, saved, env := sl.id, sl.image, &cell.Env{Programs: g.env.Programs}
 	var c *cell.Cell
 	var err error
 	sl.away = true
-	s.governor.Away(Errand{Fuel: sl.weight, Rank: Short, Work: func() { c, err = read(id, saved, env) }, Back: func(time.Duration) {
+	g.governor.Away(Errand{Fuel: sl.weight, Rank: Short, Work: func() { c, err = read(id, saved, env) }, Back: func(time.Duration) {
 		switch {
-		case s.closed:
+		case g.closed:
 		case err != nil:
 			sl.away = false
-			s.governor.Lost(id, err)
+			g.governor.Lost(id, err)
 			return
 		default:
 			sl.cell, sl.image, sl.stay, sl.recalled, sl.weighDue = c, nil, stayFuel*sl.weight, true, true
-			if s.spilled--; saved.unread {
-				s.moveOn(sl, sl.at.epoch-1)
+			if g.spilled--; saved.unread {
+				g.moveOn(sl, sl.at.epoch-1)
 			}
 		}
-		s.comeBack(sl)
+		g.comeBack(sl)
 	}})
 }
 

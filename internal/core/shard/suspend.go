@@ -2,6 +2,34 @@ package shard
 
 import "github.com/reprise-grid/reprise/internal/core/cell"
 
+// thread is what a Set is doing at this moment. A cell that is suspended takes its part along.
+type thread struct {
+	env, spareEnv *cell.Env
+	stack         *stack // the one that is running
+	turn          *slot  // the cell whose turn it is
+	running       *slot  // the same, while it may be suspended by Yield
+	weighing      bool
+	// closed has suspended cells unwind.
+	closed bool
+}
+
+// endRunning follows each call into a cell that may have gone away in it.
+func (t *thread) endRunning(sl *slot) {
+	if sl.trip != nil {
+		sl.trip.end()
+	}
+	t.running = nil
+}
+
+// endTurns must be deferred by takeTurns.
+func (t *thread) endTurns() {
+	if t.closed {
+		if cause := recover(); cause != (abandoned{}) {
+			panic(cause)
+		}
+	}
+}
+
 // stack is one run of turns under Governor.Start.
 type stack struct {
 	pause func()
@@ -9,59 +37,59 @@ type stack struct {
 	owner *slot
 }
 
-// runGoverned takes turns on a stack that can be left to a cell in mid-operation.
-func (s *Set) runGoverned(fuel int64) {
+// runOnStack takes turns on a stack that can be left to a cell in mid-operation.
+func (g *Governed) runOnStack(fuel int64) {
 	st := new(stack)
-	resume := s.governor.Start(func(pause func()) {
-		st.pause, s.stack = pause, st
-		s.takeTurns(fuel)
+	resume := g.governor.Start(func(pause func()) {
+		st.pause, g.stack = pause, st
+		g.takeTurns(fuel)
 	})
-	if s.stack = nil; st.owner != nil {
+	if g.stack = nil; st.owner != nil {
 		st.owner.resume = resume
 	}
-	s.env.Tidy()
-	s.sendAway()
+	g.env.Tidy()
+	g.sendAway()
 }
 
 // continueTurn gives a suspended cell a turn.
-func (s *Set) continueTurn(sl *slot) {
+func (g *Governed) continueTurn(sl *slot) {
 	sl.queued = false
-	own := s.stack
+	own := g.stack
 	sl.resume()
-	s.stack = own
+	g.stack = own
 }
 
 // abandoned unwinds the stack of a cell that was suspended when its Set was closed.
 type abandoned struct{}
 
 // yield is called from deep within the running cell.
-func (s *Set) yield(allocating int64) {
-	sl := s.running
+func (g *Governed) yield(allocating int64) {
+	sl := g.running
 	if sl == nil {
 		return
 	}
 	if allocating == 0 {
-		s.giveWay(sl)
+		g.giveWay(sl)
 	}
-	for !s.weighing && !s.mayRun(sl, allocating, false) {
-		s.hold(sl)
-		s.suspend(sl)
+	for !g.weighing && !g.mayRun(sl, allocating, false) {
+		g.hold(sl)
+		g.suspend(sl)
 	}
 }
 
 // giveWay ends a cell's turn in the middle of its work.
-func (s *Set) giveWay(sl *slot) {
-	s.fuel += sliceFuel
-	s.charge(sl, s.fuel-sl.chargedAt)
-	sl.chargedAt = s.fuel
-	s.enqueue(sl)
-	s.suspend(sl)
+func (g *Governed) giveWay(sl *slot) {
+	g.fuel += sliceFuel
+	g.charge(sl, g.fuel-sl.chargedAt)
+	sl.chargedAt = g.fuel
+	g.enqueue(sl)
+	g.suspend(sl)
 }
 
-func (s *Set) suspend(sl *slot) {
-	p := s.stepAside(sl)
+func (g *Governed) suspend(sl *slot) {
+	p := g.stepAside(sl)
 	p.stack.pause()
-	s.stepBack(sl, p)
+	g.stepBack(sl, p)
 }
 
 // place is what a suspended cell needs to carry on. Its work in progress stays in its Env.
@@ -73,34 +101,25 @@ type place struct {
 }
 
 // stepAside readies the Set to go on without the cell whose turn it is.
-func (s *Set) stepAside(sl *slot) place {
-	s.charge(sl, s.fuel-sl.chargedAt)
-	p := place{s.stack, s.env, s.running, s.weighing}
-	if s.env, s.spareEnv = s.spareEnv, nil; s.env == nil {
-		s.env = &cell.Env{Programs: p.env.Programs, Sink: s.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long}
+func (g *Governed) stepAside(sl *slot) place {
+	g.charge(sl, g.fuel-sl.chargedAt)
+	p := place{g.stack, g.env, g.running, g.weighing}
+	if g.env, g.spareEnv = g.spareEnv, nil; g.env == nil {
+		g.env = &cell.Env{Programs: p.env.Programs, Sink: g.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long}
 	}
-	p.stack.owner, s.turn, s.running, s.weighing = sl, nil, nil, false
+	p.stack.owner, g.turn, g.running, g.weighing = sl, nil, nil, false
 	return p
 }
 
 // stepBack undoes stepAside, once the cell has its turn again.
-func (s *Set) stepBack(sl *slot, p place) {
-	if s.closed {
+func (g *Governed) stepBack(sl *slot, p place) {
+	if g.closed {
 		panic(abandoned{})
 	}
-	if s.spareEnv != nil {
-		*s.spareEnv = cell.Env{} // idle cells still point to it
+	if g.spareEnv != nil {
+		*g.spareEnv = cell.Env{} // idle cells still point to it
 	}
-	s.env.Tidy()
-	s.spareEnv, s.env, sl.chargedAt = s.env, p.env, s.fuel
-	s.stack, s.turn, s.running, s.weighing = p.stack, sl, p.running, p.weighing
-}
-
-// endTurns must be deferred by takeTurns.
-func (s *Set) endTurns() {
-	if s.closed {
-		if cause := recover(); cause != (abandoned{}) {
-			panic(cause)
-		}
-	}
+	g.env.Tidy()
+	g.spareEnv, g.env, sl.chargedAt = g.env, p.env, g.fuel
+	g.stack, g.turn, g.running, g.weighing = p.stack, sl, p.running, p.weighing
 }

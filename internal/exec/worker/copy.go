@@ -51,7 +51,7 @@ type shardCopy struct {
 	telemetry  *cache.Writer
 	subscriber *copies.Subscriber
 
-	cells    *shard.Set
+	cells    *shard.Governed
 	outbox   outbox
 	governor governor
 	// What the cells have sent since the last Flush, and what quarantine holds back.
@@ -242,8 +242,7 @@ func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
 	c.closeCells()
 	cells, err := shard.Open(state, c.programs, c)
 	if err == nil {
-		c.cells = cells
-		cells.Govern(&c.governor)
+		c.cells = cells.Govern(&c.governor)
 		c.throttle()
 	}
 	c.governor.bytes = state.Size()

@@ -52,7 +52,7 @@ func TestALaggingCellThatIsToStopGoesFirst(t *testing.T) {
 	if slices.Sort(ranks); !slices.Equal(ranks, []shard.Rank{shard.Stopping, shard.Lengthy}) {
 		t.Errorf("the errands have the ranks %v", ranks)
 	}
-	b.Close()
+	b.managed.Close()
 	b.finishErrands()
 }
 

@@ -52,6 +52,7 @@ var bulkOperations = map[string]string{
 // bench runs one shard, with or without a governor, and keeps all that comes out of it.
 type bench struct {
 	*shard.Set
+	managed  *shard.Governed
 	t        testing.TB
 	governor *governor
 	epoch    model.Epoch
@@ -139,8 +140,8 @@ func openBench(t testing.TB, memory int64, state stored.Bytes) *bench {
 			pool: budget.New(memory, nil), files: spill.New(tempDisk(t), 0, quiet), keep: func(model.Epoch) int { return b.keep },
 			away: func(e shard.Errand) { b.away = append(b.away, e) },
 		}
-		b.Govern(b.governor)
-		t.Cleanup(b.Close)
+		b.managed = b.Govern(b.governor)
+		t.Cleanup(b.managed.Close)
 	}
 	return b
 }
@@ -261,7 +262,7 @@ func TestClosingUnwindsACellThatIsAwayWhenItComesBack(t *testing.T) {
 	for b.Set.Run(sliceFuel) {
 	}
 	before := len(idleStacks.list)
-	b.Close()
+	b.managed.Close()
 	if b.finishErrands(); len(idleStacks.list) != before+1 {
 		t.Error("the cell's stack was not given back")
 	}
@@ -321,7 +322,7 @@ func TestSuspendingAndWeighingChangeNoOutput(t *testing.T) {
 	plain.drain()
 	for runs := 0; governed.Run(sliceFuel); runs++ {
 		if runs%7 == 0 {
-			governed.Weigh()
+			governed.managed.Weigh()
 		}
 	}
 	if len(plain.Cells()) != len(bodies) || plain.outputs["checkpoint 2"] == "" {
@@ -336,21 +337,21 @@ func TestClosingUnwindsASuspendedCell(t *testing.T) {
 	b := newBench(t, 1<<40, longOperations["compare"])
 	b.Run(sliceFuel)
 	before := len(idleStacks.list)
-	if b.Close(); len(idleStacks.list) != before+1 {
+	if b.managed.Close(); len(idleStacks.list) != before+1 {
 		t.Error("the cell's stack was not given back")
 	}
 }
 
 func TestAThrottledCellHoldsUpOnlyItself(t *testing.T) {
 	b := newBench(t, 1<<40, echo, echo)
-	b.Throttle([]model.CellID{cellOf(1)})
+	b.managed.Throttle([]model.CellID{cellOf(1)})
 	b.ping(cellOf(1))
 	b.ping(cellOf(2))
-	if b.drain(); b.replies != 1 || !b.Held() {
+	if b.drain(); b.replies != 1 || !b.managed.Held() {
 		t.Fatalf("%d replies while one of two cells is throttled", b.replies)
 	}
-	b.Throttle(nil)
-	if b.drain(); b.replies != 2 || b.Held() {
+	b.managed.Throttle(nil)
+	if b.drain(); b.replies != 2 || b.managed.Held() {
 		t.Fatalf("%d replies in the end", b.replies)
 	}
 }

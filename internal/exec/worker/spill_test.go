@@ -17,11 +17,11 @@ var quiet = slog.New(slog.DiscardHandler)
 
 // round does what a worker does between two retries, and reports whether any cell still waits.
 func (b *bench) round() (waiting bool) {
-	b.Retry()
+	b.managed.Retry()
 	b.drain()
-	b.Weigh()
+	b.managed.Weigh()
 	b.drain()
-	return b.Evict(b.governor.pool.Leaving(b.governor)) || b.Held()
+	return b.managed.Evict(b.governor.pool.Leaving(b.governor)) || b.managed.Held()
 }
 
 // settle closes the epoch, lets every cell finish it, and returns how many are then on the disk.
@@ -33,7 +33,7 @@ func (b *bench) settle() (spilled int) {
 			b.t.Fatal("the cells wait for good")
 		}
 	}
-	return b.Spilled()
+	return b.managed.Spilled()
 }
 
 // Each of these answers from all that it keeps, at every message and every 30 ms.
@@ -83,8 +83,8 @@ func TestHoardersTakeTurnsInMemory(t *testing.T) {
 					t.Fatalf("complete through epoch %d of %d", b.Complete(), b.epoch)
 				}
 			}
-			if b.Complete() != b.epoch || len(b.Cells()) != len(bodies) || b.Spilled() < hoarders-1 {
-				t.Fatalf("complete through epoch %d of %d, with cells %v live and %d on the disk", b.Complete(), b.epoch, b.Cells(), b.Spilled())
+			if b.Complete() != b.epoch || len(b.Cells()) != len(bodies) || b.managed.Spilled() < hoarders-1 {
+				t.Fatalf("complete through epoch %d of %d, with cells %v live and %d on the disk", b.Complete(), b.epoch, b.Cells(), b.managed.Spilled())
 			}
 			if !maps.Equal(b.outputs, roomy.outputs) || b.replies != roomy.replies || b.sum != roomy.sum || !bytes.Equal(read(t, b.state), read(t, roomy.state)) {
 				t.Error("a copy with room disagrees with the one without")
@@ -176,8 +176,8 @@ func TestCellsWaitForAFullDiskAndNeverRunFromADamagedOne(t *testing.T) {
 	for range 10 {
 		b.round()
 	}
-	if !b.Held() || b.Spilled() > 0 || len(b.Cells()) != 3 {
-		t.Fatalf("with a full disk, %d cells are on it, and %v are live", b.Spilled(), b.Cells())
+	if !b.managed.Held() || b.managed.Spilled() > 0 || len(b.Cells()) != 3 {
+		t.Fatalf("with a full disk, %d cells are on it, and %v are live", b.managed.Spilled(), b.Cells())
 	}
 	if d.full = false; b.settle() < 2 {
 		t.Fatal("the cells did not go on")

@@ -16,7 +16,7 @@ It carried 299,000 messages/s in 3.7–3.8 GB.
 ## Against the first release
 
 The release, `6c412bb`, ran alternately with later commits on one 32-processor AMD EPYC virtual machine, three times each, with the same seed within a pair.
-[The manual](../docs/performance.md) has the commands and the later commits' other figures. Values are in the order run. No run was dropped, and all passed all six checks.
+[The measurements](measurements.md) have the commands and the later commits' other figures. Values are in the order run. No run was dropped, and all passed all six checks.
 
 | Run | Figure | `6c412bb` | Later |
 |---|---|---|---|
@@ -50,7 +50,7 @@ In the one quiet pair, `stream` ×4 went from meeting 50 ms to missing it, and `
 We did not profile these runs. The likely costs are the end of [overlapping mixes](interpreter-and-overlap.md#overlapping-mixes), and of [the standby and the relay's pacing](running-ahead.md#paces).
 
 The stalls of seconds at `857bf10` fell on the `wide` job after a worker was killed. We suspected that a copy that was catching up slowed the live job, which `3a93c19` stopped.
-[The same seeds at `945caf4`](../docs/performance.md#node-faults), run without the release in between, had no such stall. But the host was quieter and only one run killed a worker, so the cause is not proved.
+[The same seeds at `945caf4`](measurements.md#node-faults), run without the release in between, had no such stall. But the host was quieter and only one run killed a worker, so the cause is not proved.
 
 ## Against `3c99322`
 

@@ -4,7 +4,7 @@
 
 Checkpoints rode whole through Raft. An idle job of 100 MiB put 105 MB into its lane, and into the archive, for each one. With 5 GB of state
 and 100 MB/s of large results in one lane, light jobs waited 197 ms at the median and 649 ms at p99, and each replica wrote 13 GB in 90 s.
-[The present figures](../docs/performance-operations.md#beside-bulk-data) have their method.
+[The figures](measurements.md#beside-bulk-data) have their method.
 
 ## Checkpoints
 

@@ -50,7 +50,7 @@ So a cell must be slower than the clock twice in a row. In 30 s of `corvane` wit
 
 That was not enough. On separate machines the wide job twice fell 5 and 12 s behind after a change of leader, with cores to spare. The likely cause: all messages of a stall lie in one
 epoch, so their handler seems to stand still, and once it has a ceiling its mailbox keeps it at that ceiling. A cell with an input for each 50 million fuel must now lose ground for 5 s, and a
-copy says nothing until it has caught up. On a starved machine such a cell then kept a ceiling of 15 millicores for 36 s, so it now keeps one only while it is behind. The [figures](../docs/performance-operations.md#beside-busy-jobs) are from before that change.
+copy says nothing until it has caught up. On a starved machine such a cell then kept a ceiling of 15 millicores for 36 s, so it now keeps one only while it is behind. The [figures](measurements.md#beside-busy-jobs) are from before that change.
 
 At first a slowed cell woke at every marker, and at a few millicores the epoch cost more than the work. It now rests for up to 100 ms. On two shared cores, one run each, 140 busy
 jobs settled at 1 millicore before and 3 after, but 64 jobs at 9 before and 5 after, so the gain is not established beyond the first case. Their start held the hash back for a minute, and for 25 s.

@@ -5,7 +5,7 @@ under the operator's token, which has no rate limit, pace or access check.
 
 ## Timing a loop
 
-We added [a command of its own](../docs/bench.md#closed-loops), not a sixth shape: the workload format is fixed, and its checks rest on inputs that do not depend on answers.
+We added [a command of its own](../workloads/README.md#closed-loops), not a sixth shape: the workload format is fixed, and its checks rest on inputs that do not depend on answers.
 The device times the loop, since a program sees only the time of its epoch. It draws counts and simulates no circuit, or the figure would be the simulator's.
 It also takes the optimiser's step in Go, so every command is checked to the last bit at no cost to the cluster. A test plants a wrong
 angle (by 10⁻¹²), a wrong result and a failing job. The comparison of replays has no planted fault there.

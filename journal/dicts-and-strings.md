@@ -36,7 +36,7 @@ on a loaded machine, where 3 is our bound. The charge now rises in three steps.
 
 ## Results
 
-[performance-parts.md](../docs/performance-parts.md#programs) has the figures for our own programs. **Not all beat CPython.** Code that mostly makes small
+[measurements.md](measurements.md#programs) has the figures for our own programs. **Not all beat CPython.** Code that mostly makes small
 containers, and plain recursion, still lose. No quiet machine was free, so old and new ran in turn on a loaded one. These are medians of seven, as shares of CPython's processor time:
 
 | Program | Before | After | After, with Go's default pace of collection |

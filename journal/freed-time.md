@@ -3,7 +3,7 @@
 The [first calendar](lending.md) was tried only with windows of about a second. With windows of hours, booked days ahead, it failed in two ways. Every fault revoked all of a
 device's windows, so a one-second outage destroyed a booking three days away. And freed time was closed to all but a few jobs, so one job that booked 52 weeks and divided by
 zero blocked its device for a year. Over 90 days of logical time, a working device stood idle for half of the time in which a waiting job could have used it.
-[The manual](../docs/reservations.md#how-well-it-works) has the present figures.
+[The measurements](measurements.md#a-season-of-the-calendar) have later figures.
 
 The constraint is unchanged: the ledgers follow requests and time alone, or deleting a fault would change an outsider.
 

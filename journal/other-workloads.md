@@ -1,7 +1,7 @@
 # Workloads far from the public three
 
 Any file that validates is a legal workload, and we had run only three. So we wrote twenty, each pushing one direction
-([the list](../docs/bench.md#other-workloads)), and fixed what failed. No answer was ever wrong and no replay diverged. What failed
+([the list](measurements.md#other-workloads)), and fixed what failed. No answer was ever wrong and no replay diverged. What failed
 was idle devices, memory that the job had not asked for, and one checkpoint that never ended.
 
 All runs were on a 32-core machine at a load average of 40 to 100, with `GOMAXPROCS=4`. Waits and cores from it are inflated, and
@@ -134,7 +134,7 @@ So lanes helped one of the two, and sharing the machine and its disk hurt both. 
 
 ## After the first fixes
 
-[The manual](../docs/bench.md#results) has the current figures. One run each, at commit `f0b0783`, two at a time. All six checks passed in each. They also passed in each with `--node-faults`, in
+[The measurements](measurements.md#results) have later figures. One run each, at commit `f0b0783`, two at a time. All six checks passed in each. They also passed in each with `--node-faults`, in
 `node-faults` itself (longest stall 251 ms), and in `soak`; most of those runs were a few commits earlier.
 
 | Workload | Messages/s | Route p99, ms | Idle | Cores | GB | Replay speed-up |

@@ -32,6 +32,6 @@ Turns have leases, because a log stream that waits for news looks like one that 
 
 ## Measured
 
-See [the figures](../docs/performance-operations.md#beside-a-flood). They date from before the last two of those fixes. Floods of lists, connections, submissions and messages still pass 50 ms.
+See [the figures](measurements.md#beside-a-flood). They date from before the last two of those fixes. Floods of lists, connections, submissions and messages still pass 50 ms.
 The likely cause, not confirmed, is that they take most of the eight cores, which three journal nodes
 and the workers share there: each node's limits assume that it has its machine to itself.

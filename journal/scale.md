@@ -1,7 +1,7 @@
 # Scaling out
 
 The aim: ten times `corvane.json` (3M messages/s) with a route p99 of 50 ms, and Corvane's own load on 400 nodes.
-[docs/performance-cluster.md](../docs/performance-cluster.md) has the current figures and the hardware. This is how they were reached.
+[The measurements](measurements.md#performance-on-separate-machines) have the full runs and the hardware. This is how they were reached.
 
 The machines were 8-core virtual machines whose traffic goes through a user-space tunnel: an idle round trip is 2 ms, a loaded one 3 to 5.
 An early trial had put a small frame at 25 to 95 µs of CPU there, and a link at 250 MB/s. Some machines lost up to 40% of their time to their host.
@@ -96,7 +96,7 @@ over the first 20 s, to 35 to 50 ms a second in the first, so the likelier cause
 `wide` waits for the slowest of 16 branches, so each of its two crossings meets the worst lane of that moment. One leader on a machine that loses time to
 its host is enough: such a leader committed in 7 ms (p99 17) where others took 2 (4). That is far below the 50 ms at which followers take over.
 
-The checked runs that followed are in [the manual](../docs/performance-cluster.md). Two things went against us. At ×1, the p99 was 39 to 52 ms where the first round had 30 to 36. The machines had
+The checked runs that followed are in [the measurements](measurements.md#performance-on-separate-machines). Two things went against us. At ×1, the p99 was 39 to 52 ms where the first round had 30 to 36. The machines had
 half the cores and a slower network, but the new paces of agents and the relay also cost more there than on one machine, and we did not separate the two. And ×10 on 14 lanes was no better than the trial on 12.
 We again set time limits too short for the checks, and lost the verdicts of both ×10 runs and both ×3 runs, though this time not their waits.
 
@@ -168,7 +168,7 @@ The second run's p99 was 77 ms or more in every second, so the kills do not expl
 
 ## With a copy that runs ahead
 
-Medians fell, and tails at ×10 and above grew. [The manual](../docs/performance-cluster.md) has the current figures. These runs had five replicas and 48 journal nodes, and were
+Medians fell, and tails at ×10 and above grew. [The measurements](measurements.md#performance-on-separate-machines) have the checked runs. These had five replicas and 48 journal nodes, and were
 unchecked. Runs in one row shared machines; the sets of machines differ a great deal. Cells give the p99 of `loop` and of `wide`, in ms.
 
 | Load | The first release | New | New, with no voluntary moves of a lead |

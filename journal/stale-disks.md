@@ -133,7 +133,7 @@ A record at a witness was once true, so heeding it is always safe; the question 
   the stale minority is spent on the old voters. So it is enough to hear all but one of the other journal nodes, if the two are known.
 - They are known from the latest topology that any reporting voter has, or from `reprise.toml`, which is not on the data disk.
 - If neither names them, only workers can tell. A lane of one or two always waits for one. A larger lane waits 2 s, since it must also start for
-  an operator who has no worker yet. [The manual](../docs/journal.md#witnesses) lists what is left.
+  an operator who has no worker yet. [The manual](../docs/specification.md#starting-a-replica) lists what is left.
 
 Witnesses hold a committed position, not only the members. That makes founding a one-time act with no further rule, and catches the rollback of
 a sole replica or of all replicas, down to the last second or so.

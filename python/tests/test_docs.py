@@ -2,6 +2,7 @@
 
 import math
 import re
+import shutil
 import subprocess
 import sys
 
@@ -47,6 +48,14 @@ def test_the_tutorials_commands_work(cluster):
     commands = [block for block in blocks("docs/tutorial.md", "sh")[1:] if not block.startswith("python")]
     assert len(commands) >= 5
     run(cluster, "bash", "-euc", "".join(commands))
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+def test_the_api_pages_calls_work(cluster, tmp_path):
+    (tmp_path / "examples").symlink_to(EXAMPLES)
+    printed = run(cluster, "bash", "-euc", "".join(blocks("docs/api.md", "sh")), folder=tmp_path)
+    assert "JOB_STATE_SUCCEEDED" in printed
+    assert r"{\"total\":5}" in printed
 
 
 @pytest.mark.parametrize("page", ["docs/python.md", "docs/tutorial.md", "python/README.md"])

@@ -37,7 +37,7 @@ func mustLoad(t *testing.T, patterns ...string) []*packages.Package {
 func TestMachinesArePure(t *testing.T) {
 	for _, p := range mustLoad(t, machines...) {
 		for _, f := range inspect(p) {
-			t.Errorf("%v is not allowed in a pure package; see docs/specification.md", f)
+			t.Errorf("%v is not allowed in a pure package; see docs/architecture.md", f)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit [" + strings.Join(names, "|") + "]",
 		Short: "Check the five promises from outside, under load and faults",
 		Long: "Load a new cluster on this machine, fail it, and check all that clients saw against the promises.\n\n" +
-			"docs/promises.md describes the scenarios and checks. The exit code is 0 only if every check passes.\n" +
+			"internal/lab/README.md describes the scenarios and checks. The exit code is 0 only if every check passes.\n" +
 			"The scenarios disks and telemetry mount a disk in memory for each node, so they need root on Linux.",
 		Example: "  reprise audit\n  reprise audit --faults kill:leader,forget-wiped --seed 7\n" +
 			"  reprise audit --cluster /srv/grid --duration 5m\n  reprise audit --history run/" + historyFile,

@@ -28,7 +28,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench FILE",
 		Short: "Run a workload, check every answer, and report rates and waits",
 		Long: "Run a workload file against a new cluster on this machine, or against a given one.\n\n" +
-			"workloads/FORMAT.md defines the files and the six checks. The exit code is 0 only if all six pass.",
+			"workloads/README.md describes the files, the six checks and the report. The exit code is 0 only if all six pass.",
 		Example: "  reprise bench workloads/small.json\n" +
 			"  reprise bench workloads/corvane.json --scale 4 --duration 30 --node-faults --json\n" +
 			"  reprise bench workloads/stream.json --cluster /srv/grid",

@@ -32,7 +32,7 @@ func Lost(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, na
 		gone := count(func(id uint32) bool { return slices.Contains(lost, id) }, config.Replicas...)
 		if left := len(config.Replicas) - gone; left <= gone && status.Lanes[lane].Leader == "" {
 			return nil, "", fmt.Errorf("lane %d would have %d of its %d replicas left, so acknowledged inputs may be lost; "+
-				`see "A lost majority" in docs/operations.md`, lane, left, len(config.Replicas))
+				`see "A lost majority" in docs/recovery.md`, lane, left, len(config.Replicas))
 		}
 	}
 	for _, node := range status.Nodes {

@@ -26,7 +26,7 @@ const (
 	loopExamples              = 5
 )
 
-// LoopReport is the outcome of RunLoops. docs/bench.md defines its figures.
+// LoopReport is the outcome of RunLoops. workloads/README.md defines its figures.
 type LoopReport struct {
 	Seed           uint64  `json:"seed"`
 	Jobs           int     `json:"jobs"`

@@ -16,7 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 )
 
-// Report is the result of a run. docs/bench.md defines each figure.
+// Report is the result of a run. workloads/README.md defines each figure.
 type Report struct {
 	ChecksFailed int            `json:"checks_failed"`
 	Checks       []check.Result `json:"checks"`

@@ -1,3 +1,3 @@
 // Package calendar holds the tests that use the calendar as researchers do: with the real grid and cells,
-// windows of hours, and days of logical time. TestSeason is the measurement that docs/reservations.md reports.
+// windows of hours, and days of logical time. TestSeason is the measurement that docs/performance.md reports.
 package calendar

@@ -4,7 +4,7 @@
 // the inputs of its cells, and the digests that were saved while it ran. The
 // trailer signs every byte before it with the cluster's key. Verifying checks
 // that signature before it parses anything, and then replays the job.
-// docs/evidence.md specifies the layout.
+// docs/specification.md specifies the layout.
 package evidence
 
 import (

@@ -1,3 +1,3 @@
 // Package operations times what researchers and operators wait for, on a real
-// cluster in one process. It holds only benchmarks; see docs/performance-operations.md.
+// cluster in one process. It holds only benchmarks; see docs/performance.md.
 package operations

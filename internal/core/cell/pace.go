@@ -14,6 +14,8 @@ const (
 	FullPace = 1500
 	// CeilingLife is how long a worker's ceiling holds, unless it is renewed.
 	CeilingLife = 5 * time.Second
+	// newcomerLife is that of the one with which the grid may start a job. A worker's comes sooner, if one is needed.
+	newcomerLife = 300 * time.Millisecond
 	// stride is how far a cell may run ahead of its pace.
 	stride = model.Time(50 * time.Millisecond)
 	// fuelPerInput is added for each input while there is no ceiling, so that routes go on while logical time stands still.
@@ -99,7 +101,11 @@ func (c *Cell) slow(s *journalpb.Slow) {
 	}
 	c.ceilings = slices.DeleteFunc(c.ceilings, func(old ceiling) bool { return old.worker == s.GetWorker() })
 	if s.GetMillicores() > 0 {
-		c.ceilings = append(c.ceilings, ceiling{s.Worker, int64(min(s.Millicores, FullPace)), c.now + model.Time(CeilingLife)})
+		life := CeilingLife
+		if s.Worker == 0 {
+			life = newcomerLife
+		}
+		c.ceilings = append(c.ceilings, ceiling{s.Worker, int64(min(s.Millicores, FullPace)), c.now + model.Time(life)})
 		c.ceilings = c.ceilings[max(0, len(c.ceilings)-maxCeilings):]
 		c.paceLimit = min(c.paceLimit, c.spent()+c.paced(stride))
 	}

@@ -76,3 +76,19 @@ func TestRoutesGoOnWhileLogicalTimeStandsStill(t *testing.T) {
 		t.Errorf("%d of %d messages were answered, for %d fuel", len(l.outputs), messages, l.set.Inspect(id).Fuel)
 	}
 }
+
+func TestTheCeilingThatAJobBeginsWithSoonLapses(t *testing.T) {
+	l, id := newLane(t), cellOf(1, 0)
+	l.mark(0)
+	l.decide(id, startOf(t, spinner, nil), ceilingOf(0, 100))
+	fuelAfter := func(epochs int) int64 {
+		for l.run(); epochs > 0; epochs-- {
+			l.mark(10 * time.Millisecond)
+			l.run()
+		}
+		return l.set.Inspect(id).Fuel
+	}
+	if eased, later := fuelAfter(29), fuelAfter(10); eased > 36e6 || later-eased < 140e6 {
+		t.Errorf("the cell spent %d fuel in its first 290 ms, and %d in the next 100", eased, later-eased)
+	}
+}

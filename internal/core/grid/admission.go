@@ -69,9 +69,9 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	if s.Spec == nil {
 		s.Spec = &reprisev1.JobSpec{}
 	}
-	g.lastJob++
-	j := &job{id: g.lastJob, info: &reprisev1.Job{
-		Id: uint64(g.lastJob), StartEpoch: uint64(g.Epoch()), SubmittedAt: timestamp(g.now()), Lanes: uint32(g.seal.Lanes),
+	id := g.nextJob(partCount(s.Spec))
+	j := &job{id: id, info: &reprisev1.Job{
+		Id: uint64(id), StartEpoch: uint64(g.Epoch()), SubmittedAt: timestamp(g.now()), Lanes: uint32(g.seal.Lanes),
 		Owner: s.Owner, RequestId: s.RequestId, Spec: s.Spec, ProgramHash: s.ProgramHash,
 	}}
 	g.jobs.Set(j.id, j)
@@ -102,6 +102,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	g.setState(j, reprisev1.JobState_JOB_STATE_RUNNING, 0)
 	start.Heir = g.inherit(j)
 	g.start(j, start, g.sharedProgram(start, seenBefore))
+	g.easeIn(j)
 }
 
 func (g *Grid) rememberRequest(j *job) {

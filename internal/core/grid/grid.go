@@ -26,6 +26,7 @@ type Grid struct {
 	programs      btree.Map[string, *journalpb.GridProgram]
 	programBytes  int
 	admissions    []*journalpb.Submit
+	pressure      pressure
 
 	agents   btree.Map[model.NodeID, *agent]
 	devices  btree.Map[string, *device]
@@ -229,6 +230,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		g.revokeToken(kind.RevokeToken)
 	case *journalpb.Control_RemovedAgents:
 		return g.removeAgents(kind.RemovedAgents)
+	case *journalpb.Control_Steer:
+		return g.steer(kind.Steer)
 	case *journalpb.Control_Quota:
 		return g.setQuota(kind.Quota)
 	case *journalpb.Control_Maintenance:

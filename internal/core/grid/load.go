@@ -41,6 +41,7 @@ func (g *Grid) load(state *journalpb.GridState) error {
 	g.seal = model.Seal{Epoch: model.Epoch(state.Epoch), Time: model.Time(state.Time), Semantics: state.Semantics}
 	g.lastInput, g.lastJob = state.LastInput, model.JobID(state.LastJob)
 	g.admissions, g.announced = state.Admissions, announcedAt(g.seal)
+	g.pressure = loadPressure(state.Pressure)
 	for _, p := range state.Programs {
 		g.keepProgram(p)
 	}

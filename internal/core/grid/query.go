@@ -59,6 +59,12 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 				}
 			}
 		}
+	case *journalpb.Query_OwnersOf:
+		for _, id := range kind.OwnersOf.GetJobs() {
+			if j := g.job(model.JobID(id)); j != nil && Visible(j.info, viewer) {
+				answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: id, Owner: j.info.Owner})
+			}
+		}
 	case *journalpb.Query_EndedAmong:
 		answer.Ended = &journalpb.JobList{Jobs: slices.DeleteFunc(slices.Clone(kind.EndedAmong.GetJobs()), func(id uint64) bool {
 			j := g.job(model.JobID(id))

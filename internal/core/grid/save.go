@@ -79,7 +79,7 @@ func (g *Grid) saveAllButJobs(devices []*journalpb.GridDevice) []byte {
 	state := &journalpb.GridState{
 		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
 		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
-		Admissions: g.admissions, Devices: devices,
+		Admissions: g.admissions, Pressure: g.pressure.save(), Devices: devices,
 	}
 	if g.Rules() != (rules.Set{}) {
 		state.Semantics = g.Rules().Version()

@@ -33,6 +33,7 @@ var update = flag.Bool("update", false, "rewrite the expected output of the tran
 //
 //	submit OWNER Submit      the program is filled in, unless "bare" follows the owner
 //	journal Control          from a journal node
+//	worker N Control         from worker N
 //	agent N[.I] Control      from incarnation I of agent N; or "provides NAME COUNT"
 //	cell JOB[.PART] Request  one crossing; more requests follow after "+"
 //
@@ -130,6 +131,8 @@ func parseInput(t *testing.T, command string) model.Input {
 			return agentStart(agentSource(major, uint32(minor)), provider, count)
 		}
 		return control(agentSource(major, uint32(minor)), parse(t, text, new(journalpb.Control)))
+	case "worker":
+		return control(model.SourceOf(model.NodeOf(model.Worker, major), 0), parse(t, text, new(journalpb.Control)))
 	case "cell":
 		var list []*journalpb.Request
 		for request := range strings.SplitSeq(text, "+") {
@@ -226,7 +229,7 @@ func describeValue(field protoreflect.FieldDescriptor, v protoreflect.Value) str
 		return "=" + time.Duration(v.Int()).String()
 	case field.Name() == "cell":
 		return "=" + cellName(v.Uint())
-	case field.Name() == "agent":
+	case field.Name() == "agent" || field.FullName() == "reprise.journal.v1.Slow.worker":
 		return "=" + model.NodeID(v.Uint()).String()
 	case strings.Contains(v.String(), " "):
 		return "=" + strconv.Quote(v.String())

@@ -83,8 +83,8 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 			h.watchSchedule(from, model.Epoch(m.Epoch))
 		}
 	case *meshpb.GridQuery:
-		// A worker asks whose a job is.
-		if role := from.Node.Role(); h.subscriber.Restored() && (role == model.Journal || role == model.Worker && m.Query.GetJob() != 0) {
+		// A worker asks whose some jobs are.
+		if role := from.Node.Role(); h.subscriber.Restored() && (role == model.Journal || role == model.Worker && m.Query.GetOwnersOf() != nil) {
 			h.queries.add(h.env, from, m.Query)
 		}
 	}

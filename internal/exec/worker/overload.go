@@ -98,11 +98,20 @@ func (m *Manager) askOwners() {
 	if now := m.env.Uptime(); now >= o.askedAt+askOwnersEvery {
 		o.asked, o.askedAt = nil, now
 	}
-	for _, job := range o.planner.Unowned() {
-		if !slices.Contains(o.asked, job) {
-			o.asked = append(o.asked, job)
-			m.env.Send(actor.Addr{Node: m.producer.Leader(model.ControlLane), Port: actor.PortGrid},
-				&meshpb.GridQuery{Query: &journalpb.Query{Kind: &journalpb.Query_Job{Job: uint64(job)}}})
-		}
+	jobs := slices.DeleteFunc(o.planner.Unowned(), func(job model.JobID) bool { return slices.Contains(o.asked, job) })
+	o.asked = append(o.asked, jobs...)
+	m.askWhose(jobs)
+}
+
+// askWhose asks the grid for the owners of jobs that are in order.
+func (m *Manager) askWhose(jobs []model.JobID) {
+	if len(jobs) == 0 {
+		return
 	}
+	list := new(journalpb.JobList)
+	for _, job := range jobs {
+		list.Jobs = append(list.Jobs, uint64(job))
+	}
+	m.env.Send(actor.Addr{Node: m.producer.Leader(model.ControlLane), Port: actor.PortGrid},
+		&meshpb.GridQuery{Query: &journalpb.Query{Kind: &journalpb.Query_OwnersOf{OwnersOf: list}}})
 }

@@ -43,6 +43,7 @@ type Control struct {
 	//	*Control_Shed
 	//	*Control_RemovedAgents
 	//	*Control_Overload
+	//	*Control_Steer
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -220,6 +221,15 @@ func (x *Control) GetOverload() *Overload {
 	return nil
 }
 
+func (x *Control) GetSteer() *Steer {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Steer); ok {
+			return x.Steer
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -284,6 +294,10 @@ type Control_Overload struct {
 	Overload *Overload `protobuf:"bytes,30,opt,name=overload,proto3,oneof"`
 }
 
+type Control_Steer struct {
+	Steer *Steer `protobuf:"bytes,41,opt,name=steer,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -314,10 +328,14 @@ func (*Control_RemovedAgents) isControl_Kind() {}
 
 func (*Control_Overload) isControl_Kind() {}
 
+func (*Control_Steer) isControl_Kind() {}
+
 // A worker's cores cannot keep up with these cells, which should spend their fuel more slowly.
 type Overload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ceilings      []*Overload_Ceiling    `protobuf:"bytes,1,rep,name=ceilings,proto3" json:"ceilings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Ceilings []*Overload_Ceiling    `protobuf:"bytes,1,rep,name=ceilings,proto3" json:"ceilings,omitempty"`
+	// These owners' busy cells want more than their shares, so their new jobs should begin slowly.
+	Owners        []string `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +377,59 @@ func (x *Overload) GetCeilings() []*Overload_Ceiling {
 	return nil
 }
 
+func (x *Overload) GetOwners() []string {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+// Some data lanes are heavier than others, so new jobs should pass them over. It replaces the last.
+type Steer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of its turns each data lane gives up, from lane 1.
+	Passes        []uint32 `protobuf:"varint,1,rep,packed,name=passes,proto3" json:"passes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Steer) Reset() {
+	*x = Steer{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Steer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Steer) ProtoMessage() {}
+
+func (x *Steer) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Steer.ProtoReflect.Descriptor instead.
+func (*Steer) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Steer) GetPasses() []uint32 {
+	if x != nil {
+		return x.Passes
+	}
+	return nil
+}
+
 // A worker had no room for a job, which is therefore terminated. A repeat does nothing.
 // Only workers of the first release send it, and their journals must replay.
 type Shed struct {
@@ -373,7 +444,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +456,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +469,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Shed) GetJob() uint64 {
@@ -433,7 +504,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +516,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +529,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Program) GetFilename() string {
@@ -502,7 +573,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +585,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +598,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Submit) GetOwner() string {
@@ -591,7 +662,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +674,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +687,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Loan) GetOutcomes() []*Loan_Outcome {
@@ -643,7 +714,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +726,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +739,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -696,7 +767,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +779,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +792,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -748,7 +819,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +831,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +844,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -798,7 +869,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +881,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +894,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -870,7 +941,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +953,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +966,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -925,7 +996,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1008,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1021,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -1017,7 +1088,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1100,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1113,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Token) GetId() string {
@@ -1093,7 +1164,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1176,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1189,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Quota) GetProject() string {
@@ -1161,7 +1232,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1244,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1257,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1228,7 +1299,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1311,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1361,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1373,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1386,7 @@ func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan_Outcome.ProtoReflect.Descriptor instead.
 func (*Loan_Outcome) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Loan_Outcome) GetPart() uint32 {
@@ -1378,7 +1449,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\xcc\x06\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\xff\x06\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1400,15 +1471,19 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\vmaintenance\x18\f \x01(\v2\x1f.reprise.journal.v1.MaintenanceH\x00R\vmaintenance\x12.\n" +
 	"\x04shed\x18\r \x01(\v2\x18.reprise.journal.v1.ShedH\x00R\x04shed\x12J\n" +
 	"\x0eremoved_agents\x18\x14 \x01(\v2!.reprise.journal.v1.RemovedAgentsH\x00R\rremovedAgents\x12:\n" +
-	"\boverload\x18\x1e \x01(\v2\x1c.reprise.journal.v1.OverloadH\x00R\boverloadB\x06\n" +
-	"\x04kind\"\x8b\x01\n" +
+	"\boverload\x18\x1e \x01(\v2\x1c.reprise.journal.v1.OverloadH\x00R\boverload\x121\n" +
+	"\x05steer\x18) \x01(\v2\x19.reprise.journal.v1.SteerH\x00R\x05steerB\x06\n" +
+	"\x04kind\"\xa3\x01\n" +
 	"\bOverload\x12@\n" +
-	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x1a=\n" +
+	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x12\x16\n" +
+	"\x06owners\x18\x02 \x03(\tR\x06owners\x1a=\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"D\n" +
+	"millicores\"\x1f\n" +
+	"\x05Steer\x12\x16\n" +
+	"\x06passes\x18\x01 \x03(\rR\x06passes\"D\n" +
 	"\x04Shed\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +
@@ -1497,56 +1572,58 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_control_proto_rawDescData
 }
 
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Control)(nil),           // 0: reprise.journal.v1.Control
 	(*Overload)(nil),          // 1: reprise.journal.v1.Overload
-	(*Shed)(nil),              // 2: reprise.journal.v1.Shed
-	(*Program)(nil),           // 3: reprise.journal.v1.Program
-	(*Submit)(nil),            // 4: reprise.journal.v1.Submit
-	(*Loan)(nil),              // 5: reprise.journal.v1.Loan
-	(*Share)(nil),             // 6: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 7: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 8: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 9: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 10: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 11: reprise.journal.v1.Divergence
-	(*Token)(nil),             // 12: reprise.journal.v1.Token
-	(*Quota)(nil),             // 13: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 14: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 15: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 16: reprise.journal.v1.Loan.Outcome
-	(*reprisev1.JobSpec)(nil), // 17: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 18: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 19: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 20: reprise.v1.Domain
+	(*Steer)(nil),             // 2: reprise.journal.v1.Steer
+	(*Shed)(nil),              // 3: reprise.journal.v1.Shed
+	(*Program)(nil),           // 4: reprise.journal.v1.Program
+	(*Submit)(nil),            // 5: reprise.journal.v1.Submit
+	(*Loan)(nil),              // 6: reprise.journal.v1.Loan
+	(*Share)(nil),             // 7: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 8: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),     // 9: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 10: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 11: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 12: reprise.journal.v1.Divergence
+	(*Token)(nil),             // 13: reprise.journal.v1.Token
+	(*Quota)(nil),             // 14: reprise.journal.v1.Quota
+	(*Maintenance)(nil),       // 15: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 16: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 17: reprise.journal.v1.Loan.Outcome
+	(*reprisev1.JobSpec)(nil), // 18: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 19: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 20: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 21: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
-	4,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	6,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	7,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	9,  // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	10, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	11, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	12, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	13, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	14, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
-	2,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	8,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	5,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
+	7,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	8,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	10, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	11, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	12, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	13, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	14, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	15, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	3,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
+	9,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
 	1,  // 11: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
-	15, // 12: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	17, // 13: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	3,  // 14: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	5,  // 15: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	16, // 16: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	18, // 17: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	19, // 18: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	20, // 19: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	2,  // 12: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
+	16, // 13: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	18, // 14: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	4,  // 15: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	6,  // 16: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	17, // 17: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	19, // 18: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	20, // 19: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	21, // 20: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1570,6 +1647,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Shed)(nil),
 		(*Control_RemovedAgents)(nil),
 		(*Control_Overload)(nil),
+		(*Control_Steer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1577,7 +1655,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

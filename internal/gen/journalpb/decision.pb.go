@@ -1146,9 +1146,10 @@ func (*Decision_Slow) isDecision_Kind() {}
 
 // One ceiling of a worker's Overload.
 type Slow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Millicores    uint32                 `protobuf:"varint,2,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the brief one with which a job may begin.
+	Worker        uint32 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Millicores    uint32 `protobuf:"varint,2,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -45,7 +45,8 @@ type GridState struct {
 	// Submissions that wait for an epoch with room for their programs.
 	Admissions []*Submit `protobuf:"bytes,15,rep,name=admissions,proto3" json:"admissions,omitempty"`
 	// The version of the rules in force, left out if it is 1.
-	Semantics     uint32 `protobuf:"varint,16,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	Semantics     uint32        `protobuf:"varint,16,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	Pressure      *GridPressure `protobuf:"bytes,41,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +193,76 @@ func (x *GridState) GetSemantics() uint32 {
 	return 0
 }
 
+func (x *GridState) GetPressure() *GridPressure {
+	if x != nil {
+		return x.Pressure
+	}
+	return nil
+}
+
+// What the grid has lately been told of the cluster's load.
+type GridPressure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is left of the latest Steer, and when it lapses.
+	Passes      []uint32 `protobuf:"varint,1,rep,packed,name=passes,proto3" json:"passes,omitempty"`
+	PassesUntil int64    `protobuf:"varint,2,opt,name=passes_until,json=passesUntil,proto3" json:"passes_until,omitempty"`
+	// Those whose new jobs begin slowly, in order of name.
+	Slowed        []*GridPressure_Owner `protobuf:"bytes,3,rep,name=slowed,proto3" json:"slowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridPressure) Reset() {
+	*x = GridPressure{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridPressure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridPressure) ProtoMessage() {}
+
+func (x *GridPressure) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridPressure.ProtoReflect.Descriptor instead.
+func (*GridPressure) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GridPressure) GetPasses() []uint32 {
+	if x != nil {
+		return x.Passes
+	}
+	return nil
+}
+
+func (x *GridPressure) GetPassesUntil() int64 {
+	if x != nil {
+		return x.PassesUntil
+	}
+	return 0
+}
+
+func (x *GridPressure) GetSlowed() []*GridPressure_Owner {
+	if x != nil {
+		return x.Slowed
+	}
+	return nil
+}
+
 type GridAgent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -204,7 +275,7 @@ type GridAgent struct {
 
 func (x *GridAgent) Reset() {
 	*x = GridAgent{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +287,7 @@ func (x *GridAgent) String() string {
 func (*GridAgent) ProtoMessage() {}
 
 func (x *GridAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +300,7 @@ func (x *GridAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAgent.ProtoReflect.Descriptor instead.
 func (*GridAgent) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GridAgent) GetNode() uint32 {
@@ -291,7 +362,7 @@ type GridDevice struct {
 
 func (x *GridDevice) Reset() {
 	*x = GridDevice{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +374,7 @@ func (x *GridDevice) String() string {
 func (*GridDevice) ProtoMessage() {}
 
 func (x *GridDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +387,7 @@ func (x *GridDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDevice.ProtoReflect.Descriptor instead.
 func (*GridDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GridDevice) GetName() string {
@@ -462,7 +533,7 @@ type GridOutage struct {
 
 func (x *GridOutage) Reset() {
 	*x = GridOutage{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +545,7 @@ func (x *GridOutage) String() string {
 func (*GridOutage) ProtoMessage() {}
 
 func (x *GridOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +558,7 @@ func (x *GridOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
 func (*GridOutage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GridOutage) GetFault() uint64 {
@@ -555,7 +626,7 @@ type GridJob struct {
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +638,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +651,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -691,7 +762,7 @@ type GridPart struct {
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +774,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +787,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -779,7 +850,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +862,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +875,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -831,7 +902,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +914,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +927,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -886,7 +957,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +969,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +982,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -958,7 +1029,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1041,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1054,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -1032,7 +1103,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1115,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1128,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -1081,11 +1152,63 @@ func (x *GridRefund) GetFaults() []uint64 {
 	return nil
 }
 
+type GridPressure_Owner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridPressure_Owner) Reset() {
+	*x = GridPressure_Owner{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridPressure_Owner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridPressure_Owner) ProtoMessage() {}
+
+func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridPressure_Owner.ProtoReflect.Descriptor instead.
+func (*GridPressure_Owner) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *GridPressure_Owner) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GridPressure_Owner) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xa4\x05\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xe2\x05\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1106,7 +1229,15 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
 	"admissions\x18\x0f \x03(\v2\x1a.reprise.journal.v1.SubmitR\n" +
 	"admissions\x12\x1c\n" +
-	"\tsemantics\x18\x10 \x01(\rR\tsemantics\"~\n" +
+	"\tsemantics\x18\x10 \x01(\rR\tsemantics\x12<\n" +
+	"\bpressure\x18) \x01(\v2 .reprise.journal.v1.GridPressureR\bpressure\"\xbc\x01\n" +
+	"\fGridPressure\x12\x16\n" +
+	"\x06passes\x18\x01 \x03(\rR\x06passes\x12!\n" +
+	"\fpasses_until\x18\x02 \x01(\x03R\vpassesUntil\x12>\n" +
+	"\x06slowed\x18\x03 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\x06slowed\x1a1\n" +
+	"\x05Owner\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"~\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -1202,60 +1333,64 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
-	(*GridState)(nil),       // 0: reprise.journal.v1.GridState
-	(*GridAgent)(nil),       // 1: reprise.journal.v1.GridAgent
-	(*GridDevice)(nil),      // 2: reprise.journal.v1.GridDevice
-	(*GridOutage)(nil),      // 3: reprise.journal.v1.GridOutage
-	(*GridJob)(nil),         // 4: reprise.journal.v1.GridJob
-	(*GridPart)(nil),        // 5: reprise.journal.v1.GridPart
-	(*GridClearing)(nil),    // 6: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),       // 7: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),     // 8: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),     // 9: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),      // 10: reprise.journal.v1.GridRefund
-	(*Token)(nil),           // 11: reprise.journal.v1.Token
-	(*Submit)(nil),          // 12: reprise.journal.v1.Submit
-	(reprisev1.Domain)(0),   // 13: reprise.v1.Domain
-	(*Maintenance)(nil),     // 14: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0), // 15: reprise.v1.JobState
-	(reprisev1.Reason)(0),   // 16: reprise.v1.Reason
-	(*Idle)(nil),            // 17: reprise.journal.v1.Idle
-	(*Ended)(nil),           // 18: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil), // 19: reprise.v1.Fault
-	(*Program)(nil),         // 20: reprise.journal.v1.Program
-	(*StartRef)(nil),        // 21: reprise.journal.v1.StartRef
-	(*Quota)(nil),           // 22: reprise.journal.v1.Quota
+	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
+	(*GridPressure)(nil),       // 1: reprise.journal.v1.GridPressure
+	(*GridAgent)(nil),          // 2: reprise.journal.v1.GridAgent
+	(*GridDevice)(nil),         // 3: reprise.journal.v1.GridDevice
+	(*GridOutage)(nil),         // 4: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),            // 5: reprise.journal.v1.GridJob
+	(*GridPart)(nil),           // 6: reprise.journal.v1.GridPart
+	(*GridClearing)(nil),       // 7: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 8: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 9: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 10: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 11: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 12: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 13: reprise.journal.v1.Token
+	(*Submit)(nil),             // 14: reprise.journal.v1.Submit
+	(reprisev1.Domain)(0),      // 15: reprise.v1.Domain
+	(*Maintenance)(nil),        // 16: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 17: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 18: reprise.v1.Reason
+	(*Idle)(nil),               // 19: reprise.journal.v1.Idle
+	(*Ended)(nil),              // 20: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 21: reprise.v1.Fault
+	(*Program)(nil),            // 22: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 23: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 24: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
-	1,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
-	2,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	4,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	7,  // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	8,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	11, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	9,  // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	12, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	13, // 8: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	14, // 9: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	3,  // 10: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	5,  // 11: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	15, // 12: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	16, // 13: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	17, // 14: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	6,  // 15: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	18, // 16: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	19, // 17: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	20, // 18: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	21, // 19: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	22, // 20: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	10, // 21: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	2,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
+	3,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
+	5,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	8,  // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	9,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	13, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	10, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	14, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	1,  // 8: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
+	12, // 9: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	15, // 10: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	16, // 11: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	4,  // 12: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	6,  // 13: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	17, // 14: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	18, // 15: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	19, // 16: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	7,  // 17: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	20, // 18: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	21, // 19: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	22, // 20: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	23, // 21: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	24, // 22: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	11, // 23: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -1271,7 +1406,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

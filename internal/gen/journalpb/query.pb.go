@@ -40,6 +40,7 @@ type Query struct {
 	//	*Query_Usage
 	//	*Query_EndedAmong
 	//	*Query_WaitingAmong
+	//	*Query_OwnersOf
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -192,6 +193,15 @@ func (x *Query) GetWaitingAmong() *JobList {
 	return nil
 }
 
+func (x *Query) GetOwnersOf() *JobList {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_OwnersOf); ok {
+			return x.OwnersOf
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -259,6 +269,11 @@ type Query_WaitingAmong struct {
 	WaitingAmong *JobList `protobuf:"bytes,12,opt,name=waiting_among,json=waitingAmong,proto3,oneof"`
 }
 
+type Query_OwnersOf struct {
+	// Only the id and owner of these jobs.
+	OwnersOf *JobList `protobuf:"bytes,41,opt,name=owners_of,json=ownersOf,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -280,6 +295,8 @@ func (*Query_Usage) isQuery_Kind() {}
 func (*Query_EndedAmong) isQuery_Kind() {}
 
 func (*Query_WaitingAmong) isQuery_Kind() {}
+
+func (*Query_OwnersOf) isQuery_Kind() {}
 
 type JobList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -534,7 +551,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xe0\x04\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x9c\x05\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -550,7 +567,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	" \x01(\bH\x00R\x05usage\x12>\n" +
 	"\vended_among\x18\v \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\n" +
 	"endedAmong\x12B\n" +
-	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmong\x12!\n" +
+	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmong\x12:\n" +
+	"\towners_of\x18) \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\bownersOf\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
 	"\x04kind\"\x1d\n" +
@@ -614,19 +632,20 @@ var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	7,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
 	1,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
 	1,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
-	8,  // 6: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	9,  // 7: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	10, // 8: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	11, // 9: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	12, // 10: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
-	3,  // 11: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
-	1,  // 12: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
-	13, // 13: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 6: reprise.journal.v1.Query.owners_of:type_name -> reprise.journal.v1.JobList
+	8,  // 7: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	9,  // 8: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	10, // 9: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	11, // 10: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	12, // 11: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	3,  // 12: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
+	1,  // 13: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
+	13, // 14: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -647,6 +666,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_Usage)(nil),
 		(*Query_EndedAmong)(nil),
 		(*Query_WaitingAmong)(nil),
+		(*Query_OwnersOf)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -680,7 +680,9 @@ type Enlist struct {
 	// What the cells on this worker may hold; 0 if that is unknown.
 	ShareBytes uint64 `protobuf:"varint,2,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`
 	// The owners whose busy jobs already get too little of this worker's cores.
-	Crowding      []string `protobuf:"bytes,3,rep,name=crowding,proto3" json:"crowding,omitempty"`
+	Crowding []string `protobuf:"bytes,3,rep,name=crowding,proto3" json:"crowding,omitempty"`
+	// About what each owner's cells hold here, once they fill a good part of the share. An owner that is not known yet has no name.
+	Holdings      []*Holding `protobuf:"bytes,4,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,65 @@ func (x *Enlist) GetCrowding() []string {
 	return nil
 }
 
+func (x *Enlist) GetHoldings() []*Holding {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+type Holding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Holding) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Holding) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type Roster struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Lanes           []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
@@ -746,7 +807,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +819,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +832,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Roster) GetLanes() []uint32 {
@@ -805,7 +866,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +878,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +891,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hello) GetRunning() []*Running {
@@ -874,14 +935,16 @@ type Running struct {
 	// Every crossing that the copy sent through this epoch has been stamped.
 	Settled uint64 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
 	// About how much memory the copy's cells take; 0 until it has loaded them.
-	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// How many cells it has.
+	Cells         uint32 `protobuf:"varint,41,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Running) Reset() {
 	*x = Running{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +956,7 @@ func (x *Running) String() string {
 func (*Running) ProtoMessage() {}
 
 func (x *Running) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +969,7 @@ func (x *Running) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Running.ProtoReflect.Descriptor instead.
 func (*Running) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Running) GetShard() uint32 {
@@ -930,6 +993,13 @@ func (x *Running) GetBytes() uint64 {
 	return 0
 }
 
+func (x *Running) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
 // Every shard of the lane that the worker should run.
 type Assignments struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -943,7 +1013,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1025,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1038,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Assignments) GetShards() []*Assignment {
@@ -1007,7 +1077,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1089,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1102,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assignment) GetShard() uint32 {
@@ -1076,7 +1146,7 @@ type WatchMarkers struct {
 
 func (x *WatchMarkers) Reset() {
 	*x = WatchMarkers{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1158,7 @@ func (x *WatchMarkers) String() string {
 func (*WatchMarkers) ProtoMessage() {}
 
 func (x *WatchMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1171,7 @@ func (x *WatchMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMarkers.ProtoReflect.Descriptor instead.
 func (*WatchMarkers) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchMarkers) GetLane() uint32 {
@@ -1136,7 +1206,7 @@ type Markers struct {
 
 func (x *Markers) Reset() {
 	*x = Markers{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1218,7 @@ func (x *Markers) String() string {
 func (*Markers) ProtoMessage() {}
 
 func (x *Markers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1231,7 @@ func (x *Markers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Markers.ProtoReflect.Descriptor instead.
 func (*Markers) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Markers) GetFirst() uint64 {
@@ -1194,13 +1264,17 @@ type LaneReport struct {
 	// About how much memory one copy of each of the lane's cells takes.
 	CellBytes             uint64 `protobuf:"varint,8,opt,name=cell_bytes,json=cellBytes,proto3" json:"cell_bytes,omitempty"`
 	InputsSinceCheckpoint uint64 `protobuf:"varint,9,opt,name=inputs_since_checkpoint,json=inputsSinceCheckpoint,proto3" json:"inputs_since_checkpoint,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The lane's load: the bytes of its entries since it began, what one copy of its cells uses, and their number.
+	Bytes         uint64 `protobuf:"varint,41,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Millicores    uint32 `protobuf:"varint,42,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	Cells         uint32 `protobuf:"varint,43,opt,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneReport) Reset() {
 	*x = LaneReport{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1286,7 @@ func (x *LaneReport) String() string {
 func (*LaneReport) ProtoMessage() {}
 
 func (x *LaneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1299,7 @@ func (x *LaneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneReport.ProtoReflect.Descriptor instead.
 func (*LaneReport) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LaneReport) GetLane() uint32 {
@@ -1291,6 +1365,27 @@ func (x *LaneReport) GetInputsSinceCheckpoint() uint64 {
 	return 0
 }
 
+func (x *LaneReport) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *LaneReport) GetMillicores() uint32 {
+	if x != nil {
+		return x.Millicores
+	}
+	return 0
+}
+
+func (x *LaneReport) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
 // To the control lane's replicas: from each of them every second, and from other nodes with their status.
 type ClockSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1304,7 +1399,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1411,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1424,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClockSample) GetNow() int64 {
@@ -1407,12 +1502,16 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
-	"\x03gap\x18\x03 \x01(\bR\x03gap\"[\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\"\x91\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
 	"shareBytes\x12\x1a\n" +
-	"\bcrowding\x18\x03 \x03(\tR\bcrowding\"I\n" +
+	"\bcrowding\x18\x03 \x03(\tR\bcrowding\x124\n" +
+	"\bholdings\x18\x04 \x03(\v2\x18.reprise.mesh.v1.HoldingR\bholdings\"5\n" +
+	"\aHolding\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\x9c\x01\n" +
@@ -1422,11 +1521,12 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x03 \x01(\x04R\troomBytes\x12\x12\n" +
 	"\x04echo\x18\b \x01(\x03R\x04echo\x12\x12\n" +
-	"\x04term\x18\t \x01(\x04R\x04term\"O\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\"e\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"l\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05cells\x18) \x01(\rR\x05cells\"l\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1443,7 +1543,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06rewind\x18\x03 \x01(\bR\x06rewind\"9\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries\"\xb3\x02\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"\xff\x02\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1455,7 +1555,12 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bbalances\x18\a \x03(\x06R\bbalances\x12\x1d\n" +
 	"\n" +
 	"cell_bytes\x18\b \x01(\x04R\tcellBytes\x126\n" +
-	"\x17inputs_since_checkpoint\x18\t \x01(\x04R\x15inputsSinceCheckpoint\"9\n" +
+	"\x17inputs_since_checkpoint\x18\t \x01(\x04R\x15inputsSinceCheckpoint\x12\x14\n" +
+	"\x05bytes\x18) \x01(\x04R\x05bytes\x12\x1e\n" +
+	"\n" +
+	"millicores\x18* \x01(\rR\n" +
+	"millicores\x12\x14\n" +
+	"\x05cells\x18+ \x01(\rR\x05cells\"9\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogicalB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
@@ -1472,7 +1577,7 @@ func file_reprise_mesh_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_lane_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_reprise_mesh_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*FindCheckpoint)(nil),          // 0: reprise.mesh.v1.FindCheckpoint
 	(*FoundCheckpoint)(nil),         // 1: reprise.mesh.v1.FoundCheckpoint
@@ -1483,30 +1588,32 @@ var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*Report)(nil),                  // 6: reprise.mesh.v1.Report
 	(*ReportAck)(nil),               // 7: reprise.mesh.v1.ReportAck
 	(*Enlist)(nil),                  // 8: reprise.mesh.v1.Enlist
-	(*Roster)(nil),                  // 9: reprise.mesh.v1.Roster
-	(*Hello)(nil),                   // 10: reprise.mesh.v1.Hello
-	(*Running)(nil),                 // 11: reprise.mesh.v1.Running
-	(*Assignments)(nil),             // 12: reprise.mesh.v1.Assignments
-	(*Assignment)(nil),              // 13: reprise.mesh.v1.Assignment
-	(*WatchMarkers)(nil),            // 14: reprise.mesh.v1.WatchMarkers
-	(*Markers)(nil),                 // 15: reprise.mesh.v1.Markers
-	(*LaneReport)(nil),              // 16: reprise.mesh.v1.LaneReport
-	(*ClockSample)(nil),             // 17: reprise.mesh.v1.ClockSample
-	(*journalpb.CheckpointRef)(nil), // 18: reprise.journal.v1.CheckpointRef
-	(*journalpb.StateDigest)(nil),   // 19: reprise.journal.v1.StateDigest
-	(*journalpb.Divergence)(nil),    // 20: reprise.journal.v1.Divergence
+	(*Holding)(nil),                 // 9: reprise.mesh.v1.Holding
+	(*Roster)(nil),                  // 10: reprise.mesh.v1.Roster
+	(*Hello)(nil),                   // 11: reprise.mesh.v1.Hello
+	(*Running)(nil),                 // 12: reprise.mesh.v1.Running
+	(*Assignments)(nil),             // 13: reprise.mesh.v1.Assignments
+	(*Assignment)(nil),              // 14: reprise.mesh.v1.Assignment
+	(*WatchMarkers)(nil),            // 15: reprise.mesh.v1.WatchMarkers
+	(*Markers)(nil),                 // 16: reprise.mesh.v1.Markers
+	(*LaneReport)(nil),              // 17: reprise.mesh.v1.LaneReport
+	(*ClockSample)(nil),             // 18: reprise.mesh.v1.ClockSample
+	(*journalpb.CheckpointRef)(nil), // 19: reprise.journal.v1.CheckpointRef
+	(*journalpb.StateDigest)(nil),   // 20: reprise.journal.v1.StateDigest
+	(*journalpb.Divergence)(nil),    // 21: reprise.journal.v1.Divergence
 }
 var file_reprise_mesh_v1_lane_proto_depIdxs = []int32{
-	18, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
-	19, // 1: reprise.mesh.v1.Feed.states:type_name -> reprise.journal.v1.StateDigest
-	11, // 2: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
-	13, // 3: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
-	20, // 4: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	19, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
+	20, // 1: reprise.mesh.v1.Feed.states:type_name -> reprise.journal.v1.StateDigest
+	9,  // 2: reprise.mesh.v1.Enlist.holdings:type_name -> reprise.mesh.v1.Holding
+	12, // 3: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
+	14, // 4: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
+	21, // 5: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_lane_proto_init() }
@@ -1520,7 +1627,7 @@ func file_reprise_mesh_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_lane_proto_rawDesc), len(file_reprise_mesh_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,6 +96,9 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 	case *journalpb.Decision_Survey:
 		return w.end(rootInput, in.Epoch, "upgrade", "new rules came into force")
 	case *journalpb.Decision_Slow:
+		if d.Slow.Worker == 0 {
+			return w.end(rootInput, in.Epoch, "overload", "the part began slowly, as its owner's other jobs were short of cores")
+		}
 		return w.end(rootInput, in.Epoch, "overload", "%v changed the pace that its cores allow this part", model.NodeID(d.Slow.Worker))
 	case *journalpb.Decision_Refused:
 		return w.refusal(in, d.Refused)

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/platform/fair"
 )
 
 const (
@@ -250,9 +251,9 @@ func (p *Planner) divide(cells []*busyCell) {
 			demands[i], totals[i] = append(demands[i], demand), totals[i]+demand
 		}
 	}
-	each := level(totals, busyShare*p.cores)
+	each := fair.Level(totals, busyShare*p.cores)
 	for i, o := range owners {
-		share := min(level(demands[i], each), busyShare)
+		share := min(fair.Level(demands[i], each), busyShare)
 		for _, c := range owned[o] {
 			c.share = share
 		}
@@ -260,15 +261,4 @@ func (p *Planner) divide(cells []*busyCell) {
 			p.crowding = append(p.crowding, o.name)
 		}
 	}
-}
-
-// level returns the most that any one may have, if the demands must fit in a total. It is infinite if they all do.
-func level(demands []float64, total float64) float64 {
-	for i, demand := range slices.Sorted(slices.Values(demands)) {
-		if even := total / float64(len(demands)-i); demand > even {
-			return even
-		}
-		total -= demand
-	}
-	return math.Inf(1)
 }

@@ -73,6 +73,9 @@ func (s *Session) take(epoch uint64) (runs []*run, alone bool) {
 		for ; n < len(stream.waiting) && size+r.bytes < maxRequestBytes; n++ {
 			m := &stream.waiting[n]
 			m.epoch, r.bytes = cmp.Or(m.epoch, epoch), r.bytes+m.size()
+			if m.WantReply && s.replies != nil {
+				s.replies.ask(m.Job, m.epoch)
+			}
 		}
 		r.messages, stream.waiting = stream.waiting[:n:n], stream.waiting[n:]
 		stream.underWay, stream.bytes, stream.numbered = append(stream.underWay, r), stream.bytes+r.bytes, stream.numbered+uint64(n)

@@ -101,6 +101,7 @@ type queuedMessage struct {
 
 // OpenSession starts a session. With onReply it listens on two nodes, returns
 // once they listen, and calls onReply once for each reply, never concurrently.
+// Replies that both nodes missed are read from the jobs' logs; if that fails, the session ends.
 // The context bounds only the opening.
 func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)) (*Session, error) {
 	s := &Session{client: c, name: rand.Text(), streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}

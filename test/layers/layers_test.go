@@ -20,7 +20,7 @@ var mayImport = map[string][]string{
 	"replay":   {"core", "history", "cli/format", "cli/operator"},
 	"journal":  {"core", "platform", "history", "exec"},
 	"exec":     {"core", "platform", "history", "journal"},
-	"device":   {"core", "platform", "journal/producer"},
+	"device":   {"core", "platform", "journal/producer", "journal/replies"},
 	"api":      {"core", "platform", "history", "journal", "replay", "cli/format"},
 	"node":     {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "cli/operator"},
 	"lab":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "cli/operator"},

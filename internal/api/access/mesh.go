@@ -23,7 +23,7 @@ func MeshPolicy(from pki.Identity, _ actor.Port, msg proto.Message) error {
 	}
 	switch m := msg.(type) {
 	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.GetTime, *meshpb.ClockSample,
-		*meshpb.DeviceControlled, *reprisev1.NodeStatus:
+		*meshpb.DeviceControlled, *meshpb.OutputsTaken, *reprisev1.NodeStatus:
 		return nil
 	case *meshpb.Listen:
 		for _, address := range m.Addresses {

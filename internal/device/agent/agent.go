@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -37,6 +38,7 @@ type Agent struct {
 	driver   Driver
 	listener Listener // nil unless the driver is one
 	outbox   *outbox
+	relays   replies.Relays
 	started  time.Duration // uptime
 	clock    clock
 
@@ -76,7 +78,7 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
 		env: env, driver: driver, started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
-		byName: map[string]*device{}, windows: map[windowID]*window{},
+		byName: map[string]*device{}, windows: map[windowID]*window{}, relays: replies.Relays{},
 	}
 	a.listener, _ = driver.(Listener)
 	provider, devices := driver.Describe()
@@ -126,9 +128,9 @@ func (a *Agent) receiveFromJournal(from actor.Addr, msg any) {
 	case *meshpb.Time:
 		a.setTime(m)
 	case *meshpb.Outputs:
-		for _, output := range m.GetOutputs() {
-			a.receiveOutput(output)
-		}
+		a.receiveOutputs(from.Node, m)
+	case *meshpb.Listening:
+		a.receiveOutputs(from.Node, m.GetProbe())
 	case *meshpb.ControlDevice:
 		answer := &meshpb.DeviceControlled{}
 		if err := a.driver.Control(a.now(), m.GetRequest()); err != nil {

@@ -15,6 +15,17 @@ const (
 	maxQueuedBytes = 128 << 20
 )
 
+func (a *Agent) receiveOutputs(relay model.NodeID, m *meshpb.Outputs) {
+	outputs, lost := a.relays.Take(a.env, relay, m)
+	if lost && a.listener != nil {
+		a.env.Log().Warn("programs' replies to this agent may have been lost; they are in the jobs' logs", "relay", relay.String())
+		a.listener.RepliesLost(a.now())
+	}
+	for _, output := range outputs {
+		a.receiveOutput(output)
+	}
+}
+
 func (a *Agent) receiveOutput(output *meshpb.Output) {
 	cell := model.CellID(output.GetCell())
 	if output.GetReservation() == 0 {

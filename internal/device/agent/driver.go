@@ -35,8 +35,10 @@ type Listener interface {
 	// Saved says that the window's next so many results are in the journal.
 	Saved(now model.Time, window *Window, results int)
 	// Reply hands over a program's reply to a result that had
-	// model.FlagWantReply. A reply may be lost, or come more than once.
+	// model.FlagWantReply. A reply may come more than once.
 	Reply(now model.Time, reply Reply)
+	// RepliesLost says that some may never come, as after a minute cut off. The jobs' logs have them.
+	RepliesLost(now model.Time)
 }
 
 // Reporter takes a driver's news. It is valid only during Poll, and copies payloads.

@@ -304,4 +304,6 @@ func (d *scriptedDriver) Control(_ model.Time, request *reprisev1.ControlDeviceR
 
 func (d *scriptedDriver) Saved(_ model.Time, _ *agent.Window, results int) { d.saved += results }
 
+func (*scriptedDriver) RepliesLost(model.Time) {}
+
 func (d *scriptedDriver) Reply(_ model.Time, reply agent.Reply) { d.replies = append(d.replies, reply) }

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/cache"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -20,8 +21,6 @@ const (
 	sliceFuel = 500_000
 	// resendCommandsEvery covers a command that neither copy's relay delivered.
 	resendCommandsEvery = 500 * time.Millisecond
-	// outputsBytes closes one message. All of a shard's resent commands may be more than the mesh carries in one.
-	outputsBytes = 1 << 20
 	// loadPeriod is the time over which a copy's share of a core is measured.
 	loadPeriod = 2 * time.Second
 )
@@ -57,6 +56,7 @@ type shardCopy struct {
 	// What the cells have sent since the last Flush, and what quarantine holds back.
 	ready, held      sent
 	unsure           unsure
+	replies          *replies.Sender
 	running, leaving bool
 
 	resendAt, loadSince, busy time.Duration
@@ -97,6 +97,8 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		}
 	case *meshpb.GetProgress:
 		c.tellProgress(from, msg)
+	case *meshpb.OutputsTaken:
+		c.confirmReplies(from, msg)
 	case throttle:
 		c.governor.unstamped = msg
 		c.throttle()
@@ -110,7 +112,7 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 			c.held = sent{}
 		}
 		c.orders = msg
-		c.subscriber.SetReplica(msg.replica)
+		c.setReplica(msg.replica)
 	case dismiss:
 		c.leaving = true
 		c.closeCells()
@@ -171,23 +173,6 @@ func (c *shardCopy) complete() model.Epoch { return c.subscriber.Confirmed(c.cel
 // Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog needs a thread of its own.
 func (c *shardCopy) Brief() bool { return c.subscriber.Restored() && !c.running }
 
-func (c *shardCopy) sendOutputs() {
-	for rest := c.ready.outputs; len(rest) > 0; {
-		n := 0
-		for size := 0; n < len(rest) && size < outputsBytes; n++ {
-			size += len(rest[n].Payload.GetRaw()) + len(rest[n].Payload.GetJson())
-		}
-		outputs := &meshpb.Outputs{Outputs: rest[:n:n]}
-		if basis := c.subscriber.Basis(); basis.Term == 0 {
-			c.env.Send(actor.Addr{Node: c.subscriber.Replica(), Port: actor.PortMain}, outputs)
-		} else {
-			c.env.Send(actor.Addr{Node: c.subscriber.Replica(), Port: actor.LanePort(c.lane)}, &meshpb.Tentative{Term: basis.Term, Index: basis.Index, Outputs: outputs})
-		}
-		rest = rest[n:]
-	}
-	c.ready.outputs = nil
-}
-
 func (c *shardCopy) handOver(complete model.Epoch) {
 	if len(c.held.crossings) > 0 {
 		complete = min(complete, c.held.crossings[0].Epoch-1)
@@ -209,6 +194,9 @@ func (c *shardCopy) tick() {
 		return
 	}
 	c.outbox.trim()
+	if c.replies.Waiting() {
+		c.relay(c.replies.Probe())
+	}
 	c.review()
 	c.subscriber.Upload(c.orders.uploader, c.complete())
 	now := c.env.Uptime()
@@ -231,6 +219,7 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 
 func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
 	c.outbox, c.ready, c.held, c.unsure = outbox{}, sent{}, sent{}, nil
+	c.replies = replies.NewSender(c.env, false) // The last one's may rest on entries that are lost.
 	// A cell's end must follow its other crossings, as it did when they were sent.
 	for _, last := range []bool{false, true} {
 		for in := range model.Inputs(outboxed) {

@@ -577,8 +577,10 @@ func (x *Listen) GetAddresses() []uint64 {
 
 // From the relay, once it forwards to a listener.
 type Listening struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []uint64               `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []uint64               `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	// Asks how far its replies have come.
+	Probe         *Outputs `protobuf:"bytes,2,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,10 +622,20 @@ func (x *Listening) GetAddresses() []uint64 {
 	return nil
 }
 
+func (x *Listening) GetProbe() *Outputs {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
 // From a worker to a relay, and from there to listeners.
+// Those with replies are numbered, and kept until they are confirmed. One with a number and no outputs
+// is a probe: it names the latest, and is answered with OutputsTaken.
 type Outputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outputs       []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Batch         *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +677,205 @@ func (x *Outputs) GetOutputs() []*Output {
 	return nil
 }
 
+func (x *Outputs) GetBatch() *Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+type Batch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The oldest that the sender keeps.
+	First uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// The latest that it had no room to keep until it was confirmed, or 0.
+	Dropped uint64 `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The relay may have dropped replies before it began this stream.
+	Late bool `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
+	// Where the sender is, since a lane may pass this on.
+	Node uint32 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
+	Port uint32 `protobuf:"varint,7,opt,name=port,proto3" json:"port,omitempty"`
+	// How often it has sent its batches again.
+	Round uint64 `protobuf:"varint,8,opt,name=round,proto3" json:"round,omitempty"`
+	// How often it has heard of a loss before it, or 0 once that is confirmed.
+	Losses        uint64 `protobuf:"varint,9,opt,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Batch) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *Batch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Batch) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Batch) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Batch) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *Batch) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Batch) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Batch) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Batch) GetLosses() uint64 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
+// The stream's batches through taken have come. If that is less than the number probed, the rest must be sent again.
+type OutputsTaken struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Taken  uint64                 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
+	Probed uint64                 `protobuf:"varint,3,opt,name=probed,proto3" json:"probed,omitempty"`
+	// As in the probe.
+	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Losses        uint64 `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputsTaken) Reset() {
+	*x = OutputsTaken{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputsTaken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputsTaken) ProtoMessage() {}
+
+func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputsTaken.ProtoReflect.Descriptor instead.
+func (*OutputsTaken) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OutputsTaken) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *OutputsTaken) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *OutputsTaken) GetProbed() uint64 {
+	if x != nil {
+		return x.Probed
+	}
+	return 0
+}
+
+func (x *OutputsTaken) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *OutputsTaken) GetLosses() uint64 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
 type Output struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address uint64                 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -682,7 +893,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +905,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +918,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Output) GetAddress() uint64 {
@@ -770,7 +981,7 @@ type WatchSchedule struct {
 
 func (x *WatchSchedule) Reset() {
 	*x = WatchSchedule{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +993,7 @@ func (x *WatchSchedule) String() string {
 func (*WatchSchedule) ProtoMessage() {}
 
 func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +1006,7 @@ func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSchedule.ProtoReflect.Descriptor instead.
 func (*WatchSchedule) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchSchedule) GetEpoch() uint64 {
@@ -822,7 +1033,7 @@ type ScheduleUpdate struct {
 
 func (x *ScheduleUpdate) Reset() {
 	*x = ScheduleUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1045,7 @@ func (x *ScheduleUpdate) String() string {
 func (*ScheduleUpdate) ProtoMessage() {}
 
 func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1058,7 @@ func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleUpdate.ProtoReflect.Descriptor instead.
 func (*ScheduleUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScheduleUpdate) GetEpoch() uint64 {
@@ -895,7 +1106,7 @@ type GridQuery struct {
 
 func (x *GridQuery) Reset() {
 	*x = GridQuery{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1118,7 @@ func (x *GridQuery) String() string {
 func (*GridQuery) ProtoMessage() {}
 
 func (x *GridQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1131,7 @@ func (x *GridQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuery.ProtoReflect.Descriptor instead.
 func (*GridQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GridQuery) GetQuery() *journalpb.Query {
@@ -939,7 +1150,7 @@ type GridAnswer struct {
 
 func (x *GridAnswer) Reset() {
 	*x = GridAnswer{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1162,7 @@ func (x *GridAnswer) String() string {
 func (*GridAnswer) ProtoMessage() {}
 
 func (x *GridAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1175,7 @@ func (x *GridAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAnswer.ProtoReflect.Descriptor instead.
 func (*GridAnswer) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridAnswer) GetAnswer() *journalpb.Answer {
@@ -984,7 +1195,7 @@ type WatchGrid struct {
 
 func (x *WatchGrid) Reset() {
 	*x = WatchGrid{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1207,7 @@ func (x *WatchGrid) String() string {
 func (*WatchGrid) ProtoMessage() {}
 
 func (x *WatchGrid) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1220,7 @@ func (x *WatchGrid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGrid.ProtoReflect.Descriptor instead.
 func (*WatchGrid) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchGrid) GetEpoch() uint64 {
@@ -1036,7 +1247,7 @@ type GridUpdate struct {
 
 func (x *GridUpdate) Reset() {
 	*x = GridUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1259,7 @@ func (x *GridUpdate) String() string {
 func (*GridUpdate) ProtoMessage() {}
 
 func (x *GridUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1272,7 @@ func (x *GridUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridUpdate.ProtoReflect.Descriptor instead.
 func (*GridUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GridUpdate) GetSince() uint64 {
@@ -1108,7 +1319,7 @@ type GetLaneStatus struct {
 
 func (x *GetLaneStatus) Reset() {
 	*x = GetLaneStatus{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1331,7 @@ func (x *GetLaneStatus) String() string {
 func (*GetLaneStatus) ProtoMessage() {}
 
 func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1344,7 @@ func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLaneStatus.ProtoReflect.Descriptor instead.
 func (*GetLaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
 }
 
 // To the control lane. Its leader answers with a Sealed, and other replicas with a Leader.
@@ -1145,7 +1356,7 @@ type TakeCheckpoint struct {
 
 func (x *TakeCheckpoint) Reset() {
 	*x = TakeCheckpoint{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1368,7 @@ func (x *TakeCheckpoint) String() string {
 func (*TakeCheckpoint) ProtoMessage() {}
 
 func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1381,7 @@ func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeCheckpoint.ProtoReflect.Descriptor instead.
 func (*TakeCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
 }
 
 // To the control lane, answered like TakeCheckpoint.
@@ -1182,7 +1393,7 @@ type GetSealed struct {
 
 func (x *GetSealed) Reset() {
 	*x = GetSealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1405,7 @@ func (x *GetSealed) String() string {
 func (*GetSealed) ProtoMessage() {}
 
 func (x *GetSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1418,7 @@ func (x *GetSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSealed.ProtoReflect.Descriptor instead.
 func (*GetSealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
 }
 
 type Sealed struct {
@@ -1226,7 +1437,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1449,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1462,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sealed) GetEpoch() uint64 {
@@ -1307,7 +1518,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1530,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1543,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WrongClock) GetNode() uint32 {
@@ -1361,7 +1572,7 @@ type GetTime struct {
 
 func (x *GetTime) Reset() {
 	*x = GetTime{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1584,7 @@ func (x *GetTime) String() string {
 func (*GetTime) ProtoMessage() {}
 
 func (x *GetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1597,7 @@ func (x *GetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTime.ProtoReflect.Descriptor instead.
 func (*GetTime) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTime) GetIncarnation() uint64 {
@@ -1414,7 +1625,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1637,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1650,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Time) GetQuestion() *GetTime {
@@ -1467,7 +1678,7 @@ type SetTopology struct {
 
 func (x *SetTopology) Reset() {
 	*x = SetTopology{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1690,7 @@ func (x *SetTopology) String() string {
 func (*SetTopology) ProtoMessage() {}
 
 func (x *SetTopology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1703,7 @@ func (x *SetTopology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTopology.ProtoReflect.Descriptor instead.
 func (*SetTopology) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetTopology) GetTopology() *journalpb.Topology {
@@ -1512,7 +1723,7 @@ type ControlDevice struct {
 
 func (x *ControlDevice) Reset() {
 	*x = ControlDevice{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1735,7 @@ func (x *ControlDevice) String() string {
 func (*ControlDevice) ProtoMessage() {}
 
 func (x *ControlDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1748,7 @@ func (x *ControlDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDevice.ProtoReflect.Descriptor instead.
 func (*ControlDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControlDevice) GetRequest() *reprisev1.ControlDeviceRequest {
@@ -1556,7 +1767,7 @@ type DeviceControlled struct {
 
 func (x *DeviceControlled) Reset() {
 	*x = DeviceControlled{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1779,7 @@ func (x *DeviceControlled) String() string {
 func (*DeviceControlled) ProtoMessage() {}
 
 func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1792,7 @@ func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceControlled.ProtoReflect.Descriptor instead.
 func (*DeviceControlled) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeviceControlled) GetError() string {
@@ -1633,11 +1844,29 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\r\n" +
 	"\vGetTopology\"&\n" +
 	"\x06Listen\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\x06R\taddresses\")\n" +
+	"\taddresses\x18\x01 \x03(\x06R\taddresses\"Y\n" +
 	"\tListening\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\x06R\taddresses\"B\n" +
+	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12.\n" +
+	"\x05probe\x18\x02 \x01(\v2\x18.reprise.mesh.v1.OutputsR\x05probe\"p\n" +
 	"\aOutputs\x121\n" +
-	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputsJ\x04\b\x02\x10\x03\"\xc7\x01\n" +
+	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
+	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xd1\x01\n" +
+	"\x05Batch\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x18\n" +
+	"\adropped\x18\x04 \x01(\x04R\adropped\x12\x12\n" +
+	"\x04late\x18\x05 \x01(\bR\x04late\x12\x12\n" +
+	"\x04node\x18\x06 \x01(\rR\x04node\x12\x12\n" +
+	"\x04port\x18\a \x01(\rR\x04port\x12\x14\n" +
+	"\x05round\x18\b \x01(\x04R\x05round\x12\x16\n" +
+	"\x06losses\x18\t \x01(\x04R\x06losses\"\x82\x01\n" +
+	"\fOutputsTaken\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x14\n" +
+	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
+	"\x06probed\x18\x03 \x01(\x04R\x06probed\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06losses\x18\x05 \x01(\x04R\x06losses\"\xc7\x01\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -1708,7 +1937,7 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
@@ -1722,49 +1951,53 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*Listen)(nil),                         // 9: reprise.mesh.v1.Listen
 	(*Listening)(nil),                      // 10: reprise.mesh.v1.Listening
 	(*Outputs)(nil),                        // 11: reprise.mesh.v1.Outputs
-	(*Output)(nil),                         // 12: reprise.mesh.v1.Output
-	(*WatchSchedule)(nil),                  // 13: reprise.mesh.v1.WatchSchedule
-	(*ScheduleUpdate)(nil),                 // 14: reprise.mesh.v1.ScheduleUpdate
-	(*GridQuery)(nil),                      // 15: reprise.mesh.v1.GridQuery
-	(*GridAnswer)(nil),                     // 16: reprise.mesh.v1.GridAnswer
-	(*WatchGrid)(nil),                      // 17: reprise.mesh.v1.WatchGrid
-	(*GridUpdate)(nil),                     // 18: reprise.mesh.v1.GridUpdate
-	(*GetLaneStatus)(nil),                  // 19: reprise.mesh.v1.GetLaneStatus
-	(*TakeCheckpoint)(nil),                 // 20: reprise.mesh.v1.TakeCheckpoint
-	(*GetSealed)(nil),                      // 21: reprise.mesh.v1.GetSealed
-	(*Sealed)(nil),                         // 22: reprise.mesh.v1.Sealed
-	(*WrongClock)(nil),                     // 23: reprise.mesh.v1.WrongClock
-	(*GetTime)(nil),                        // 24: reprise.mesh.v1.GetTime
-	(*Time)(nil),                           // 25: reprise.mesh.v1.Time
-	(*SetTopology)(nil),                    // 26: reprise.mesh.v1.SetTopology
-	(*ControlDevice)(nil),                  // 27: reprise.mesh.v1.ControlDevice
-	(*DeviceControlled)(nil),               // 28: reprise.mesh.v1.DeviceControlled
-	(*reprisev1.Payload)(nil),              // 29: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 30: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 31: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 32: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 33: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 34: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 35: reprise.v1.ControlDeviceRequest
+	(*Batch)(nil),                          // 12: reprise.mesh.v1.Batch
+	(*OutputsTaken)(nil),                   // 13: reprise.mesh.v1.OutputsTaken
+	(*Output)(nil),                         // 14: reprise.mesh.v1.Output
+	(*WatchSchedule)(nil),                  // 15: reprise.mesh.v1.WatchSchedule
+	(*ScheduleUpdate)(nil),                 // 16: reprise.mesh.v1.ScheduleUpdate
+	(*GridQuery)(nil),                      // 17: reprise.mesh.v1.GridQuery
+	(*GridAnswer)(nil),                     // 18: reprise.mesh.v1.GridAnswer
+	(*WatchGrid)(nil),                      // 19: reprise.mesh.v1.WatchGrid
+	(*GridUpdate)(nil),                     // 20: reprise.mesh.v1.GridUpdate
+	(*GetLaneStatus)(nil),                  // 21: reprise.mesh.v1.GetLaneStatus
+	(*TakeCheckpoint)(nil),                 // 22: reprise.mesh.v1.TakeCheckpoint
+	(*GetSealed)(nil),                      // 23: reprise.mesh.v1.GetSealed
+	(*Sealed)(nil),                         // 24: reprise.mesh.v1.Sealed
+	(*WrongClock)(nil),                     // 25: reprise.mesh.v1.WrongClock
+	(*GetTime)(nil),                        // 26: reprise.mesh.v1.GetTime
+	(*Time)(nil),                           // 27: reprise.mesh.v1.Time
+	(*SetTopology)(nil),                    // 28: reprise.mesh.v1.SetTopology
+	(*ControlDevice)(nil),                  // 29: reprise.mesh.v1.ControlDevice
+	(*DeviceControlled)(nil),               // 30: reprise.mesh.v1.DeviceControlled
+	(*reprisev1.Payload)(nil),              // 31: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 32: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 33: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 34: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 35: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 36: reprise.journal.v1.Topology
+	(*reprisev1.ControlDeviceRequest)(nil), // 37: reprise.v1.ControlDeviceRequest
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
-	12, // 1: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	29, // 2: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	30, // 3: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	31, // 4: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	32, // 5: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	33, // 6: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	34, // 7: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	23, // 8: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
-	24, // 9: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
-	34, // 10: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	35, // 11: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
+	14, // 2: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
+	12, // 3: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
+	31, // 4: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	32, // 5: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	33, // 6: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	34, // 7: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	35, // 8: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	36, // 9: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	25, // 10: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
+	26, // 11: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	36, // 12: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	37, // 13: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }
@@ -1778,7 +2011,7 @@ func file_reprise_mesh_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

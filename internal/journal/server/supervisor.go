@@ -53,8 +53,10 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Outputs:
 		if from.Node.Role() == model.Worker || from.Node == s.env.Self().Node {
-			s.relay.forward(m)
+			s.relay.take(s.env, m)
 		}
+	case *meshpb.OutputsTaken:
+		s.relay.confirm(s.env, from, m)
 	case *meshpb.Listen:
 		s.relay.listen(s.env, from, m.Addresses)
 	case *meshpb.GetTopology:

@@ -19,6 +19,7 @@ func (w *world) check() {
 	past := newPast(w)
 	w.checkSaved(past)
 	w.checkOutputs(past)
+	w.checkReplies(past)
 	w.checkResultOrder(past)
 	w.checkDelivery(past)
 	w.checkWindows(past)

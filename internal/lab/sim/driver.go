@@ -53,6 +53,8 @@ type driver struct {
 }
 
 func newDriver(w *world, provider int, r *rand.Rand) *driver {
+	heard := &w.heard[provider]
+	*heard = heardReplies{replies: map[outputID]bool{}, excused: heard.replies != nil}
 	return &driver{world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{}}
 }
 
@@ -67,7 +69,11 @@ func (*driver) Acquire(model.Time, *agent.Window) {}
 
 func (*driver) Release(model.Time, *agent.Window) {}
 
-func (*driver) Reply(model.Time, agent.Reply) {}
+func (d *driver) Reply(_ model.Time, reply agent.Reply) {
+	d.world.heard[d.provider].replies[outputID{cell: uint64(reply.Cell), number: reply.Number}] = true
+}
+
+func (d *driver) RepliesLost(model.Time) { d.world.heard[d.provider].excused = true }
 
 func (*driver) Control(model.Time, *reprisev1.ControlDeviceRequest) error {
 	return errors.New("these devices follow the seed alone")

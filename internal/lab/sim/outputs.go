@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -40,4 +42,28 @@ func (w *world) checkOutputs(p *past) {
 		}
 	}
 	w.result.Coverage.Outputs = len(w.outputs)
+}
+
+// heardReplies are those that a provider's driver was given. It is excused if it has restarted, or been told of a loss.
+type heardReplies struct {
+	replies map[outputID]bool
+	excused bool
+}
+
+// checkReplies demands that every reply to an agent came to it.
+func (w *world) checkReplies(p *past) {
+	var missing []*meshpb.Output
+	for i, heard := range w.heard {
+		for id, out := range p.outputs {
+			if !heard.excused && id.reservation == 0 && out.Address == model.AgentAddress(w.agents[i].ID()) && !heard.replies[id] {
+				missing = append(missing, out)
+			}
+		}
+	}
+	if len(missing) > 0 && !w.corrupted {
+		first := slices.MinFunc(missing, func(a, b *meshpb.Output) int {
+			return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Number, b.Number))
+		})
+		w.violated(Delivery, "%d replies never came to their agents, which were not told so; one is %v", len(missing), first)
+	}
 }

@@ -69,6 +69,7 @@ type world struct {
 	// corrupted says that some copy has been given a wrong input, and outputs are those that have left the cluster.
 	corrupted bool
 	outputs   []*meshpb.Output
+	heard     [providers]heardReplies
 	// misread, if set, stands for a bug between the journal and its readers.
 	misread func(*past)
 	// misfile, if set, stands for damage that the catalog does not notice.

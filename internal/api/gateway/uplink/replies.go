@@ -6,12 +6,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -19,12 +21,15 @@ const (
 	// listenerBytes bounds the replies that wait for one client.
 	listenerBytes = 32 << 20
 	replyOverhead = 128
-	// relayPatience is how long a relay that is down can delay a new listener.
-	relayPatience = 200 * time.Millisecond
+	// relayPatience is how long one relay that is down can delay a new listener, and relaysPatience how long several can.
+	relayPatience, relaysPatience = 200 * time.Millisecond, time.Second
 )
 
 // ErrOverflow is the error of a listener that fell too far behind.
 var ErrOverflow = errors.New("replies came faster than they were read, and some were dropped; they are in the job's logs")
+
+// ErrLost is the error of a listener that may have missed replies.
+var ErrLost = errors.New("some replies may not have reached this node; listen again, and read those from the job's logs")
 
 // Listener receives what cells send to one address.
 type Listener struct {
@@ -33,24 +38,35 @@ type Listener struct {
 
 	ctx     context.Context
 	address uint64
-	// unconfirmed belongs to the actor, which closes confirmed when it empties.
-	unconfirmed map[model.NodeID]bool
-	confirmed   chan struct{}
+	// unconfirmed belongs to the actor. It closes covered once one copy of every shard has a relay that
+	// forwards to the listener, and confirmed once both do.
+	unconfirmed        map[model.NodeID]bool
+	covered, confirmed chan struct{}
+	// spare is how many relays it can do without: one, if the copies of each shard have different ones.
+	spare int
+	// promised says that Listen has returned.
+	promised atomic.Bool
 
 	mu      sync.Mutex
 	replies []*reprisev1.Reply
 	bytes   int
+	err     error
 }
 
 // Listen returns once the relays forward an address's replies, which they do until ctx ends.
 func (u *Uplink) Listen(ctx context.Context, address uint64) *Listener {
-	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, confirmed: make(chan struct{})}
+	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, covered: make(chan struct{}), confirmed: make(chan struct{})}
 	u.node.Post(u.self, l)
-	select {
-	case <-l.confirmed:
-	case <-time.After(relayPatience):
-	case <-ctx.Done():
+	wait := func(done <-chan struct{}, patience time.Duration) {
+		select {
+		case <-done:
+		case <-time.After(patience):
+		case <-ctx.Done():
+		}
 	}
+	wait(l.confirmed, relayPatience)
+	wait(l.covered, relaysPatience-relayPatience)
+	l.promised.Store(true)
 	return l
 }
 
@@ -58,31 +74,43 @@ func (u *Uplink) Listen(ctx context.Context, address uint64) *Listener {
 func (l *Listener) Take() ([]*reprisev1.Reply, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes > listenerBytes {
-		return nil, ErrOverflow
+	if l.err != nil {
+		return nil, l.err
 	}
-	replies := l.replies
+	taken := l.replies
 	l.replies, l.bytes = nil, 0
-	return replies, nil
+	return taken, nil
 }
 
 func (l *Listener) put(reply *reprisev1.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bytes += replyOverhead + len(reply.Payload.GetRaw()) + len(reply.Payload.GetJson()); l.bytes > listenerBytes {
-		l.replies = nil
+		l.replies, l.err = nil, ErrOverflow
 	} else {
 		l.replies = append(l.replies, reply)
 	}
+	l.wake()
+}
+
+func (l *Listener) lose() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.err = ErrLost
+	l.wake()
+}
+
+func (l *Listener) wake() {
 	select {
 	case l.Ready <- struct{}{}:
 	default:
 	}
 }
 
-type replies struct {
+type listening struct {
 	env       actor.Env
 	router    *producer.Router
+	relays    replies.Relays
 	awaiting  *awaiting
 	listeners map[uint64][]*Listener
 	// unannounced holds the addresses to send to the relays at the next flush.
@@ -90,19 +118,22 @@ type replies struct {
 	seen        *Recent[uint64, *seenReplies]
 }
 
-func newReplies(env actor.Env, router *producer.Router, awaiting *awaiting) *replies {
-	return &replies{env: env, router: router, awaiting: awaiting, listeners: map[uint64][]*Listener{}, seen: NewRecent[uint64, *seenReplies](seenCells)}
+func newListening(env actor.Env, router *producer.Router, awaiting *awaiting) *listening {
+	return &listening{
+		env: env, relays: replies.Relays{}, router: router, awaiting: awaiting, listeners: map[uint64][]*Listener{}, seen: NewRecent[uint64, *seenReplies](seenCells),
+	}
 }
 
-func (r *replies) add(l *Listener) {
+func (r *listening) add(l *Listener) {
 	l.unconfirmed = map[model.NodeID]bool{}
 	for _, node := range r.router.Topology().Nodes {
 		l.unconfirmed[model.NodeID(node.Id)] = true
 	}
+	l.spare = min(1, len(r.router.Topology().Lanes[model.ControlLane].Replicas)-1)
 	r.listeners[l.address], r.unannounced = append(r.listeners[l.address], l), append(r.unannounced, l.address)
 }
 
-func (r *replies) renew() {
+func (r *listening) renew() {
 	for address, listeners := range r.listeners {
 		r.listeners[address] = slices.DeleteFunc(listeners, func(l *Listener) bool { return l.ctx.Err() != nil })
 		if len(r.listeners[address]) == 0 {
@@ -110,9 +141,12 @@ func (r *replies) renew() {
 		}
 	}
 	r.unannounced = r.awaiting.renew(slices.Collect(maps.Keys(r.listeners)))
+	if len(r.unannounced) == 0 {
+		clear(r.relays) // They will forget this node, and nobody misses what they drop.
+	}
 }
 
-func (r *replies) flush() {
+func (r *listening) flush() {
 	if len(r.unannounced) == 0 {
 		return
 	}
@@ -123,21 +157,36 @@ func (r *replies) flush() {
 	r.unannounced = nil
 }
 
-func (r *replies) confirm(relay model.NodeID, msg *meshpb.Listening) {
+func (r *listening) confirm(relay model.NodeID, msg *meshpb.Listening) {
+	r.pass(relay, msg.Probe)
 	for _, address := range msg.Addresses {
 		for _, l := range r.listeners[address] {
 			if !l.unconfirmed[relay] {
 				continue
 			}
-			if delete(l.unconfirmed, relay); len(l.unconfirmed) == 0 {
+			if delete(l.unconfirmed, relay); len(l.unconfirmed) == l.spare {
+				if l.promised.Load() {
+					l.lose()
+				}
+				close(l.covered)
+			}
+			if len(l.unconfirmed) == 0 {
 				close(l.confirmed)
 			}
 		}
 	}
 }
 
-func (r *replies) pass(msg *meshpb.Outputs) {
-	for _, out := range msg.Outputs {
+func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
+	outputs, lost := r.relays.Take(r.env, relay, msg)
+	if lost {
+		for _, listeners := range r.listeners {
+			for _, l := range listeners {
+				l.lose()
+			}
+		}
+	}
+	for _, out := range outputs {
 		if model.IsOwnAddress(out.Address) {
 			reply := replyOf(out)
 			r.awaiting.replied(Question{reply.Job, out.Address}, reply)

@@ -41,7 +41,7 @@ func Start(node *live.Node, topology *journalpb.Topology, tokensChanged func()) 
 	node.Spawn(actor.PortGateway, func(env actor.Env) actor.Actor {
 		offers := producer.New(env, topology)
 		env.After(0, renew{})
-		return &carrier{uplink: u, env: env, router: offers.Router, offers: offers, replies: newReplies(env, offers.Router, &u.awaiting)}
+		return &carrier{uplink: u, env: env, router: offers.Router, offers: offers, replies: newListening(env, offers.Router, &u.awaiting)}
 	})
 	return u
 }
@@ -71,7 +71,7 @@ type carrier struct {
 	env      actor.Env
 	router   *producer.Router
 	offers   *producer.Producer
-	replies  *replies
+	replies  *listening
 	children []child
 	// source passes on changed jobs, and sourceTime is that of the latest seal that it has told of.
 	source     actor.Addr
@@ -106,7 +106,7 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	case *meshpb.Listening:
 		c.replies.confirm(from.Node, m)
 	case *meshpb.Outputs:
-		c.replies.pass(m)
+		c.replies.pass(from.Node, m)
 	}
 }
 

@@ -208,4 +208,7 @@ func (d *driver) Saved(_ model.Time, w *agent.Window, results int) {
 	}
 }
 
+// RepliesLost does nothing, as a reply that never comes is counted anyway.
+func (*driver) RepliesLost(model.Time) {}
+
 func (d *driver) Reply(_ model.Time, reply agent.Reply) { d.load.noteReply(reply.Tag, reply.Payload) }

@@ -14,12 +14,14 @@ import (
 type books struct {
 	sync.Mutex
 	*shared
-	byJob          map[uint64]*traffic.Totals
-	open           map[int64]*openInput
-	waits          []Waits
-	warmUp         Volume
-	offered, saved uint64
-	lastReply      time.Duration
+	byJob                    map[uint64]*traffic.Totals
+	open                     map[int64]*openInput
+	waits                    []Waits
+	warmUp                   Volume
+	offered, saved, answered uint64
+	// owed counts the open inputs of each job.
+	owed      map[uint64]uint64
+	lastReply time.Duration
 }
 
 // openInput is a scored input that is still owed replies.
@@ -30,7 +32,7 @@ type openInput struct {
 }
 
 func newBooks(s *shared) *books {
-	return &books{shared: s, byJob: map[uint64]*traffic.Totals{}, open: map[int64]*openInput{}, waits: make([]Waits, len(s.plan.Classes))}
+	return &books{shared: s, byJob: map[uint64]*traffic.Totals{}, open: map[int64]*openInput{}, owed: map[uint64]uint64{}, waits: make([]Waits, len(s.plan.Classes))}
 }
 
 func (b *books) totals(job uint64) *traffic.Totals {
@@ -56,6 +58,7 @@ func (b *books) offer(job uint64, totals *traffic.Totals, in traffic.Input, due 
 		}
 	case b.plan.WantsReply(in):
 		b.open[in.Tag] = &openInput{Unanswered: Unanswered{Job: job, Input: in, Due: due, First: in.Sampled, Route: true}}
+		b.owed[job]++
 	}
 }
 
@@ -80,7 +83,22 @@ func (b *books) reply(tag int64, now time.Duration) {
 	}
 	if !in.First && !in.Route {
 		delete(b.open, tag)
+		b.answered++
+		if b.owed[in.Job]--; b.owed[in.Job] == 0 {
+			delete(b.owed, in.Job)
+		}
 	}
+}
+
+// progressIf returns the books' progress, given whether all has been offered.
+func (b *books) progressIf(stopped bool) Progress {
+	p := Progress{Saved: b.saved, Done: stopped && b.saved == b.offered, Answered: b.answered}
+	for job, open := range b.owed {
+		if b.outside(job) {
+			p.Owed += open
+		}
+	}
+	return p
 }
 
 // Account is what one sender offered and saw, once its books are closed.

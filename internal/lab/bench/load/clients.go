@@ -124,8 +124,8 @@ func (c *clients) acknowledge(err error) {
 	c.saved++
 }
 
-func (c *clients) progress() (saved uint64, done bool) {
+func (c *clients) progress() Progress {
 	c.Lock()
 	defer c.Unlock()
-	return c.saved, c.stopped && c.saved == c.offered
+	return c.progressIf(c.stopped)
 }

@@ -27,8 +27,8 @@ const (
 	progressPoll = 10 * time.Millisecond
 	// retryFor is how long a request is offered again before the run is given up.
 	retryFor = 2 * time.Minute
-	// replyGrace is how long replies may trail the end of their job.
-	replyGrace = 500 * time.Millisecond
+	// replyPatience is how long it waits in vain, once the jobs have ended, for a reply that is owed.
+	replyPatience = 10 * time.Second
 	// replaysAtEnd is how many jobs are replayed after a run that replayed none.
 	replaysAtEnd = 5
 )
@@ -192,19 +192,8 @@ func (g *Generator) offer(ctx context.Context, hooks Hooks) error {
 	tasks.Wait()
 	// What is still unsaved after this fails the first check.
 	await(ctx, func() (uint64, bool) {
-		total, all := g.clients.progress()
-		for _, p := range g.providers {
-			saved, done := p.progress()
-			total, all = total+saved, all && done
-		}
-		for _, site := range g.sites {
-			var progress Progress
-			if err := site.call(ctx, "Progress", true, &progress); err != nil {
-				g.fail(err)
-			}
-			total, all = total+progress.Saved, all && progress.Done
-		}
-		return total, all
+		total := g.progress(ctx)
+		return total.Saved, total.Done
 	})
 	return nil
 }
@@ -224,8 +213,29 @@ func (g *Generator) conclude(ctx context.Context, _ Hooks) error {
 			g.replayOne(ctx, random)
 		}
 	}
-	g.clock.until(ctx, g.clock.now()+replyGrace)
+	// Replies can trail the end of their job. Those to a job that an outage reached may not be owed, and get less time.
+	awaitFor(ctx, replyPatience, func() (uint64, bool) {
+		total := g.progress(ctx)
+		return total.Answered, total.Owed == 0
+	})
+	awaitFor(ctx, replyPatience/20, func() (uint64, bool) { return g.progress(ctx).Answered, false })
 	return nil
+}
+
+// progress sums that of all senders.
+func (g *Generator) progress(ctx context.Context) Progress {
+	total := g.clients.progress()
+	for _, p := range g.providers {
+		total.add(p.progress())
+	}
+	for _, site := range g.sites {
+		var theirs Progress
+		if err := site.call(ctx, "Progress", true, &theirs); err != nil {
+			g.fail(err)
+		}
+		total.add(theirs)
+	}
+	return total
 }
 
 func (g *Generator) collect(ctx context.Context) (*Outcome, error) {
@@ -265,6 +275,10 @@ func (g *Generator) note(change func(*Outcome)) {
 
 // await polls until it is told that all is done, or progress has stood still for too long.
 func await(ctx context.Context, poll func() (progress uint64, done bool)) bool {
+	return awaitFor(ctx, patience, poll)
+}
+
+func awaitFor(ctx context.Context, patience time.Duration, poll func() (progress uint64, done bool)) bool {
 	last, moved := uint64(0), time.Now()
 	for ctx.Err() == nil && time.Since(moved) < patience {
 		progress, done := poll()

@@ -226,6 +226,9 @@ func (p *provider) Saved(_ model.Time, _ *agent.Window, results int) {
 	p.saved += uint64(results)
 }
 
+// RepliesLost does nothing, as a reply that never comes is counted anyway.
+func (*provider) RepliesLost(model.Time) {}
+
 func (p *provider) Reply(_ model.Time, reply agent.Reply) {
 	p.Lock()
 	defer p.Unlock()
@@ -234,11 +237,10 @@ func (p *provider) Reply(_ model.Time, reply agent.Reply) {
 	}
 }
 
-// progress returns how many inputs are saved, and whether that is all there will be.
-func (p *provider) progress() (saved uint64, done bool) {
+func (p *provider) progress() Progress {
 	p.Lock()
 	defer p.Unlock()
-	return p.saved, p.through >= p.plan.Duration() && p.saved == p.offered
+	return p.progressIf(p.through >= p.plan.Duration())
 }
 
 func (p *provider) account() Account {

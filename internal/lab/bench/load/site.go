@@ -33,6 +33,12 @@ type Share struct {
 type Progress struct {
 	Saved uint64
 	Done  bool
+	// Answered counts the inputs whose replies have all come, and Owed the others, of jobs that no outage has reached.
+	Answered, Owed uint64
+}
+
+func (p *Progress) add(other Progress) {
+	*p = Progress{p.Saved + other.Saved, p.Done && other.Done, p.Answered + other.Answered, p.Owed + other.Owed}
 }
 
 // Serve runs a site until the generator hangs up. addAgent must start an agent for a provider.
@@ -76,8 +82,7 @@ func (s *Site) Reach(jobs []uint64, _ *bool) error {
 func (s *Site) Progress(_ bool, total *Progress) error {
 	total.Done = true
 	for _, p := range s.providers {
-		saved, done := p.progress()
-		total.Saved, total.Done = total.Saved+saved, total.Done && done
+		total.add(p.progress())
 	}
 	return nil
 }

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+const (
+	// overlap is how long after a stream has opened the other must still bring replies, to have covered for it.
+	overlap = time.Second
+	// parallelRecoveries is how many jobs' logs are read at once.
+	parallelRecoveries = 4
+)
+
+// replyStream is the state of one listener. Pushed replies are all there while some stream has stayed whole.
+type replyStream struct {
+	// openedAt is zero while it is closed.
+	openedAt time.Time
+	whole    bool
+}
+
+func (b *inbox) someWhole() bool {
+	return slices.ContainsFunc(b.streams, func(s replyStream) bool { return s.whole })
+}
+
+// heard notes a response on a stream, and reports whether that stream is whole.
+func (b *inbox) heard(listener int, address uint64) bool {
+	b.state.Lock()
+	defer b.state.Unlock()
+	stream := &b.streams[listener]
+	if stream.openedAt.IsZero() {
+		*stream, b.address = replyStream{openedAt: time.Now(), whole: len(b.asked) == 0}, address
+	} else if stream.whole {
+		for i := range b.streams {
+			other := &b.streams[i]
+			other.whole = other.whole || !other.openedAt.IsZero() && time.Since(other.openedAt) > overlap
+		}
+	}
+	b.considerRecovery()
+	return stream.whole
+}
+
+func (b *inbox) considerRecovery() {
+	if !b.someWhole() && slices.ContainsFunc(b.streams, func(s replyStream) bool { return !s.openedAt.IsZero() }) {
+		select {
+		case b.gap <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// ask notes that a job may reply from an epoch on.
+func (b *inbox) ask(job, epoch uint64) {
+	b.state.Lock()
+	defer b.state.Unlock()
+	if _, known := b.asked[job]; !known {
+		b.asked[job] = epoch
+	}
+}
+
+// recoverReplies reads from the jobs' logs what may have been sent while no stream was whole, until the session ends.
+func (s *Session) recoverReplies() error {
+	b := s.replies
+	for {
+		select {
+		case <-b.gap:
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
+		b.state.Lock()
+		streams, asked, address, needless := slices.Clone(b.streams), maps.Clone(b.asked), b.address, b.someWhole()
+		b.state.Unlock()
+		if needless {
+			continue
+		}
+		if err := s.readReplies(asked, address); err != nil {
+			return fmt.Errorf("replies may have been missed, and cannot be read from the jobs' logs: %w", err)
+		}
+		b.state.Lock()
+		for i, then := range streams {
+			if now := &b.streams[i]; !then.openedAt.IsZero() && now.openedAt.Equal(then.openedAt) {
+				now.whole = true
+			}
+		}
+		b.considerRecovery()
+		b.state.Unlock()
+	}
+}
+
+func (s *Session) readReplies(asked map[uint64]uint64, address uint64) error {
+	now, err := Call(s.ctx, s.client, API.GetCluster, &reprisev1.GetClusterRequest{})
+	if err != nil {
+		return err
+	}
+	readers, ctx := errgroup.WithContext(s.ctx)
+	readers.SetLimit(parallelRecoveries)
+	for job, from := range asked {
+		// The epoch after the last sealed one is open.
+		readers.Go(func() error { return s.readRepliesOf(ctx, job, address, from, max(from, now.Epoch+1)) })
+	}
+	return readers.Wait()
+}
+
+func (s *Session) readRepliesOf(ctx context.Context, job, address, from, through uint64) error {
+	request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: through, Kinds: []string{"sent"}}
+	err := s.client.Logs(ctx, request, func(response *reprisev1.LogsResponse) error {
+		for _, block := range response.Blocks {
+			for _, record := range block.Records {
+				if sent := record.GetSent(); sent.GetAddress() == address {
+					s.replies.pass(&reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}, fromLog)
+				}
+			}
+		}
+		return nil
+	})
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
+		return nil // Messages to such a job fail, which tells their sender.
+	}
+	return err
+}

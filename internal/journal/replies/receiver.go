@@ -1,0 +1,54 @@
+package replies
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// Receiver takes the batches of one sender, and of those that follow it at its address.
+type Receiver struct {
+	stream, taken, losses uint64
+}
+
+// Take returns the outputs of a message that are in their turn, and whether replies are lost for good. It answers a probe.
+func (r *Receiver) Take(env actor.Env, m *meshpb.Outputs) (outputs []*meshpb.Output, lost bool) {
+	b := m.GetBatch()
+	if b == nil {
+		return m.GetOutputs(), false
+	}
+	if b.Stream != r.stream {
+		lost, *r = b.Late && r.stream != 0, Receiver{stream: b.Stream}
+	}
+	lost = lost || b.Dropped > r.taken || b.Losses > r.losses
+	r.taken, r.losses = max(r.taken, b.First-1), max(r.losses, b.Losses)
+	switch {
+	case len(m.Outputs) == 0:
+		if b.Number >= b.First || b.Dropped != 0 || b.Losses != 0 {
+			env.Send(SenderOf(b), &meshpb.OutputsTaken{Stream: b.Stream, Taken: r.taken, Probed: b.Number, Round: b.Round, Losses: r.losses})
+		}
+	case b.Number == r.taken+1:
+		r.taken, outputs = b.Number, m.Outputs
+	default:
+		outputs = slices.DeleteFunc(slices.Clone(m.Outputs), func(o *meshpb.Output) bool { return !isCommand(o) })
+	}
+	return outputs, lost
+}
+
+// SenderOf returns the actor that numbered a batch.
+func SenderOf(b *meshpb.Batch) actor.Addr {
+	return actor.Addr{Node: model.NodeID(b.GetNode()), Port: actor.Port(b.GetPort())}
+}
+
+// Relays has a listener's Receiver for each relay.
+type Relays map[model.NodeID]*Receiver
+
+// Take is that of the relay's Receiver.
+func (all Relays) Take(env actor.Env, relay model.NodeID, m *meshpb.Outputs) (outputs []*meshpb.Output, lost bool) {
+	if all[relay] == nil {
+		all[relay] = new(Receiver)
+	}
+	return all[relay].Take(env, m)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
@@ -58,6 +59,7 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 func TestManyLargeCommandsGoInMessagesThatFit(t *testing.T) {
 	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
 	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, means{pool: budget.New(1<<30, nil), errands: newErrands(nil, 1)})
+	c.replies = replies.NewSender(env, false)
 	command := &meshpb.Output{Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, model.MaxPayload)}}}
 	c.ready.outputs = slices.Repeat([]*meshpb.Output{command}, 20)
 	c.sendOutputs()

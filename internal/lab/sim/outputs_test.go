@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// Both copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again.
+func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
+	const spell = 600 * time.Millisecond
+	missed := func(planted bool) (found bool) {
+		for seed := uint64(1); seed <= 3 && !found; seed++ {
+			w := newWorld(seed, nil)
+			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+				if taken, ok := msg.(*meshpb.OutputsTaken); ok && planted {
+					taken.Probed = 0
+				}
+				_, outputs := msg.(*meshpb.Outputs)
+				return !outputs || w.healed || w.net.Now()%spell > spell/3
+			})
+			found = slices.ContainsFunc(w.run().Violations, func(v Violation) bool { return strings.Contains(v.Detail, "replies never came") })
+		}
+		return found
+	}
+	if sound, planted := missed(false), missed(true); sound || !planted {
+		t.Errorf("replies were missed: %v; and with the planted bug: %v", sound, planted)
+	}
+}

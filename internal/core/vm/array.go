@@ -29,17 +29,6 @@ func elementBits(kind Kind, v Value) uint64 {
 
 func canonicalBits(bits uint64) uint64 { return detmath.Bits(math.Float64frombits(bits)) }
 
-// ArrayFromBytes reads little-endian 8-byte elements into a new array, whose
-// kind is KindInts, KindFloats or KindWords.
-func (m *Machine) ArrayFromBytes(kind Kind, data []byte) (_ Value, err error) {
-	if kind < KindInts || kind > KindWords {
-		panic("vm: " + kind.String() + " is not a kind of array")
-	}
-	defer catch(&err)
-	m.enter()
-	return arrayFromBytes(m, kind, data), nil
-}
-
 func arrayFromBytes(m *Machine, kind Kind, data []byte) Value {
 	if len(data)%8 != 0 {
 		raise(CodeValue, "an array needs a multiple of 8 bytes, not %d", len(data))

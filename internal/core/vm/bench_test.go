@@ -72,7 +72,7 @@ func TestHandlerMatchesTheWorkloadExample(t *testing.T) {
 	rig := newHandlerRig(t, processes, Int(4), Int(3), Int(1), Int(0))
 	for _, input := range [][]uint64{{1, 2}, {3, 4}} {
 		data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, input[0]), input[1])
-		rig.deliver(int(input[0]+input[1])%processes, "message", must(rig.m.ArrayFromBytes(KindWords, data)))
+		rig.deliver(int(input[0]+input[1])%processes, "message", arrayFromBytes(rig.m, KindWords, data))
 	}
 	var handled, digest int64
 	for p := range processes {

@@ -135,7 +135,7 @@ func TestValuesMadeByTheHost(t *testing.T) {
 		codeOf(m.Alloc(DefaultMemoryLimit+1)) != CodeMemory || m.Fuel() != fuel+7 || m.Memory() != memory+9 {
 		t.Error("the accounts are wrong")
 	}
-	if !m.Frozen() || !m.Program().Defines("x") || m.Program().Defines("main") {
+	if !m.frozen || !m.Program().Defines("x") || m.Program().Defines("main") {
 		t.Error("the globals are wrong")
 	}
 }
@@ -153,7 +153,7 @@ func TestCanonicalEncoding(t *testing.T) {
 	}
 	message := must(other.m.Pack(decoded))
 	if message.Fingerprint != xxhash.Sum64(encoded) || message.Size != len(encoded) || message.Value == decoded ||
-		must(r.m.Fingerprint(x)) != message.Fingerprint || must(r.m.SizeOf(x)) != message.Size {
+		must(r.m.Fingerprint(x)) != message.Fingerprint {
 		t.Errorf("packed as %+v", message)
 	}
 	for n := range encoded {

@@ -232,9 +232,6 @@ func (c *Census) add(v Value) {
 	c.bytes += ownBytes(v)
 }
 
-// Frozen reports whether the globals are frozen.
-func (m *Machine) Frozen() bool { return m.frozen }
-
 // Freeze makes the globals, and all that they reach, immutable, so that threads
 // can share them. Run calls it when the top level ends. A host that lets the
 // top level start other threads calls it first; assigning a global then fails.

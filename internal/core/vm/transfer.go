@@ -37,13 +37,6 @@ func (m *Machine) Fingerprint(v Value) (fingerprint uint64, err error) {
 	return xxhash.Sum64(m.encodeInScratch(v)), nil
 }
 
-// SizeOf returns the length of the canonical encoding of v.
-func (m *Machine) SizeOf(v Value) (size int, err error) {
-	defer catch(&err)
-	m.enter()
-	return len(m.encodeInScratch(v)), nil
-}
-
 // maxScratchBytes is the largest buffer that a machine keeps between calls.
 const maxScratchBytes = 64 << 10
 

@@ -86,6 +86,7 @@ from, and *early trials* are the measurements behind it.
 | [python-sessions](python-sessions.md) | A session as an ordinary job |
 | [python-speed](python-speed.md) | Where the Python client's time went |
 | [web](web.md) | Signing in, summaries on the server, and no framework |
+| [manual](manual.md) | Pages for one reader each, and one meaning for each word in the code |
 
 ## Speed
 

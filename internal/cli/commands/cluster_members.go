@@ -29,7 +29,7 @@ type folder struct {
 
 // withFolder gives a command --dir. The folder's client.json is used unless --config names another.
 func withFolder(command *cobra.Command, run func(context.Context, folder, []string) (string, error)) *cobra.Command {
-	dir := command.Flags().String("dir", defaultClusterDir, "the cluster's folder, from `reprise up` or `reprise init`")
+	dir := command.Flags().String("dir", defaultClusterDir, "the cluster's `folder`, from reprise up or reprise init")
 	var opened *local.Cluster
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if opened, err = local.Open(*dir); errors.Is(err, fs.ErrNotExist) {

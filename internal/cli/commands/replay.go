@@ -72,9 +72,9 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&o.archive, "archive", "", "replay the archive at this `folder or URL`, with no cluster running")
 	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
 	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
-	flags.IntVar(&o.workers, "workers", 0, "share the cells among `N` processes (default: among threads, one for each core)")
+	flags.IntVar(&o.workers, "workers", 0, "share the jobs among `N` processes (default: among threads, one for each core)")
 	flags.BoolVar(&o.withoutCarried, "without-carried", false, "read no carried bytes, not even to run ahead")
-	flags.StringArrayVar(&o.on, "on", nil, "share the cells among machines, each named by the `command` that runs reprise there; repeat it for each")
+	flags.StringArrayVar(&o.on, "on", nil, "share the jobs among machines, each named by the `command` that runs reprise there; repeat it for each")
 	flags.BoolVar(&o.relay, "relay", false, "with --on, read the history here and pass it on, for machines that cannot reach it or must not get your token")
 	command.MarkFlagsMutuallyExclusive("on", "workers")
 	return command

@@ -44,7 +44,7 @@ func newSubmitCommand() *cobra.Command {
 	flags.StringVar(&o.argsJSON, "args", "", "the arguments of main, as a `JSON` object or @FILE")
 	flags.StringVar(&o.requestID, "request-id", "", "submitting again with the same `ID` returns the same job")
 	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the file's)")
-	flags.Uint32Var(&o.spec.Parts, "parts", 1, "how many cells to split the job into")
+	flags.Uint32Var(&o.spec.Parts, "parts", 1, "how many parts the job has, each of which can use a core")
 	flags.StringVar(&o.onFault, "on-fault", "retry", "what a fault does to the job: retry, abort or abort_owner")
 	flags.StringVar(&o.spec.Group, "group", "", "the group of your jobs that abort_owner terminates together")
 	flags.StringVar(&o.spec.Project, "project", "", "the project whose quota pays for device time")

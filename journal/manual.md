@@ -1,0 +1,37 @@
+# A manual that a newcomer can follow
+
+## Problem
+
+The manual had 27 pages and about 50,000 words. Each page described one component, from its author's side, so an operator's
+procedure for a lost majority was spread over three of them. No page defined *cell*, *crossing*, *lane* or *heir* before it was used.
+In the code, five words each named several things.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the pages, and add a glossary | A reader would still meet mechanisms before tasks. |
+| Join the pages into a dozen | Fewer files, and no fewer words. |
+| Write each page for one reader, and gather the exact rules in one specification | Chosen: 14 pages and 26,000 words, of which the specification has a quarter. |
+
+Not all of that was cut. About 6,000 words of runs and scorecards went to [measurements](measurements.md), and the methods of the benchmark
+and the checkers, 2,000 words, now lie beside what they describe. Flags, API fields, metrics and the timings of elections are left to
+`--help`, the `.proto` files, `/metrics` and named constants, where they cannot go stale.
+
+To find what a rewrite had lost, we listed every figure with a unit, and every quoted name, that was in an old page and in no new one.
+That brought back the rules of reruns and of long commands, and a job's states. It cannot find a lost sentence that has neither.
+
+## Names
+
+| Word | Keeps the meaning | The others became |
+|---|---|---|
+| follower | A replica that does not lead | `copies.Subscriber`; a *tail* of the log |
+| keeper | What runs a node's history | A shard's *uploader*. The field of `Assignment` kept its name. |
+| ledger | A lane's state | `spans.Set`; the benchmark's *totals*; the audit's *tally* |
+| errand | A cell's work on another thread | An actor's *chores* |
+| window | Reserved device time | Batches, read-aheads, and limits on what is in flight |
+
+## What following the pages found
+
+Two of the debugger's examples did not work on the job beside them. The upgrade loop named three journal nodes after a setup with five, and
+the command for a dead machine lacked `--dir`. A test now checks that each command and flag in the manual exists, but it would have caught none of these.

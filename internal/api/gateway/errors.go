@@ -86,7 +86,7 @@ func public(ctx context.Context, err error) error {
 		return refusal
 	case errors.Is(err, producer.ErrGap):
 		return refuse(connect.CodeAborted, "%w; send each part's messages again, from the first that is not acknowledged", err)
-	case errors.Is(err, producer.ErrForgotten):
+	case errors.As(err, new(*producer.ForgottenError)):
 		return refuse(connect.CodeFailedPrecondition, "%w; if the message is new, send it with a recent after_epoch, which the %s header starts with", err, NowHeader)
 	case errors.Is(err, producer.ErrBusy), errors.Is(err, uplink.ErrOverflow):
 		return overloaded(busyHint, err)

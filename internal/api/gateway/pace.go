@@ -51,7 +51,7 @@ func (g *Gateway) save(ctx context.Context, all pieces) (saved uplink.Saved, err
 		g.door.order.await(ctx, p.spans)
 		saving := g.uplink.Offer(p.inputs)
 		g.door.order.note(p.spans)
-		more, err := saving.Wait(ctx)
+		more, err := g.saveRecalling(ctx, saving, p.inputs)
 		if err != nil {
 			return saved, err
 		}

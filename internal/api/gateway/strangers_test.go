@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -31,14 +32,22 @@ func TestAnotherProvidersAgentWritesNothingIntoAJobsLog(t *testing.T) {
 		Kind: model.KindResults, Cell: model.CellOf(model.JobID(job.Id), 0, int(job.Lanes)), Source: model.SourceOf(stranger.Node, 1),
 		Seq: 1, Epoch: model.Epoch(job.StartEpoch), Body: append((&model.Item{Reservation: 1, Tag: 7}).Append(nil), "malformed"...),
 	}
-	saved := make(chan error, 1)
-	eventually(t, "the results to be saved", func() bool {
-		mesh.Post(stranger, &producer.Request{
-			Lane: in.Cell.Lane(), Inputs: in.Append(nil), Wanted: func() bool { return true }, Done: func(_ model.Epoch, err error) { saved <- err },
+	refuse := func(when string) {
+		done := make(chan error, 1)
+		eventually(t, "the results to be refused "+when, func() bool {
+			mesh.Post(stranger, &producer.Request{
+				Lane: in.Cell.Lane(), Inputs: in.Append(nil), Wanted: func() bool { return true }, Done: func(_ model.Epoch, err error) { done <- err },
+			})
+			err := <-done
+			if err == nil {
+				t.Fatalf("the results were saved %s", when)
+			}
+			return strings.Contains(err.Error(), "never had a window")
 		})
-		return <-saved == nil
-	})
+	}
+	refuse("while the job runs")
 	finished(t, c.operator, job.Id)
+	refuse("after its end")
 	logs := &reprisev1.LogsRequest{Job: job.Id, Kinds: []string{"rejection"}, Follow: true}
 	err := c.operator.Logs(t.Context(), logs, func(r *reprisev1.LogsResponse) error {
 		for _, block := range r.Blocks {

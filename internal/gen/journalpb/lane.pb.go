@@ -871,6 +871,7 @@ type LaneState struct {
 	States []*StateDigest `protobuf:"bytes,19,rep,name=states,proto3" json:"states,omitempty"`
 	// For each shard whose latest checkpoint is a passing one, the latest that is not.
 	Lasting       []*CheckpointRef `protobuf:"bytes,30,rep,name=lasting,proto3" json:"lasting,omitempty"`
+	CellAgents    *CellAgents      `protobuf:"bytes,40,opt,name=cell_agents,json=cellAgents,proto3" json:"cell_agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1046,76 @@ func (x *LaneState) GetLasting() []*CheckpointRef {
 	return nil
 }
 
+func (x *LaneState) GetCellAgents() *CellAgents {
+	if x != nil {
+		return x.CellAgents
+	}
+	return nil
+}
+
+// The agents that have been named to a lane's latest cells, in the order in which those started.
+type CellAgents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each cell's id, less that of the one before.
+	Steps []int64 `protobuf:"zigzag64,1,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	// How many of the agents are each cell's.
+	Counts        []uint32 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Agents        []uint32 `protobuf:"varint,3,rep,packed,name=agents,proto3" json:"agents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellAgents) Reset() {
+	*x = CellAgents{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellAgents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellAgents) ProtoMessage() {}
+
+func (x *CellAgents) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
+func (*CellAgents) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CellAgents) GetSteps() []int64 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *CellAgents) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *CellAgents) GetAgents() []uint32 {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
 // How far a producer's numbered inputs have come.
 type Stream struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1063,7 +1134,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1146,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1159,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1203,7 +1274,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
 	"\aindexes\x18\x06 \x03(\x04R\aindexes\x122\n" +
-	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\xb0\x06\n" +
+	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\xf1\x06\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -1225,7 +1296,14 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\bbalances\x18\x11 \x03(\x06R\bbalances\x12\x16\n" +
 	"\x06format\x18\x12 \x01(\rR\x06format\x127\n" +
 	"\x06states\x18\x13 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12;\n" +
-	"\alasting\x18\x1e \x03(\v2!.reprise.journal.v1.CheckpointRefR\alasting\"\x8a\x01\n" +
+	"\alasting\x18\x1e \x03(\v2!.reprise.journal.v1.CheckpointRefR\alasting\x12?\n" +
+	"\vcell_agents\x18( \x01(\v2\x1e.reprise.journal.v1.CellAgentsR\n" +
+	"cellAgents\"R\n" +
+	"\n" +
+	"CellAgents\x12\x14\n" +
+	"\x05steps\x18\x01 \x03(\x12R\x05steps\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x16\n" +
+	"\x06agents\x18\x03 \x03(\rR\x06agents\"\x8a\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x12\n" +
@@ -1246,7 +1324,7 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
 	(*JournalNode)(nil),     // 1: reprise.journal.v1.JournalNode
@@ -1260,8 +1338,9 @@ var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*ShardCheckpoint)(nil), // 9: reprise.journal.v1.ShardCheckpoint
 	(*CheckpointRef)(nil),   // 10: reprise.journal.v1.CheckpointRef
 	(*LaneState)(nil),       // 11: reprise.journal.v1.LaneState
-	(*Stream)(nil),          // 12: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 13: reprise.journal.v1.Divergence
+	(*CellAgents)(nil),      // 12: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 13: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 14: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
@@ -1270,18 +1349,19 @@ var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
 	7,  // 3: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
 	8,  // 4: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
 	7,  // 5: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	12, // 6: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	13, // 6: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
 	10, // 7: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
 	10, // 8: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	13, // 9: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	14, // 9: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
 	0,  // 10: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
 	4,  // 11: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
 	10, // 12: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 13: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1296,7 +1376,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -159,7 +159,10 @@ type OfferReply struct {
 	// With STATUS_BUSY: the offer starts a job, and the workers have no room for one.
 	NoRoom bool `protobuf:"varint,6,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	// With STATUS_SAVED: the lane had some of the inputs already.
-	Repeated      bool `protobuf:"varint,9,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,9,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// With STATUS_FORGOTTEN: the stream was one to this cell. It was last used no later than epoch, and if set, than this time.
+	ForgottenCell uint64 `protobuf:"varint,20,opt,name=forgotten_cell,json=forgottenCell,proto3" json:"forgotten_cell,omitempty"`
+	ForgottenTime int64  `protobuf:"varint,21,opt,name=forgotten_time,json=forgottenTime,proto3" json:"forgotten_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +244,20 @@ func (x *OfferReply) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *OfferReply) GetForgottenCell() uint64 {
+	if x != nil {
+		return x.ForgottenCell
+	}
+	return 0
+}
+
+func (x *OfferReply) GetForgottenTime() int64 {
+	if x != nil {
+		return x.ForgottenTime
+	}
+	return 0
 }
 
 // To a lane's replicas.
@@ -1810,7 +1827,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
-	"\x06yields\x18\x03 \x01(\bR\x06yields\"\xd1\x02\n" +
+	"\x06yields\x18\x03 \x01(\bR\x06yields\"\x9f\x03\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
@@ -1819,7 +1836,9 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x17\n" +
 	"\ano_room\x18\x06 \x01(\bR\x06noRoom\x12\x1a\n" +
-	"\brepeated\x18\t \x01(\bR\brepeated\"|\n" +
+	"\brepeated\x18\t \x01(\bR\brepeated\x12%\n" +
+	"\x0eforgotten_cell\x18\x14 \x01(\x04R\rforgottenCell\x12%\n" +
+	"\x0eforgotten_time\x18\x15 \x01(\x03R\rforgottenTime\"|\n" +
 	"\x06Status\x12\x10\n" +
 	"\fSTATUS_SAVED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x0e\n" +

@@ -121,7 +121,15 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 			})
 			return
 		case ledger.Forgotten:
-			l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_FORGOTTEN, Detail: in.Cell.String()})
+			epoch, before := l.streams.Horizon(in.Cell)
+			l.env.Send(from, &meshpb.OfferReply{
+				Id: offer.Id, Status: meshpb.OfferReply_STATUS_FORGOTTEN, Epoch: uint64(epoch), ForgottenCell: uint64(in.Cell), ForgottenTime: int64(before),
+			})
+			return
+		case ledger.Foreign:
+			l.env.Send(from, &meshpb.OfferReply{
+				Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: fmt.Sprintf("%s never had a window for %s", from.Node, in.Cell),
+			})
 			return
 		case ledger.Next:
 		}

@@ -171,6 +171,9 @@ func (l *leader) beginEpoch(seal model.Seal, packed []byte) {
 	l.entry = append(l.entry, packed...)
 	l.epoch = seal.Epoch
 	l.streams.Advance(seal)
+	for decision := range model.Inputs(packed) {
+		l.streams.Note(decision)
+	}
 	// The most decisions and the largest input together would pass the log's limit on an entry.
 	if len(l.entry) >= entryBytes {
 		l.propose()

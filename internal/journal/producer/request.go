@@ -19,7 +19,6 @@ const (
 // The ways in which a request fails. After any of them, its inputs may yet be saved.
 var (
 	ErrGap        = errors.New("a message came before the one numbered before it")
-	ErrForgotten  = errors.New("the journal cannot tell whether it has this message already")
 	ErrBusy       = errors.New("the journal is not taking new inputs")
 	ErrNoMajority = errors.New("this node cannot reach a majority")
 	ErrUnwanted   = errors.New("the caller has gone")
@@ -66,7 +65,7 @@ func (r *Request) refusal(reply *meshpb.OfferReply) error {
 	case meshpb.OfferReply_STATUS_GAP:
 		return ErrGap
 	case meshpb.OfferReply_STATUS_FORGOTTEN:
-		return fmt.Errorf("%w, since %s has had too many sessions to remember the idle ones", ErrForgotten, reply.Detail)
+		return &ForgottenError{model.CellID(reply.ForgottenCell), model.Epoch(reply.Epoch), model.Time(reply.ForgottenTime)}
 	case meshpb.OfferReply_STATUS_BUSY:
 		if reply.NoRoom {
 			return NoRoomError(reply.Detail)
@@ -92,4 +91,16 @@ func (p *Producer) expire(s *stream, now time.Duration) {
 		}
 	}
 	s.retire()
+}
+
+// ForgottenError refuses a client's message that may repeat one of a stream which its lane has forgotten.
+type ForgottenError struct {
+	Cell model.CellID
+	// Such a stream was last used no later than Through, and unless that is 0, than Before.
+	Through model.Epoch
+	Before  model.Time
+}
+
+func (e *ForgottenError) Error() string {
+	return fmt.Sprintf("the journal cannot tell whether it has this message already, since %s has forgotten sessions of the epochs through %d", e.Cell, e.Through)
 }

@@ -20,11 +20,23 @@ func horizonKey(cell model.CellID) streamKey {
 	return streamKey{cell: cell, kind: uint64(model.KindClient)}
 }
 
+// earlierRulesKey names the horizon of every cell, for the streams that rules which kept none have forgotten.
+var earlierRulesKey = streamKey{kind: uint64(model.KindMarker)}
+
+// Horizon returns the last epoch in which a forgotten stream to a cell can have been used, or 0. If a time is known too, it returns that.
+func (s *Streams) Horizon(cell model.CellID) (model.Epoch, model.Time) {
+	if own, set := s.last[horizonKey(cell)]; set {
+		return own.epoch, 0
+	}
+	all := s.last[earlierRulesKey]
+	return all.epoch, model.Time(all.touched)
+}
+
 // mayBeForgotten reports whether a message of an unknown stream can have been saved before. Every copy
 // of a message lies at or after its causal epoch, so one past the horizon would still be remembered.
 func (s *Streams) mayBeForgotten(in *model.Input) bool {
-	horizon, set := s.last[horizonKey(in.Cell)]
-	return set && in.Epoch <= horizon.epoch
+	horizon, _ := s.Horizon(in.Cell)
+	return horizon != 0 && in.Epoch <= horizon
 }
 
 func (s *Streams) idleClient(key streamKey, at position) bool {

@@ -94,3 +94,60 @@ func TestAnAgentIsRememberedUntilItHasLongBeenReplaced(t *testing.T) {
 		t.Errorf("%d incarnations are remembered", n)
 	}
 }
+
+func TestStreamsThatEarlierRulesForgotAreInDoubt(t *testing.T) {
+	l := New(1)
+	old := func(epochs int) {
+		for range epochs {
+			next := model.Seal{Epoch: l.Seal.Epoch + 1, Time: l.Seal.Time + model.Time(time.Minute), Lanes: 1, Semantics: 1}
+			apply(t, l, next.Input(model.KindMarker))
+		}
+	}
+	old(1)
+	apply(t, l, first(1, 1, 0))
+	old(sweepEvery)
+	apply(t, l, first(1, 2, 0))
+	want(t, l, first(1, 1, 0), Next)
+	last := l.Seal
+	age(t, l, year)
+	apply(t, l, model.Input{Kind: model.KindEnded, Body: model.Marshal(&journalpb.JobList{Jobs: []uint64{0}})})
+	want(t, l, first(1, 1, 0), Forgotten)
+	want(t, l, first(1, 2, 0), Duplicate)
+	want(t, l, first(1, 3, last.Epoch+1), Next)
+	if epoch, before := l.Streams.Horizon(model.CellOf(1, 0, 1)); epoch != last.Epoch || before != last.Time-model.Time(RetryPeriod) {
+		t.Errorf("the horizon is epoch %d, at %d", epoch, before)
+	}
+}
+
+func TestOnlyAgentsThatWereNamedToACellMayGiveItResults(t *testing.T) {
+	l := New(1)
+	agent := func(number int) uint32 { return uint32(model.NodeOf(model.Agent, number)) }
+	decide := func(job model.JobID, all ...*journalpb.Decision) {
+		apply(t, l, model.Input{Kind: model.KindDecision, Cell: model.CellOf(job, 0, 1), Body: model.Marshal(&journalpb.Decisions{Decisions: all})})
+	}
+	results := func(job model.JobID, number int) model.Input {
+		return model.Input{Kind: model.KindResults, Cell: model.CellOf(job, 0, 1), Source: model.SourceOf(model.NodeID(agent(number)), 1), Seq: 1}
+	}
+	start := &journalpb.Decision{Kind: &journalpb.Decision_Start{Start: &journalpb.Start{}}}
+	granted := &journalpb.Decision{Kind: &journalpb.Decision_Granted{Granted: &journalpb.Granted{Agent: agent(1)}}}
+	pass(t, l, 1, time.Second, false)
+	decide(1, start) // under rules that name agents too late
+	age(t, l, time.Hour)
+	decide(1, granted)
+	decide(3, start, granted)
+	decide(2, start)
+	decide(3, &journalpb.Decision{Kind: &journalpb.Decision_Shared{Shared: &journalpb.Shared{Agent: agent(2)}}},
+		&journalpb.Decision{Kind: &journalpb.Decision_Agent{Agent: agent(3)}})
+	age(t, l, year)
+	for number := 1; number <= 3; number++ {
+		want(t, l, results(1, number), Next)
+		want(t, l, results(2, number), Foreign)
+		want(t, l, results(3, number), Next)
+	}
+	want(t, l, results(3, 4), Foreign)
+	for job := range model.JobID(maxGuardedCells - 1) {
+		decide(10+job, start)
+	}
+	want(t, l, results(3, 4), Next)
+	want(t, l, results(2, 4), Foreign)
+}

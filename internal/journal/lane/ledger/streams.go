@@ -33,6 +33,8 @@ const (
 	Gap
 	// Forgotten is a client's message that may or may not be a duplicate.
 	Forgotten
+	// Foreign is results from an agent that never had a window for their cell.
+	Foreign
 )
 
 // Streams knows how far each producer's numbered inputs have come.
@@ -41,6 +43,7 @@ type Streams struct {
 	now            model.Time
 	epoch, settled model.Epoch
 	rules          rules.Set
+	agents         cellAgents
 }
 
 type streamKey struct {
@@ -78,6 +81,8 @@ func (s *Streams) Judge(in *model.Input) Verdict {
 	switch {
 	case known && in.Seq <= at.seq:
 		return Duplicate
+	case in.Kind == model.KindResults && s.agents.foreign(in):
+		return Foreign
 	case !known && in.Kind == model.KindClient && s.mayBeForgotten(in):
 		return Forgotten
 	case known && in.Seq == at.seq+1,
@@ -90,6 +95,9 @@ func (s *Streams) Judge(in *model.Input) Verdict {
 
 // Note records that an input is in the lane.
 func (s *Streams) Note(in *model.Input) {
+	if in.Kind == model.KindDecision && s.rules.IgnoresStrangeAgents() {
+		s.agents.note(in)
+	}
 	if in.Seq == 0 {
 		return
 	}
@@ -105,8 +113,11 @@ func (s *Streams) Note(in *model.Input) {
 // Advance moves to a new epoch, and now and then forgets finished streams.
 func (s *Streams) Advance(seal model.Seal) {
 	first, kept := s.now == 0, s.rules.KeepsStreams()
-	s.now, s.epoch, s.settled = seal.Time, seal.Epoch, seal.Settled
 	s.rules, _ = rules.For(seal.Semantics) // A leader gets here before the ledger refuses an unknown version.
+	if !first && !kept && s.rules.KeepsStreams() && s.epoch >= sweepEvery {
+		s.last[earlierRulesKey] = position{epoch: s.epoch, touched: int64(s.now) - int64(RetryPeriod)}
+	}
+	s.now, s.epoch, s.settled = seal.Time, seal.Epoch, seal.Settled
 	if first || kept != s.rules.KeepsStreams() {
 		for key, at := range s.last {
 			if first && model.Kind(key.kind) != model.KindCrossing {
@@ -164,7 +175,7 @@ func (s *Streams) boundIncarnations() {
 // Clone returns a copy, which a leader advances ahead of what is committed.
 func (s *Streams) Clone() Streams {
 	clone := *s
-	clone.last = maps.Clone(s.last)
+	clone.last, clone.agents = maps.Clone(s.last), s.agents.clone()
 	return clone
 }
 
@@ -181,8 +192,10 @@ func (s *Streams) save() []*journalpb.Stream {
 	return saved
 }
 
-func loadStreams(saved []*journalpb.Stream, seal model.Seal) Streams {
+func loadStreams(state *journalpb.LaneState, seal model.Seal) Streams {
+	saved := state.GetStreams()
 	s := Streams{last: make(map[streamKey]position, len(saved)), now: seal.Time, epoch: seal.Epoch, settled: seal.Settled, rules: rules.Of(seal)}
+	s.agents = loadCellAgents(state.GetCellAgents())
 	for _, st := range saved {
 		s.last[streamKey{st.Source, model.CellID(st.Cell), uint64(st.Kind)}] = position{st.Seq, st.Touched, model.Epoch(st.Epoch)}
 	}

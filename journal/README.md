@@ -28,6 +28,7 @@ from, and *early trials* are the measurements behind it.
 | [credentials](credentials.md) | Replacing certificates, the authority and the signing key under load |
 | [mesh](mesh.md) | Connections between nodes: batching, backpressure and dead peers |
 | [late-retries](late-retries.md) | Recognising a retry at any age, with bounded memory |
+| [replies](replies.md) | Why pushed replies went missing, and how each hop now repeats them |
 | [client-messages](client-messages.md) | A reply in the same call, sending ahead, and why plain HTTP is no faster |
 | [reads](reads.md) | Lists from the catalog, and a share of each node for each researcher |
 | [gateway](gateway.md) | Taking any request at any node, and telling slow from cut off |

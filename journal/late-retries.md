@@ -22,6 +22,12 @@ The lane's leader asks the grid every 30 s about jobs with idle streams, and jou
 sessions, so a busy service cannot make a neighbour's retries fail. Refusal needs no clock: a message is never placed before its `after_epoch`, so if that is later than
 all that the cell has forgotten, no earlier copy can be among those. It does need the retry to be unchanged, and the Python client used to raise the epoch.
 
+### Sessions that the first release forgot
+
+Those are gone from the lane, so the change of rules sets a horizon for every cell. Refusing all below it would fail each `curl` call, and each old Go client, to a job
+from before the upgrade. So the search that was too dear for every new session runs for these alone: the gateway reads the cell's inputs up to ten minutes before
+the change, which for a younger job is none. It drops what it finds there, and refuses only if that takes over 2 s. The same search now softens the other horizon.
+
 ## Submissions
 
 The catalog has every job, so the gateway looks the id up there, and passes on the time that the catalog had reached. The grid remembers
@@ -39,4 +45,17 @@ Any agent could put results in any cell, which logged them as rejected: a way to
 windows, so the cell decides: it ignores an agent that it has never heard of. Our first version broke promise 3, which the chaos test showed. An honest
 result can overtake a deferred grant, and the other parts of a finishing job are never told of a spread window. The grid now names the agent to such a part at once.
 
-A part that has ended keeps no state, so it still logs a stranger's results, and they show in the job's log if other parts live on.
+A part that has ended keeps no state, so it still logged a stranger's results. These were weighed on paper:
+
+| Option | Fault |
+|---|---|
+| An ended part ignores all results | Honest late ones must be logged |
+| It keeps its agents for a while | After that it must choose again, and the inputs still fill the journal and the job's evidence |
+| The leader asks the grid | The first result of each window waits for the grid, and all behind it |
+| Signed tickets in the schedule | Agents of the first release have none, and a forger can claim to be one |
+| The lane's ledger reads the decisions that pass through it (chosen) | Every replica decodes them, and the memory needs a bound |
+
+A result waits for the epoch of its grant, in which the grid names its agent, so the leader can refuse without asking anyone. The grid had to name agents to ended parts too.
+
+Two cases stay open. Under semantics 1 a grant can be deferred behind its results, and old ledgers kept no agents, so nothing tells an honest agent from a forger; refusing
+would lose results. Parts that started then listen to all. And an ended part is unguarded once 32,768 others have started in its lane after it.

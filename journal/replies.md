@@ -1,0 +1,34 @@
+# Replies that went missing
+
+## Problem
+
+On a starved host, four runs of the benchmark missed 35 to 2,908 replies, and nothing said so. Replies were sent once by each of two copies, which
+covers a node that dies but not a listener that stalls. We paused the workers of `small`, then the benchmark with its agents for 4 or 7 s, and let the workers go on
+1.5 s before it. That lost 433 and 157 replies, and 525 in the first release, which had only been lucky. The starved runs themselves were not repeated. Reading the path found five ways to lose one:
+
+| Where | When |
+|---|---|
+| Any link or mailbox | After 3 s of silence a link closes with all that it holds, and a stalled listener has both copies' links close together |
+| The relay | It forgot a listener after 5 s |
+| The leader | It drops a first copy's outputs that wait 2 s for their commit |
+| The Go client | Gateways end their streams after 3 s without an epoch, all at once. The client opened new ones and said nothing. |
+| The benchmark | It stopped listening 0.5 s after the last job had ended |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer leases and graces | Makes it rarer, and leaves the silence |
+| Each listener finds holes in a part's numbers, and reads the log, as Python does | A shared service's numbers are all holes, and a lost last reply leaves none. Agents cannot read logs. |
+| Tell listeners of every broken link | One dead node would have every session read its jobs' logs, although the twin had covered |
+| Number, keep and repeat on each hop, and tell only of what is truly gone (chosen) | A probe and its answer for each busy copy four times a second, and as many for each listener |
+
+One sender and one receiver serve both hops. Nothing is repeated on a timer, which would load a link that is only slow. A sender keeps 32 MiB, and a relay
+waits a minute; past either, an agent's driver is told and a `Replies` stream ends. A Go session knows whether one of its two streams has stayed whole, and otherwise reads the logs.
+
+The same pause of 7 s now loses none. The simulator demands every reply at each agent that has not restarted or been told of a loss, and catches a planted receiver that never asks again.
+
+## What remains
+
+A copy that starts again sends nothing for verified epochs. So a reply is still lost unannounced if both copies fail to get it to a relay, and both die or move before their next
+probes. Holding verification back for confirmations would close that, and add a round trip to every hash.

@@ -58,6 +58,11 @@ func (n *node) Replies(ctx context.Context, _ *connect.Request[reprisev1.Replies
 	return n.replies(ctx, s.Send)
 }
 
+// ReplayJob never gets beyond its first report.
+func (*node) ReplayJob(_ context.Context, _ *connect.Request[reprisev1.ReplayJobRequest], s *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
+	return errors.Join(s.Send(&reprisev1.ReplayJobResponse{EpochsVerified: 3}), failure(connect.CodeUnavailable))
+}
+
 // serve returns a client that prefers the first node.
 func serve(t *testing.T, nodes ...*node) (*Client, []*httptest.Server) {
 	config := Config{Token: "secret"}
@@ -135,6 +140,16 @@ func TestRetriesAreBounded(t *testing.T) {
 	}})
 	if _, err := c.RetryingFor(200*time.Millisecond).Submit(t.Context(), &reprisev1.SubmitRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("with no leader: %v", err)
+	}
+	c, _ = serve(t, &node{logs: func(_ *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
+		return errors.Join(send(&reprisev1.LogsResponse{ThroughEpoch: 3}), failure(connect.CodeUnavailable))
+	}})
+	stuck := c.RetryingFor(200 * time.Millisecond)
+	if err := stuck.Logs(t.Context(), &reprisev1.LogsRequest{}, func(*reprisev1.LogsResponse) error { return nil }); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("with logs that fail at one place: %v", err)
+	}
+	if _, err := stuck.ReplayJob(t.Context(), 1, nil); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("with a replay that fails at one place: %v", err)
 	}
 	c, servers := serve(t, &node{})
 	servers[0].Close()

@@ -35,7 +35,8 @@ func awaitResult[Req, Res, Result any, P interface {
 	*Res
 	GetProgress() *reprisev1.Progress
 }](ctx context.Context, c *Client, method StreamMethod[Req, Res], req *Req, progress Progress, resultOf func(P) *Result) (result *Result, err error) {
-	err = Stream(ctx, c, method, func() *Req { return req }, func(response *Res) error {
+	position := func(response *Res) uint64 { return P(response).GetProgress().GetDone() }
+	err = streamFrom(ctx, c, method, func() *Req { return req }, position, func(response *Res) error {
 		if result = resultOf(response); result == nil && progress != nil {
 			reached := P(response).GetProgress()
 			progress(reached.GetDone(), reached.GetTotal())

@@ -28,10 +28,16 @@ func (c *Client) Commands(ctx context.Context, job uint64, yield func(*reprisev1
 		clear(seen)
 		return &reprisev1.ListCommandsRequest{Job: job}
 	}
-	return Stream(ctx, c, API.ListCommands, request, func(response *reprisev1.ListCommandsResponse) error {
+	var epochs, listed uint64
+	position := func(response *reprisev1.ListCommandsResponse) uint64 {
+		epochs = max(epochs, response.GetProgress().GetDone())
+		return epochs + listed
+	}
+	return streamFrom(ctx, c, API.ListCommands, request, position, func(response *reprisev1.ListCommandsResponse) error {
 		for _, command := range response.Commands {
 			if seen[command.Part]++; seen[command.Part] > yielded[command.Part] {
 				yielded[command.Part]++
+				listed++
 				if err := yield(command); err != nil {
 					return err
 				}

@@ -21,6 +21,20 @@ func Stream[Req, Res any](ctx context.Context, c *Client, method StreamMethod[Re
 	return subscription[Req, Res]{method: method, pick: c.rotation(), resume: resume, yield: yield}.run(ctx, c)
 }
 
+// streamFrom is Stream for a method that may repeat itself. position says how far a response has come.
+func streamFrom[Req, Res any](ctx context.Context, c *Client, method StreamMethod[Req, Res], resume func() *Req,
+	position func(*Res) uint64, yield func(*Res) error,
+) error {
+	// A node sends progress, and what it has sent before, until it finds again that it cannot go on.
+	var furthest uint64
+	advances := func(response *Res) bool {
+		before := furthest
+		furthest = max(furthest, position(response))
+		return furthest > before
+	}
+	return subscription[Req, Res]{method: method, pick: c.rotation(), resume: resume, yield: yield, advances: advances}.run(ctx, c)
+}
+
 // rotation returns each endpoint in turn, from the preferred one.
 func (c *Client) rotation() func() int {
 	next := int(c.preferred.Load()) - 1
@@ -37,6 +51,8 @@ type subscription[Req, Res any] struct {
 	yield  func(*Res) error
 	// endless marks a stream that ends only because its node is stopping.
 	endless bool
+	// advances, if set, sees each response before yield does. Only one that it accepts renews the time for retries.
+	advances func(*Res) bool
 }
 
 func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
@@ -82,7 +98,8 @@ func (s subscription[Req, Res]) once(ctx context.Context, c *Client) (heard bool
 		return false, nil, err
 	}
 	for refused == nil && stream.Receive() {
-		heard, refused = true, s.yield(stream.Msg())
+		advanced := s.advances == nil || s.advances(stream.Msg())
+		heard, refused = heard || advanced, s.yield(stream.Msg())
 	}
 	err = stream.Err()
 	cancel() // or Close would wait for the rest of the stream
@@ -118,7 +135,7 @@ func (c *Client) Logs(ctx context.Context, req *reprisev1.LogsRequest, yield fun
 		rest.FromEpoch, skip = from, partial
 		return rest
 	}
-	err := Stream(ctx, c, API.Logs, resume, func(response *reprisev1.LogsResponse) error {
+	err := streamFrom(ctx, c, API.Logs, resume, (*reprisev1.LogsResponse).GetThroughEpoch, func(response *reprisev1.LogsResponse) error {
 		fresh := response.Blocks[:0]
 		for _, block := range response.Blocks {
 			if block.Epoch > from {
@@ -151,7 +168,7 @@ func (c *Client) Logs(ctx context.Context, req *reprisev1.LogsRequest, yield fun
 func (c *Client) ReplayJob(ctx context.Context, job uint64, progress func(*reprisev1.ReplayJobResponse)) (*reprisev1.ReplayJobResponse, error) {
 	var last *reprisev1.ReplayJobResponse
 	start := func() *reprisev1.ReplayJobRequest { return &reprisev1.ReplayJobRequest{Job: job} }
-	err := Stream(ctx, c, API.ReplayJob, start, func(response *reprisev1.ReplayJobResponse) error {
+	err := streamFrom(ctx, c, API.ReplayJob, start, (*reprisev1.ReplayJobResponse).GetEpochsVerified, func(response *reprisev1.ReplayJobResponse) error {
 		if last = response; progress != nil {
 			progress(response)
 		}

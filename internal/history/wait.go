@@ -14,6 +14,9 @@ var ErrBehind = errors.New("this replica has not got that far")
 // ErrDamaged marks an object of the archive that is not as it was written. Asking again does not mend it.
 var ErrDamaged = errors.New("is damaged")
 
+// ErrNoArchive marks a read that needs the archive, and cannot get an object from it.
+var ErrNoArchive = errors.New("a request to the archive has failed")
+
 // Current reports whether a replica whose latest seal has that time is keeping
 // up. A wrong clock only makes readers ask more replicas than they need.
 func Current(sealed model.Time) bool {

@@ -145,7 +145,7 @@ func replayError(err error) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, records.ErrBadQuery):
 		return firstInvalid(err)
-	case lacksRoom(err): // a code that clients do not retry, at this node or the next
+	case lacksRoom(err), errors.Is(err, cluster.ErrArchiveDown): // a code that clients do not retry, at this node or the next
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, debugger.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)

@@ -118,7 +118,7 @@ func (a *Archive) connect(ctx context.Context) error {
 	}
 	bucket, err := a.openBucket(ctx)
 	if err != nil {
-		return fmt.Errorf("archive %s: %w", a.location, err)
+		return a.unreadable(err)
 	}
 	var parent *Archive
 	origin := new(historypb.Origin)
@@ -130,7 +130,7 @@ func (a *Archive) connect(ctx context.Context) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err != nil {
-		return errors.Join(fmt.Errorf("archive %s: %w", a.location, err), bucket.Close())
+		return errors.Join(a.unreadable(err), bucket.Close())
 	}
 	if a.bucket != nil {
 		return bucket.Close()
@@ -244,6 +244,15 @@ func readMessage(ctx context.Context, bucket *blob.Bucket, key string, into prot
 		return damaged(key)
 	}
 	return proto.Unmarshal(data[:size], into)
+}
+
+// readError is the failure of a request to the store.
+type readError struct{ error }
+
+func (e readError) Unwrap() []error { return []error{e.error, history.ErrNoArchive} }
+
+func (a *Archive) unreadable(err error) error {
+	return readError{fmt.Errorf("archive %s: %w", a.location, err)}
 }
 
 func damaged(key string) error {

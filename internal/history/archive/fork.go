@@ -44,7 +44,7 @@ func (a *Archive) forksOf(ctx context.Context, lane model.LaneID, fresh bool) ([
 		if err := readMessage(ctx, a.bucket, forkKey(lane, len(forks)+1), next); !a.pinned && errors.Is(err, ErrMissing) {
 			break
 		} else if err != nil {
-			return nil, fmt.Errorf("archive %s: %w", a.location, err)
+			return nil, a.unreadable(err)
 		}
 		forks = append(slices.Clip(forks), next)
 	}

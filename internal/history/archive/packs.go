@@ -43,7 +43,7 @@ func (a *Archive) ReadPack(ctx context.Context, lane model.LaneID, p *journalpb.
 	defer cancel()
 	var object bytes.Buffer
 	if err := a.bucket.Download(request, packKey(lane, p), &object, reading); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
-		return nil, fmt.Errorf("archive %s: %w", a.location, err)
+		return nil, a.unreadable(err)
 	}
 	if data, err := packDecoder().DecodeAll(object.Bytes(), make([]byte, 0, p.Size)); err == nil && packs.Verify(p, data) == nil {
 		return data, nil

@@ -43,7 +43,7 @@ func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt
 	if !cached {
 		receipt = new(historypb.Receipt)
 		if err := readMessage(ctx, holder.bucket, stem+receiptSuffix, receipt); err != nil {
-			return nil, nil, fmt.Errorf("archive %s: %w", holder.location, err)
+			return nil, nil, holder.unreadable(err)
 		}
 		holder.receipts.Add(stem, receipt)
 	}
@@ -70,7 +70,7 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 		return nil, a.noteDamage(key)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("archive %s: %w", a.location, err)
+		return nil, a.unreadable(err)
 	}
 	defer reader.Close()
 	if uint64(reader.Size()) < offset+size {
@@ -78,7 +78,7 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(reader, data); err != nil {
-		return nil, fmt.Errorf("archive %s, object %s: %w", a.location, key, err)
+		return nil, a.unreadable(fmt.Errorf("object %s: %w", key, err))
 	}
 	return data, nil
 }

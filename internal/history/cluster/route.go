@@ -24,11 +24,16 @@ const (
 	avoidFor = 5 * time.Second
 	// damagedAfter is how long it goes on while the archive is damaged, in case a mended object has just been written.
 	damagedAfter = time.Second
-	roundPause   = 20 * time.Millisecond
+	// outageAfter is how long it goes on while no replica can read the archive, whose client has retried already.
+	outageAfter = 5 * time.Second
+	roundPause  = 20 * time.Millisecond
 )
 
 // ErrUnavailable marks the failure of every replica of a lane.
 var ErrUnavailable = errors.New("history is unavailable")
+
+// ErrArchiveDown marks a read of what only the archive holds, when no replica of the lane can get it from there.
+var ErrArchiveDown = errors.New("the archive cannot be read")
 
 // replica is a lane on the node with a base URL, or on this node if that is empty.
 type replica struct {
@@ -131,6 +136,14 @@ type damageError struct{ error }
 
 func (e damageError) Unwrap() error { return e.error }
 
+// archiveError is the failure of another node to read the archive.
+type archiveError struct{ error }
+
+func (e archiveError) Unwrap() []error { return []error{e.error, history.ErrNoArchive} }
+
+// outageError is that of every replica of a lane.
+type outageError struct{ error }
+
 // Damaged reports whether a read failed, here or on another node, because of a damaged object in the archive.
 func Damaged(err error) bool {
 	return errors.Is(err, history.ErrDamaged) || connect.CodeOf(err) == connect.CodeDataLoss
@@ -169,6 +182,8 @@ func (s *Source) round(ctx context.Context, lane model.LaneID, try func(replica)
 		return false, errors.New("no journal node is known to hold it")
 	} else if !slices.ContainsFunc(failures, func(err error) bool { return !Damaged(err) }) {
 		return false, damageError{failures[0]}
+	} else if !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, history.ErrNoArchive) }) {
+		return false, outageError{failures[0]}
 	}
 	return false, errors.Join(failures...)
 }
@@ -191,6 +206,8 @@ func (s *Source) persist(ctx context.Context, lane model.LaneID, try func(r repl
 			hopeAt = time.Now()
 		case errors.As(err, new(damageError)) && time.Since(hopeAt) > damagedAfter:
 			return err
+		case errors.As(err, new(outageError)) && time.Since(hopeAt) > outageAfter:
+			return fmt.Errorf("%w, and the journal nodes no longer hold this part of the history; try again once it is back: %s", ErrArchiveDown, err.Error())
 		case time.Since(hopeAt) > giveUpAfter:
 			return fmt.Errorf("%w: no replica of lane %d could answer; see `reprise cluster`: %w", ErrUnavailable, lane, err)
 		}

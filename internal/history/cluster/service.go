@@ -93,6 +93,8 @@ func (s service) Read(ctx context.Context, request *connect.Request[historypb.Re
 		return connect.NewError(connect.CodeOutOfRange, err)
 	case errors.Is(err, history.ErrDamaged):
 		return connect.NewError(connect.CodeDataLoss, err)
+	case errors.Is(err, history.ErrNoArchive):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, ErrBadRequest):
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -113,6 +115,8 @@ func readRemote(ctx context.Context, client connect.HTTPClient, url string, requ
 			err = errSilent
 		case connect.CodeOf(err) == connect.CodeOutOfRange:
 			err = history.ErrBehind
+		case connect.CodeOf(err) == connect.CodeFailedPrecondition:
+			err = archiveError{err}
 		}
 		return fmt.Errorf("%s: %w", url, err)
 	}

@@ -94,17 +94,20 @@ class Transport:
     def stream(self, method: str, request: Callable[[], Json], takes_s: float, resumes: bool = True) -> Iterator[Json]:
         """Yields a stream's responses. Whenever it breaks, ``request`` says where to go on.
 
-        A stream that cannot resume starts over, so its progress earns it only a few more attempts.
+        A stream that starts over, or resumes where it did before, earns only a few more attempts by what it sends.
         """
         attempts, restarts = Attempts(self, takes_s), 0
+        asked: Json | None = None
         while True:
-            began = False
+            began, before, asked = False, asked, request()
+            if resumes and asked != before:
+                restarts = 0
             try:
-                with self.open_stream(method, request(), attempts) as response:
+                with self.open_stream(method, asked, attempts) as response:
                     for message in read_frames(response):
                         began = True
                         yield message
-                        if resumes or restarts <= len(self.endpoints):
+                        if restarts <= len(self.endpoints):
                             attempts.progressed()
                 return
             except RETRYABLE as error:

@@ -497,9 +497,11 @@ type JobSpec struct {
 	// Take no time or quota that a fault has freed, and so never be an heir of others' faults.
 	NoFreedTime bool `protobuf:"varint,16,opt,name=no_freed_time,json=noFreedTime,proto3" json:"no_freed_time,omitempty"`
 	// The job whose recorded outcomes this one may borrow. Only Continue sets it.
-	Continues     uint64 `protobuf:"varint,20,opt,name=continues,proto3" json:"continues,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Continues uint64 `protobuf:"varint,20,opt,name=continues,proto3" json:"continues,omitempty"`
+	// If that job was still running, the last epoch that was read of it. Only Continue sets it.
+	ContinuesThrough uint64 `protobuf:"varint,31,opt,name=continues_through,json=continuesThrough,proto3" json:"continues_through,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
@@ -647,6 +649,13 @@ func (x *JobSpec) GetNoFreedTime() bool {
 func (x *JobSpec) GetContinues() uint64 {
 	if x != nil {
 		return x.Continues
+	}
+	return 0
+}
+
+func (x *JobSpec) GetContinuesThrough() uint64 {
+	if x != nil {
+		return x.ContinuesThrough
 	}
 	return 0
 }
@@ -1266,7 +1275,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x03raw\x18\x01 \x01(\fH\x00R\x03raw\x12\x14\n" +
 	"\x04json\x18\x02 \x01(\tH\x00R\x04jsonB\a\n" +
-	"\x05value\"\xe5\x03\n" +
+	"\x05value\"\x92\x04\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\targs_json\x18\x02 \x01(\tR\bargsJson\x12\x14\n" +
@@ -1290,7 +1299,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
-	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\"\x96\x05\n" +
+	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\x96\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +

@@ -3,21 +3,23 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 )
-
-// maxLoanBytes leaves room in a submission for a program and its arguments.
-const maxLoanBytes = grid.MaxSubmit - 1<<20
 
 // Continue starts a job that takes another's recorded outcomes as far as they match, and then books real time.
 func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.ContinueRequest], stream *connect.ServerStream[reprisev1.ContinueResponse]) error {
@@ -32,34 +34,91 @@ func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.Con
 		return err
 	}
 	program.Rules = &inForce
-	var result rerun.Result
+	owner := access.CallerOf(ctx).User
+	if recorder.Through, err = g.lastBorrowable(ctx, recorder.job, owner, r.Msg.RequestId); err != nil {
+		return err
+	}
+	var loan *rerun.Loan
 	progress := func() *reprisev1.ContinueResponse {
 		return &reprisev1.ContinueResponse{Progress: recorder.progress.Load()}
 	}
-	err = runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (_ *reprisev1.ContinueResponse, err error) {
-		result, err = recorder.rerun(ctx, program)
+	err = runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.ContinueResponse, error) {
+		result, err := recorder.rerun(ctx, program)
+		loan = result.Loan()
 		return progress(), err
 	})
 	if err != nil {
 		return err
-	}
-	loan := result.Loan()
-	switch size := proto.Size(loan); {
-	case recorder.RunsFreely():
+	} else if recorder.RunsFreely() {
 		return refuse(connect.CodeFailedPrecondition, "job %d took results from a free-running device, and only the outcomes of commands can be borrowed", recorder.job.Id)
-	case size > maxLoanBytes:
-		return refuse(connect.CodeFailedPrecondition, "the %d outcomes that match take %d bytes, and a job can borrow %d; rerun without continuing, or submit afresh",
-			len(loan.Outcomes), size, maxLoanBytes)
 	}
-	submission := &reprisev1.SubmitRequest{
-		RequestId: r.Msg.RequestId, Filename: program.Filename, Source: program.Source,
-		Spec: continuation(recorder.job, program, access.CallerOf(ctx).User),
+	spec := continuation(recorder.job, program, owner)
+	if spec.ContinuesThrough = uint64(recorder.Through); loan.PartBytes > 0 {
+		loanMiB := uint32(loan.PartBytes>>20 + 1)
+		if spec.MemoryMib = cmp.Or(spec.MemoryMib, cell.DefaultMemoryMiB) + loanMiB; spec.MemoryMib > g.largestPartMiB {
+			return refuse(connect.CodeFailedPrecondition,
+				"with %d MiB of borrowed outcomes the job needs %d MiB, and this cluster's workers can give one part %d; ask for a higher node_memory_mib",
+				loanMiB, spec.MemoryMib, g.largestPartMiB)
+		}
 	}
-	submitted, err := g.submit(ctx, submission, r.Header().Get(NewSinceHeader), loan)
+	submission := &reprisev1.SubmitRequest{RequestId: r.Msg.RequestId, Filename: program.Filename, Source: program.Source, Spec: spec}
+	submitted, err := g.submit(ctx, submission, r.Header().Get(NewSinceHeader), loan.Submitted)
 	if err != nil {
 		return err
 	}
-	return stream.Send(&reprisev1.ContinueResponse{Continuation: &reprisev1.Continuation{Job: submitted.Msg.Job, Borrowable: uint32(len(loan.Outcomes))}})
+	job := submitted.Msg.Job
+	if job.State == reprisev1.JobState_JOB_STATE_RUNNING {
+		if err := g.sendInstalments(ctx, job, loan, func() error { return stream.Send(progress()) }); err != nil {
+			return err
+		}
+	}
+	return stream.Send(&reprisev1.ContinueResponse{Continuation: &reprisev1.Continuation{Job: job, Borrowable: uint32(loan.Outcomes)}})
+}
+
+// lastBorrowable returns the epoch through which a job is read, or 0 for its end. A retry
+// reads as far as the first attempt did, since it may have to send the rest of that loan.
+func (g *Gateway) lastBorrowable(ctx context.Context, job *reprisev1.Job, owner, requestID string) (model.Epoch, error) {
+	if requestID != "" {
+		earlier, err := g.admitted(ctx, &journalpb.Submit{Owner: owner, RequestId: requestID})
+		if err != nil || earlier.GetSpec().GetContinues() == job.Id {
+			return model.Epoch(earlier.GetSpec().GetContinuesThrough()), err
+		}
+	}
+	if job.EndEpoch != 0 {
+		return 0, nil
+	}
+	src := g.historyOf(job)
+	if _, err := src.Await(ctx, model.Epoch(job.StartEpoch)); err != nil {
+		return 0, err
+	}
+	head, err := src.Head(ctx)
+	return head.Chained, err
+}
+
+// sendInstalments saves the rest of a loan. Lanes drop those that an earlier attempt has saved.
+func (g *Gateway) sendInstalments(ctx context.Context, job *reprisev1.Job, loan *rerun.Loan, showLife func() error) error {
+	shown := time.Now()
+	for in := range loan.Instalments(model.JobID(job.Id), int(job.Lanes), model.Epoch(job.StartEpoch)) {
+		var one pieces
+		one.add(in)
+		for saved := false; !saved; {
+			switch _, err := g.save(ctx, one); {
+			case err == nil, errors.Is(err, producer.ErrForgotten): // The part has waited for none for so long that it has all, or has failed.
+				saved = true
+			case errors.Is(err, producer.ErrBusy):
+				history.Sleep(ctx, busyHint)
+			default:
+				return err
+			}
+			if time.Since(shown) > progressEvery {
+				if err := showLife(); err != nil {
+					return err
+				}
+				shown = time.Now()
+			}
+		}
+	}
+	return nil
 }
 
 // continuation returns the spec of a job that continues another. It does not take over that job's service or its readers.

@@ -25,7 +25,7 @@ import (
 
 // Submit compiles a program and returns its job, admitted or refused.
 func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
-	if r.Msg.GetSpec().GetContinues() != 0 {
+	if r.Msg.GetSpec().GetContinues() != 0 || r.Msg.GetSpec().GetContinuesThrough() != 0 {
 		return nil, invalid("continues cannot be set in a submission; call Continue, or use `reprise rerun --continue`")
 	}
 	return g.submit(ctx, r.Msg, r.Header().Get(NewSinceHeader), nil)

@@ -147,6 +147,7 @@ func (c *Cell) Begin(epoch model.Epoch, now model.Time, inForce rules.Set) {
 		c.refill()
 		c.fireTimers()
 		c.expireCalls()
+		c.expireLoan()
 	}
 }
 
@@ -169,7 +170,7 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 		switch {
 		case c.ending != nil:
 			c.windDown()
-		case c.runnable() && !c.throttled():
+		case c.runnable() && !c.throttled() && c.loan.missing == 0:
 			c.advance(fuel - used)
 		case len(c.loan.due) > 0:
 			c.takeBorrowed()
@@ -205,7 +206,9 @@ func (c *Cell) Wake() model.Time {
 	if call := c.calls.first(); call != nil {
 		sooner(call.deadline)
 	}
-	if c.runnable() {
+	if c.loan.missing > 0 {
+		sooner(c.loan.deadline)
+	} else if c.runnable() {
 		sooner(max(c.solventAt(), c.restsUntil()))
 	}
 	return wake

@@ -16,7 +16,7 @@ func (c *Cell) Footprint() int64 {
 	if c.m == nil {
 		return 0
 	}
-	return cellBytes + c.m.Footprint() + int64(cap(c.records)+len(c.argsJSON))
+	return cellBytes + c.m.Footprint() + c.loan.outcomes.bytes + int64(cap(c.records)+len(c.argsJSON))
 }
 
 // Weigh takes the garbage out of Footprint, and returns the work that this was, in fuel.

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -18,18 +17,11 @@ import (
 var lender = model.NodeOf(model.Agent, 0)
 
 type loan struct {
-	outcomes []lentOutcome
+	outcomes lentOutcomes
 	settings []string
+	awaited
 	// due holds the results of borrowed commands. A cell takes them all before it settles, so they are never saved.
 	due []dueResults
-}
-
-type lentOutcome struct {
-	job, command   uint64
-	device         string
-	domain         reprisev1.Domain
-	request, items []byte
-	settings       int
 }
 
 type dueResults struct {
@@ -44,33 +36,42 @@ func (c *Cell) takeLoan(l *journalpb.Loan) {
 	if !c.rules.BorrowsOutcomes() {
 		return
 	}
+	c.addToLoan(l)
+	c.awaitLoan(l)
+}
+
+func (c *Cell) addToLoan(l *journalpb.Loan) {
+	if c.loan.missing > 0 || slices.ContainsFunc(l.GetOutcomes(), func(o *journalpb.Loan_Outcome) bool { return int(o.Part) == c.id.Part() }) {
+		c.loan.settings = append(c.loan.settings, l.Settings...)
+	}
 	for _, o := range l.GetOutcomes() {
-		if int(o.Part) == c.id.Part() && int(o.Settings) <= len(l.Settings) {
-			c.loan.settings = l.Settings
-			c.loan.outcomes = append(c.loan.outcomes, lentOutcome{o.Job, o.Command, o.Device, o.Domain, o.Request, o.Items, int(o.Settings)})
+		switch {
+		case int(o.Part) != c.id.Part() || int(o.Settings) > len(c.loan.settings):
+		case len(o.Request) == 0:
+			c.loan.outcomes.extend(o.Items)
+		default:
+			c.loan.outcomes.add(lentOutcome{
+				job: o.Job, command: o.Command, device: o.Device, domain: o.Domain, request: o.Request, items: o.Items, settings: int(o.Settings),
+			})
 		}
 	}
 }
 
-// findLent returns the index of the first outcome that fits and is from a device that the booking allows, or -1.
-func (c *Cell) findLent(w *wish, fits func(*lentOutcome) bool) int {
-	for i := range c.loan.outcomes {
-		c.spend(fuelVisit)
-		o := &c.loan.outcomes[i]
-		if (o.device == w.device || w.device == "" && o.domain == w.domain && !slices.Contains(w.avoid, o.device)) && fits(o) {
-			return i
-		}
+func (c *Cell) findLent(w *wish, request *[sha256.Size]byte) int {
+	if c.loan.outcomes.left == 0 {
+		return -1
 	}
-	return -1
+	c.spend(fuelVisit)
+	return c.loan.outcomes.find(w, request)
 }
 
 // standIn grants a drafted reservation without the grid, if the loan has a use for it.
 func (c *Cell) standIn(r *reservation) bool {
-	i := c.findLent(&r.want, func(*lentOutcome) bool { return true })
+	i := c.findLent(&r.want, nil)
 	if i < 0 {
 		return false
 	}
-	o, start := &c.loan.outcomes[i], max(c.now, r.want.at)
+	o, start := &c.loan.outcomes.all[i], max(c.now, r.want.at)
 	r.state, r.window = granted, window{device: o.device, domain: o.domain, agent: lender, start: start, end: start + r.want.duration}
 	c.logReservation(reprisev1.ReservationEvent_KIND_STAND_IN, r, noReason, 0)
 	c.timers.set(r, r.window.end)
@@ -80,10 +81,10 @@ func (c *Cell) standIn(r *reservation) bool {
 
 // borrow reports whether a command is not to be sent now: because the loan answers it, or because its window is not real yet.
 func (c *Cell) borrow(r *reservation, cmd *command) bool {
-	if len(c.loan.outcomes) > 0 {
+	if c.loan.outcomes.left > 0 {
 		c.spend(int64(len(cmd.json)) * fuelCrossingByte)
 		request := sha256.Sum256([]byte(cmd.json))
-		if i := c.findLent(&r.want, func(o *lentOutcome) bool { return bytes.Equal(o.request, request[:]) }); i >= 0 {
+		if i := c.findLent(&r.want, &request); i >= 0 {
 			c.lend(r, cmd, i)
 			return true
 		}
@@ -102,10 +103,7 @@ func (c *Cell) borrow(r *reservation, cmd *command) bool {
 }
 
 func (c *Cell) lend(r *reservation, cmd *command, index int) {
-	all := c.loan.outcomes
-	o := all[index]
-	copy(all[1:], all[:index]) // it is nearly always the first
-	all[0], c.loan.outcomes = lentOutcome{}, all[1:]
+	o := c.loan.outcomes.take(index)
 	borrowed := &reprisev1.Borrowed{
 		Process: cmd.process, Reservation: r.id, Command: cmd.id, FromJob: o.job, FromCommand: o.command, Device: o.device, Request: jsonPayload(cmd.json),
 	}
@@ -152,14 +150,12 @@ func (c *Cell) takeBorrowed() {
 // walkLoan covers what is left of a loan.
 func (c *Cell) walkLoan(k *codec) {
 	list(k, &c.loan.settings, k.text)
-	list(k, &c.loan.outcomes, func(o *lentOutcome) {
-		numbers(k, &o.job, &o.command)
-		k.name(&o.device)
-		walkDomain(k, &o.domain)
-		k.bytes(&o.request)
-		k.bytes(&o.items)
-		bounded(k, &o.settings, 0, len(c.loan.settings))
-	})
+	c.loan.outcomes.walk(k, len(c.loan.settings))
+	if numbers(k, &c.loan.missing); c.loan.missing > 0 {
+		numbers(k, &c.loan.next)
+		numbers(k, &c.loan.print)
+		numbers(k, &c.loan.deadline)
+	}
 }
 
 // logSettings notes under which settings a window's next results are produced.

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -250,7 +251,14 @@ func pick(pids []uint64, key, fallback uint64) uint64 {
 }
 
 func (c *Cell) takeClientMessage(session uint64, item *model.Item) {
+	if session == LoanSource && c.takeInstalment(item) {
+		return
+	}
 	m := c.newMessage(message{kind: kindClient, sender: session, tag: item.Tag, key: int64(item.Key)})
+	if session == LoanSource {
+		c.reject(c.mainPID(), m, cmp.Or(c.refusal(), reprisev1.Reason_REASON_MALFORMED))
+		return
+	}
 	if item.Flags&model.FlagWantReply != 0 {
 		m.origin = int64(session)
 		if model.IsOwnAddress(item.Reservation) && c.rules.RepliesToOwnAddresses() {

@@ -654,8 +654,12 @@ func (x *Submit) GetLoan() *Loan {
 type Loan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order in which they are to be taken.
-	Outcomes      []*Loan_Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Settings      []string        `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	Outcomes []*Loan_Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Settings []string        `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	// By part, how many more Loans follow the start as client inputs. Each adds outcomes and settings.
+	Instalments []uint32 `protobuf:"varint,3,rep,packed,name=instalments,proto3" json:"instalments,omitempty"`
+	// What those inputs are tagged with.
+	Print         int64 `protobuf:"zigzag64,4,opt,name=print,proto3" json:"print,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +706,20 @@ func (x *Loan) GetSettings() []string {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Loan) GetInstalments() []uint32 {
+	if x != nil {
+		return x.Instalments
+	}
+	return nil
+}
+
+func (x *Loan) GetPrint() int64 {
+	if x != nil {
+		return x.Print
+	}
+	return 0
 }
 
 type Share struct {
@@ -1349,7 +1367,7 @@ type Loan_Outcome struct {
 	Command uint64           `protobuf:"varint,3,opt,name=command,proto3" json:"command,omitempty"`
 	Device  string           `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`
 	Domain  reprisev1.Domain `protobuf:"varint,5,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
-	// SHA-256 of the command's JSON.
+	// SHA-256 of the command's JSON. Without it, this only adds items to the outcome before.
 	Request []byte `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	// Packed: the streamed results, and then the outcome.
 	Items []byte `protobuf:"bytes,7,opt,name=items,proto3" json:"items,omitempty"`
@@ -1500,10 +1518,12 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\fprogram_hash\x18\x04 \x01(\fR\vprogramHash\x125\n" +
 	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
-	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\xbc\x02\n" +
+	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\xf4\x02\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
-	"\bsettings\x18\x02 \x03(\tR\bsettings\x1a\xd9\x01\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +
+	"\vinstalments\x18\x03 \x03(\rR\vinstalments\x12\x14\n" +
+	"\x05print\x18\x04 \x01(\x12R\x05print\x1a\xd9\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +

@@ -119,7 +119,7 @@ func (a *agent) produce() {
 			for _, c := range commands {
 				add(model.Item{
 					Flags: model.FlagJSON | model.FlagLast, Command: c.Number, Tag: c.Tag,
-					Payload: fmt.Appendf(nil, `{"sample": %d}`, j.random.IntN(1000)),
+					Payload: fmt.Appendf(nil, `{"sample": %s%d}`, strings.Repeat(" ", j.SampleBytes), j.random.IntN(1000)),
 				})
 			}
 		}

@@ -41,6 +41,8 @@ type Journal struct {
 	Lateness float64
 	// ResultsPerEpoch is how many results each open window gives without being asked.
 	ResultsPerEpoch int
+	// SampleBytes of spaces pad each outcome of a command.
+	SampleBytes int
 	// Rules are those of the next seal, and of the programs that are compiled from now on.
 	Rules rules.Set
 	// Observe, if set, sees what the grid decides in each epoch.
@@ -158,6 +160,9 @@ func (j *Journal) Send(job model.JobID, part int, item model.Item) {
 	j.clientSeqs[id]++
 	j.travel(model.Input{Kind: model.KindClient, Cell: id, Source: model.SessionAddress(0), Seq: j.clientSeqs[id], Body: item.Append(nil)})
 }
+
+// Offer sends an input to the lane of its cell.
+func (j *Journal) Offer(in model.Input) { j.travel(in) }
 
 func (j *Journal) travel(in model.Input) {
 	lane := j.Lanes[in.Cell.Lane()]

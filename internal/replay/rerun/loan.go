@@ -2,10 +2,23 @@ package rerun
 
 import (
 	"crypto/sha256"
+	"iter"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+const (
+	// A loan of up to submittedBytes is part of its submission, and so passes through the grid, which all jobs share.
+	submittedBytes = 256 << 10
+	// instalmentBytes is little enough that an input behind one in its lane barely waits.
+	instalmentBytes = 512 << 10
+	// An outcome takes about that much besides its items: when it is sent, and in a cell.
+	sentOutcomeBytes, heldOutcomeBytes = 64, 256
 )
 
 // takenOutcome is a device's outcome that a rerun took.
@@ -14,19 +27,108 @@ type takenOutcome struct {
 	*command
 }
 
-// Loan returns the outcomes that the program took, for a job that is to continue from them.
-func (r Result) Loan() *journalpb.Loan {
-	loan, numbers := new(journalpb.Loan), map[string]uint32{"": 0}
-	for _, c := range r.taken {
-		if _, listed := numbers[c.settings]; !listed {
-			loan.Settings = append(loan.Settings, payload([]byte(c.settings), true).GetJson())
-			numbers[c.settings] = uint32(len(loan.Settings))
+// Loan is the outcomes that a rerun took, for a job that is to continue from them.
+type Loan struct {
+	// Submitted goes with the job's submission. It holds the outcomes, or announces their instalments.
+	Submitted *journalpb.Loan
+	Outcomes  int
+	// PartBytes is the most memory that one part needs for its instalments.
+	PartBytes int
+
+	// parts is nil if there are no instalments.
+	parts [][]takenOutcome
+}
+
+// Loan returns the outcomes that the program took.
+func (r Result) Loan() *Loan {
+	l := &Loan{Submitted: new(journalpb.Loan), Outcomes: len(r.taken)}
+	for piece := range pieces(r.taken, submittedBytes) {
+		if len(l.Submitted.Outcomes) > 0 {
+			l.announce(r.taken)
+			break
 		}
-		from, request := c.source(c.cell), sha256.Sum256([]byte(c.request))
-		loan.Outcomes = append(loan.Outcomes, &journalpb.Loan_Outcome{
-			Part: uint32(c.cell.Part()), Job: from.job, Command: from.command, Device: c.device.name, Domain: c.device.domain,
-			Request: request[:], Items: slices.Concat(c.streamed, c.outcome), Settings: numbers[c.settings],
-		})
+		l.Submitted = piece
 	}
-	return loan
+	return l
+}
+
+func (l *Loan) announce(taken []takenOutcome) {
+	for _, o := range taken {
+		for o.cell.Part() >= len(l.parts) {
+			l.parts = append(l.parts, nil)
+		}
+		l.parts[o.cell.Part()] = append(l.parts[o.cell.Part()], o)
+	}
+	l.Submitted = &journalpb.Loan{Instalments: make([]uint32, len(l.parts))}
+	print := xxhash.New()
+	for part, outcomes := range l.parts {
+		held := len(outcomes) * heldOutcomeBytes
+		for piece := range pieces(outcomes, instalmentBytes) {
+			size, _ := print.Write(model.Marshal(piece))
+			held += size
+			l.Submitted.Instalments[part]++
+		}
+		l.PartBytes = max(l.PartBytes, held)
+	}
+	l.Submitted.Print = int64(print.Sum64())
+}
+
+// Instalments yields the inputs that must follow the submission, for the job that it has become.
+// The parts take turns, so that none waits long for its next.
+func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.Seq[*model.Input] {
+	return func(yield func(*model.Input) bool) {
+		nexts, rounds := make([]func() (*journalpb.Loan, bool), len(l.parts)), uint64(0)
+		for part, outcomes := range l.parts {
+			next, stop := iter.Pull(pieces(outcomes, instalmentBytes))
+			defer stop()
+			nexts[part], rounds = next, max(rounds, uint64(l.Submitted.Instalments[part]))
+		}
+		for number := uint64(1); number <= rounds; number++ {
+			for part, next := range nexts {
+				piece, more := next()
+				if !more {
+					continue
+				}
+				item := model.Item{Key: number, Tag: l.Submitted.Print, Payload: model.Marshal(piece)}
+				if !yield(&model.Input{
+					Kind: model.KindClient, Cell: model.CellOf(job, part, lanes), Source: cell.LoanSource,
+					Seq: number, Prev: number - 1, Epoch: start, Body: item.Append(nil),
+				}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// pieces yields outcomes in loans of about a size, each of which adds to those before.
+func pieces(taken []takenOutcome, size int) iter.Seq[*journalpb.Loan] {
+	return func(yield func(*journalpb.Loan) bool) {
+		piece, room, numbers := new(journalpb.Loan), size, map[string]uint32{"": 0}
+		for _, c := range taken {
+			from, request := c.source(c.cell), sha256.Sum256([]byte(c.request))
+			o := &journalpb.Loan_Outcome{
+				Part: uint32(c.cell.Part()), Job: from.job, Command: from.command, Device: c.device.name, Domain: c.device.domain, Request: request[:],
+			}
+			if _, listed := numbers[c.settings]; !listed {
+				numbers[c.settings], room = uint32(len(numbers)), room-len(c.settings)
+				piece.Settings = append(piece.Settings, payload([]byte(c.settings), true).GetJson())
+			}
+			o.Settings = numbers[c.settings]
+			for items := slices.Concat(c.streamed, c.outcome); len(items) > 0; o = (&journalpb.Loan_Outcome{Part: o.Part}) {
+				if room <= 0 && len(piece.Outcomes) > 0 {
+					if !yield(piece) {
+						return
+					}
+					piece, room = new(journalpb.Loan), size
+				}
+				n := min(len(items), size)
+				o.Items, items, room = items[:n], items[n:], room-n-sentOutcomeBytes
+				piece.Outcomes = append(piece.Outcomes, o)
+			}
+		}
+		if len(piece.Outcomes) > 0 {
+			yield(piece)
+		}
+	}
 }

@@ -10,16 +10,28 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/internal/replay/rerun"
 )
 
-// continued starts a job with what a rerun took of another.
-func (l lab) continued(job *reprisev1.Job, source string) model.JobID {
+// submitContinuation starts a job with what a rerun took of another.
+func (l lab) submitContinuation(job *reprisev1.Job, source string) (model.JobID, *rerun.Loan) {
 	program, hash, err := cell.CompileUnder(l.Rules, "new.star", []byte(source))
 	l.must(err)
+	loan := l.rerun(job, source).Loan()
 	l.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
-		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: 1}, ProgramHash: hash, Program: program, Loan: l.rerun(job, source).Loan(),
+		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: 1, Parts: job.Spec.GetParts()}, ProgramHash: hash, Program: program, Loan: loan.Submitted,
 	}}})
-	return model.JobID(len(l.Jobs) + 1)
+	return model.JobID(len(l.Jobs) + 1), loan
+}
+
+// continued also sends it the instalments, one in each epoch.
+func (l lab) continued(job *reprisev1.Job, source string) model.JobID {
+	id, loan := l.submitContinuation(job, source)
+	for in := range loan.Instalments(id, len(l.Lanes)-1, 0) {
+		l.Run(1)
+		l.Offer(*in)
+	}
+	return id
 }
 
 // wantBorrowed wants the job's commands to be those of another up to a point, and its own after.

@@ -29,6 +29,8 @@ var ErrTooLarge = fmt.Errorf("its inputs and commands take more than %d MiB", Ma
 type Recording struct {
 	// CommandsOnly leaves out what only Run needs.
 	CommandsOnly bool
+	// Through, if set, is the last epoch that Record reads.
+	Through model.Epoch
 
 	parts []*recordedPart
 	bytes atomic.Int64
@@ -36,7 +38,7 @@ type Recording struct {
 
 // Record fills the recording from a history. progress may be nil.
 func (r *Recording) Record(ctx context.Context, src replay.JobSource, job *reprisev1.Job, progress func(done, total uint64)) error {
-	report, err := replay.Job(ctx, src, job, replay.JobOptions{Progress: progress, Watch: r.Watch})
+	report, err := replay.Job(ctx, src, job, replay.JobOptions{Through: r.Through, Progress: progress, Watch: r.Watch})
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type recordedPart struct {
 	// unsent holds this epoch's commands until its block gives their order among the borrowed ones.
 	unsent map[uint64]*command
 	lent   map[origin]*journalpb.Loan_Outcome
+	// lastLent is the one that an instalment may add to.
+	lastLent *journalpb.Loan_Outcome
 
 	windows map[uint64]*recordedWindow
 	// devices are those that the part had, in order of first use.
@@ -81,6 +83,12 @@ func decode[M any, P interface {
 }
 
 func (p *recordedPart) Input(in *model.Input) {
+	if in.Kind == model.KindClient && in.Source == cell.LoanSource {
+		for item := range model.Items(in.Body) {
+			p.noteLoan(decode[journalpb.Loan](item.Payload))
+		}
+		return
+	}
 	keepsTape := !p.recording.CommandsOnly && p.recording.keeps(len(in.Body))
 	switch in.Kind {
 	case model.KindMarker:
@@ -108,12 +116,7 @@ func (p *recordedPart) Input(in *model.Input) {
 func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 	if start := d.GetStart(); start != nil && p.start == nil {
 		p.start = start
-		for _, o := range start.GetLoan().GetOutcomes() {
-			if int(o.Part) == p.id.Part() {
-				p.lent[origin{o.Job, o.Command}] = o
-				p.noteDevice(device{o.Device, o.Domain})
-			}
-		}
+		p.noteLoan(start.Loan)
 	}
 	if id, answers := windowOf(d); answers {
 		entry(p.windows, id).answered = true
@@ -121,6 +124,19 @@ func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 	if g := d.GetGranted(); g != nil {
 		p.windows[g.Id].granted = g
 		p.noteDevice(device{g.Device, g.Domain})
+	}
+}
+
+func (p *recordedPart) noteLoan(l *journalpb.Loan) {
+	for _, o := range l.GetOutcomes() {
+		switch {
+		case int(o.Part) != p.id.Part() || !p.recording.keeps(len(o.Items)):
+		case len(o.Request) > 0:
+			p.lent[origin{o.Job, o.Command}], p.lastLent = o, o
+			p.noteDevice(device{o.Device, o.Domain})
+		case p.lastLent != nil:
+			p.lastLent.Items = append(p.lastLent.Items, o.Items...)
+		}
 	}
 }
 
@@ -193,7 +209,7 @@ func booksOf(r *journalpb.Request) []*journalpb.Book {
 }
 
 func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
-	if len(p.windows)+len(p.lent) == 0 {
+	if len(p.windows) == 0 && p.lastLent == nil {
 		return
 	}
 	for packed := range record.All(records) {
@@ -234,6 +250,7 @@ func (p *recordedPart) noteBorrowed(b *reprisev1.Borrowed) {
 	for item := range model.Items(p.lent[from].GetItems()) {
 		c.take(item, p.now)
 	}
+	delete(p.lent, from)
 	p.add(c)
 }
 

@@ -113,3 +113,25 @@ def test_whatif(client, admin):
     assert result.contained
     assert [(changed.job, changed.excuse) for changed in result.tests[0].changed] == [(job.id, "affected")]
     assert bystander.status().state == "running"
+
+
+LARGE = """
+def sample(n):
+    window = book("analog", 60)
+    return [run(window, {"omega": [i] * 500, "duration": 0.01}, shots = 200).value["phases"][0] for i in range(n)]
+
+def main(args):
+    spawn(sample, args["n"], domain = "analog", watch = True)
+    return recv(kind = "exit").value
+"""
+
+
+def test_a_continuation_borrows_more_than_a_submission_holds(client):
+    first = client.submit(source=LARGE, args={"n": 5})
+    result = first.result(60)
+    job = first.continue_with(source=LARGE, args={"n": 6}, request_id="large")
+    assert job.result(60)[:5] == result
+    assert first.continue_with(source=LARGE, args={"n": 6}, request_id="large").id == job.id
+    commands = list(job.commands())
+    assert [command.borrowed_job for command in commands] == [first.id] * 5 + [None]
+    assert sum(len(json.dumps(command.value)) for command in commands[:5]) > 9 << 20

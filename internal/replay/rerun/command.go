@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"iter"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -43,11 +44,26 @@ type command struct {
 	failure reprisev1.Reason
 }
 
-func (c *command) take(item *model.Item, now model.Time) {
+// take may keep the packed item.
+func (c *command) take(item *model.Item, packed []byte, now model.Time) {
 	if item.Flags&(model.FlagLast|model.FlagError) == 0 {
-		c.streamed = item.Append(c.streamed)
+		c.streamed = append(c.streamed, packed...)
 	} else {
-		c.outcome, c.endedAt = item.Append(nil), now
+		c.outcome, c.endedAt = packed, now
+	}
+}
+
+// packedItems yields each item of a body with its bytes.
+func packedItems(body []byte) iter.Seq2[*model.Item, []byte] {
+	return func(yield func(*model.Item, []byte) bool) {
+		var item model.Item
+		for len(body) > 0 {
+			size, err := item.Read(body)
+			if err != nil || !yield(&item, body[:size:size]) {
+				return
+			}
+			body = body[size:]
+		}
 	}
 }
 

@@ -19,11 +19,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
-// MaxRecordingBytes bounds the memory that a Recording takes.
-const MaxRecordingBytes = 1 << 30
+// MaxRecordingBytes bounds the memory that a Recording takes. On a node, the room that it has for replays may be less.
+const MaxRecordingBytes int64 = 16 << 30
 
 // ErrTooLarge marks a job whose Recording would be over MaxRecordingBytes.
-var ErrTooLarge = fmt.Errorf("its inputs and commands take more than %d MiB", MaxRecordingBytes>>20)
+var ErrTooLarge = fmt.Errorf("its inputs and commands take more than %d GiB", MaxRecordingBytes>>30)
 
 // Recording is what a job asked of the world outside it, and what it got.
 type Recording struct {

@@ -90,6 +90,10 @@ func (p *recordedPart) Input(in *model.Input) {
 		return
 	}
 	keepsTape := !p.recording.CommandsOnly && p.recording.keeps(len(in.Body))
+	kept := *in
+	if keepsTape {
+		kept.Body = slices.Clone(in.Body) // it may be a small piece of a large buffer
+	}
 	switch in.Kind {
 	case model.KindMarker:
 		seal, _ := in.Seal() // the replay fails on a marker that cannot be read
@@ -102,13 +106,12 @@ func (p *recordedPart) Input(in *model.Input) {
 			p.noteDecision(d)
 		}
 	case model.KindResults:
-		for item := range model.Items(in.Body) {
-			p.noteResult(model.SourceNode(in.Source), item)
+		for item, packed := range packedItems(kept.Body) {
+			p.noteResult(model.SourceNode(in.Source), item, packed)
 		}
 	}
 	if keepsTape && len(p.tape) > 0 {
-		kept, e := *in, &p.tape[len(p.tape)-1]
-		kept.Body = slices.Clone(in.Body) // it may be a small piece of a large buffer
+		e := &p.tape[len(p.tape)-1]
 		e.inputs = append(e.inputs, kept)
 	}
 }
@@ -152,7 +155,7 @@ func windowOf(d *journalpb.Decision) (id uint64, ok bool) {
 	return id, id != 0
 }
 
-func (p *recordedPart) noteResult(agent model.NodeID, item *model.Item) {
+func (p *recordedPart) noteResult(agent model.NodeID, item *model.Item, packed []byte) {
 	id, isSettings := item.Settings()
 	if !isSettings {
 		id = item.Reservation
@@ -166,8 +169,10 @@ func (p *recordedPart) noteResult(agent model.NodeID, item *model.Item) {
 		w.runsFreely, p.runsFreely = true, true
 	case p.recording.keeps(len(item.Payload)):
 		if c := entry(p.bySlot, slot{id, item.Command}); c.endedAt == 0 {
-			c.settings = w.settings
-			c.take(item, p.now)
+			if c.settings = w.settings; p.recording.CommandsOnly { // Otherwise the bytes are those of the tape.
+				packed = slices.Clone(packed)
+			}
+			c.take(item, packed, p.now)
 		}
 	}
 }
@@ -247,8 +252,8 @@ func (p *recordedPart) noteBorrowed(b *reprisev1.Borrowed) {
 		slot: slot{reservation: b.Reservation}, id: b.Command, process: b.Process, device: device{b.Device, p.lent[from].GetDomain()},
 		request: b.Request.GetJson(), settings: b.Settings.GetJson(), borrowed: from, sentAt: p.now,
 	}
-	for item := range model.Items(p.lent[from].GetItems()) {
-		c.take(item, p.now)
+	for item, packed := range packedItems(p.lent[from].GetItems()) {
+		c.take(item, packed, p.now)
 	}
 	delete(p.lent, from)
 	p.add(c)

@@ -76,6 +76,7 @@ from, and *early trials* are the measurements behind it.
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
 | [archive](archive.md) | Receipts, compression, where a restore ends, and what follows an accepted loss |
 | [one-job](one-job.md) | Replaying and searching one job at a cost that follows its own work |
+| [lost-checkpoints](lost-checkpoints.md) | Reading the past when every copy of a checkpoint is gone |
 | [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |
 | [evidence](evidence.md) | What to sign, and what a file must not reveal |
 

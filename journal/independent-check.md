@@ -290,8 +290,7 @@ The last round ran every scenario at `e51ae38`, three at a time, at a load of 10
 | `telemetry`: 38 million records | 90606 | 11,869 | 16 ms | Passed |
 | `memory` | 90607 | 8,532 | 23 ms | Passed |
 
-**Still open: lost checkpoints.** In seed 90601, bits were flipped on one journal node, 9 s later on a second, and 11 s after that the third was wiped. The first had
+**Lost checkpoints.** In seed 90601, bits were flipped on one journal node, 9 s later on a second, and 11 s after that the third was wiped. The first had
 restarted and counted as healthy, but a start reads no old packs. 61 shards' checkpoints were then sound nowhere. Three replays and eight containment tests
 refused to start at them, and said why. The replay from the beginning and those of 20 jobs matched, and no input was lost. That is more damage than the fault model
-allows, but the checkpoints could be computed again, and `checkpoint --list` draws on an index that still names them. We left the audit failing there. A replay of the grid should
-start from the checkpoint before by itself, as a job's does.
+allows, but the checkpoints could be computed again, and `checkpoint --list` draws on an index that still names them. [lost-checkpoints](lost-checkpoints.md) has the fix.

@@ -29,7 +29,15 @@ stream. It now asks whether the recorded window ran its time.
 | Wrap `book` and `run` in Starlark, with the outcomes as arguments | Another program hash and traceback, and the marks in the log would be the program's own word |
 | The gateway sends the outcomes as inputs | A gateway that dies leaves the job waiting for ever |
 | The cell reads the old job's tape | Its replay and evidence would need another job's history |
-| **The outcomes are part of the submission** | They must fit in one: 7 MiB, which is about 50,000 commands with small counts |
+| The outcomes are part of the submission | They must fit in one: 7 MiB, which is about 50,000 commands with small counts. They also pass through the grid, once for each part. Kept for loans of up to 256 KiB. |
+| The cell asks for more as it uses them | Least memory, but some node must serve the old job's history for as long as the new one runs, and a stand-in's time would pass while it waits. Not built. |
+| **The gateway sends them all first, and the cell runs nothing until then** | The cell holds the whole loan, so its memory limit is raised by that much |
+
+The last is the second without its flaw. The call returns only once every instalment is saved, so a gateway that dies has acknowledged nothing, and the client's retry goes on at another.
+That one must make the same loan, so a job that continues a running one notes the epoch that was read. If nobody retries, the job fails after ten minutes, before its first step.
+A loan of 280 MiB took 11 s from submission to result on a machine at a load of 60, after 9 s for the rerun.
+
+Finding an outcome was a scan, which is quadratic when one process runs ahead of another. It is now a look-up by request and device.
 
 The gateway does a rerun first, and lends only what that took. Booking real time at the start would have been simpler than stand-ins, but
 the job would queue and pay for a window that it may never use. The loan names commands by SHA-256, as circuits are often larger than their counts.

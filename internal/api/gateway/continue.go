@@ -103,7 +103,7 @@ func (g *Gateway) sendInstalments(ctx context.Context, job *reprisev1.Job, loan 
 		one.add(in)
 		for saved := false; !saved; {
 			switch _, err := g.save(ctx, one); {
-			case err == nil, errors.Is(err, producer.ErrForgotten): // The part has waited for none for so long that it has all, or has failed.
+			case err == nil, errors.As(err, new(*producer.ForgottenError)): // The part has waited for none for so long that it has all, or has failed.
 				saved = true
 			case errors.Is(err, producer.ErrBusy):
 				history.Sleep(ctx, busyHint)

@@ -18,4 +18,5 @@ dependencies:
   - pyarrow
   - pytest
   - qiskit=2.5
+  - qiskit-aer=0.17.*=cpu*
   - scipy

@@ -27,16 +27,24 @@ func (p *Program) Bind(inputs map[string]float64) (*Circuit, error) {
 
 // BindContext is Bind, but gives up when the context ends. A short program can take a second to expand.
 func (p *Program) BindContext(ctx context.Context, inputs map[string]float64) (*Circuit, error) {
+	c, err := p.start(ctx, inputs)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.statements(p.statements); err != nil {
+		return nil, err
+	}
+	return c.finish(), nil
+}
+
+func (p *Program) start(ctx context.Context, inputs map[string]float64) (*compiler, error) {
 	values, err := p.matchInputs(inputs)
 	if err != nil {
 		return nil, err
 	}
 	c := newCompiler(p, values)
 	c.library, c.stopped = library(), ctx.Err
-	if err := c.statements(p.statements); err != nil {
-		return nil, err
-	}
-	return c.finish(), nil
+	return c, nil
 }
 
 func (p *Program) matchInputs(inputs map[string]float64) (map[string]float64, error) {
@@ -90,6 +98,8 @@ type compiler struct {
 	ops     []Op
 	steps   int // spent of maxExpansionSteps
 	stopped func() error
+	// lister, if set, takes all but the classical operations.
+	lister *lister
 
 	globals, scope *scope
 	// Gates are looked up in the gate being expanded, the circuit, then the library.
@@ -121,6 +131,12 @@ func (c *compiler) spend(line, steps int) error {
 
 func (c *compiler) emit(ops ...Op) error {
 	for _, op := range ops {
+		if c.lister != nil && op.Kind != OpClassical {
+			if err := c.lister.addOp(op); err != nil {
+				return err
+			}
+			continue
+		}
 		if len(c.ops) == MaxOps {
 			return errorAt(op.Line, "the circuit expands to over the limit of %d operations", MaxOps)
 		}
@@ -167,6 +183,9 @@ func (c *compiler) finish() *Circuit {
 }
 
 func (c *compiler) statements(statements []statement) error {
+	if c.lister != nil {
+		statements = withoutSwitchDummies(statements)
+	}
 	for _, s := range statements {
 		if err := c.spend(s.line, 1); err != nil {
 			return err
@@ -179,6 +198,11 @@ func (c *compiler) statements(statements []statement) error {
 }
 
 func (c *compiler) statement(line int, node any) error {
+	if c.lister != nil {
+		if listed, err := c.list(line, node); listed {
+			return err
+		}
+	}
 	switch s := node.(type) {
 	case declaration:
 		return c.declare(line, s)

@@ -138,13 +138,8 @@ func (c *compiler) whileLoop(line int, s whileLoop) error {
 
 // forLoop unrolls the loop, so that its variable can index qubits and set angles.
 func (c *compiler) forLoop(line int, s forLoop) error {
-	values, err := c.loopValues(line, s.over)
+	values, err := c.passes(line, s.over)
 	if err != nil {
-		return err
-	}
-	// Even an empty pass makes a scope, which takes as long as several steps.
-	const stepsPerPass = 7
-	if err := c.spend(line, stepsPerPass*len(values)); err != nil {
 		return err
 	}
 	var exits []int
@@ -159,7 +154,8 @@ func (c *compiler) forLoop(line int, s forLoop) error {
 	return nil
 }
 
-func (c *compiler) loopValues(line int, over *expr) ([]value, error) {
+// passes returns the values of a loop's variable.
+func (c *compiler) passes(line int, over *expr) ([]value, error) {
 	var values []value
 	switch {
 	case over.kind == exprSet:
@@ -181,7 +177,9 @@ func (c *compiler) loopValues(line int, over *expr) ([]value, error) {
 	default:
 		return nil, errorAt(line, "a for loop needs a range such as [0:3] or a set such as {0, 2}")
 	}
-	return values, nil
+	// Even an empty pass makes a scope, which takes as long as several steps.
+	const stepsPerPass = 7
+	return values, c.spend(line, stepsPerPass*len(values))
 }
 
 func (c *compiler) exitLoop(line int, keyword string) error {

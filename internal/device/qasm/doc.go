@@ -7,6 +7,8 @@
 // names the line, and both do bounded work on any input. Nothing here reads a
 // file: the standard includes are built in.
 //
+// [Program.List] is Bind for a real device, whose compiler wants gates by name and control flow as it was written.
+//
 // Where the OpenQASM specification and Qiskit disagree (the global phase of U,
 // division in gate arguments), this package follows Qiskit.
 package qasm

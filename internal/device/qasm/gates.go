@@ -105,6 +105,9 @@ func (c *compiler) callGate(line int, call gateCall) error {
 		return errorAt(line, "gate %q acts on %d qubits here, not %d", call.name, want, len(call.operands))
 	}
 	return c.broadcast(line, call.operands, func(qubits []int) error {
+		if c.lister != nil {
+			return c.listGate(line, call.name, g, args, modifiers, qubits)
+		}
 		return c.applyModified(line, g, args, modifiers, qubits)
 	})
 }

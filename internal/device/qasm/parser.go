@@ -3,6 +3,7 @@ package qasm
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/reprise-grid/reprise/internal/platform/usertext"
@@ -174,7 +175,7 @@ func (p *parser) statement() any {
 		return p.terminated(reset{p.operand()})
 	case "barrier":
 		p.advance()
-		return p.terminated(idle{list(p, p.operand, ";")})
+		return p.terminated(idle{nil, list(p, p.operand, ";")})
 	case "if":
 		return p.conditional()
 	}
@@ -193,12 +194,11 @@ func (p *parser) statement3() any {
 		return block{p.body()}
 	case "box":
 		p.advance()
-		p.skipDuration()
+		p.duration()
 		return block{p.body()}
 	case "delay":
 		p.advance()
-		p.skipDuration()
-		return p.terminated(idle{list(p, p.operand, ";")})
+		return p.terminated(idle{p.duration(), list(p, p.operand, ";")})
 	case "let":
 		p.advance()
 		name := p.name()
@@ -276,11 +276,21 @@ func (p *parser) size() *expr {
 	return size
 }
 
-// skipDuration drops "[10ns]": the simulated devices have no notion of time.
-func (p *parser) skipDuration() {
-	if p.accept("[") {
-		p.skipPast("]")
+// duration reads "[10ns]", and passes over any other expression in the brackets.
+func (p *parser) duration() *duration {
+	d := &duration{}
+	if !p.accept("[") {
+		return d
 	}
+	if length, err := strconv.ParseFloat(p.token.text, 64); p.token.kind == tokenNumber && err == nil {
+		if p.advance(); p.at("dt", "ns", "us", "µs", "ms", "s") {
+			if unit := p.advance().text; p.at("]") {
+				d.length, d.unit = length, strings.Replace(unit, "µ", "u", 1)
+			}
+		}
+	}
+	p.skipPast("]")
+	return d
 }
 
 // skipPast drops a duration, in which brackets may nest and durationof may hold whole statements.

@@ -80,8 +80,11 @@ type (
 	// assignment also covers measurement; its target is nil if the result is dropped.
 	assignment struct{ target, source *expr }
 	reset      struct{ operand *expr }
-	// idle is a barrier or a delay: only its operands matter, and only for errors.
-	idle        struct{ operands []*expr }
+	// idle is a delay, or without one, a barrier. Only a listing keeps it.
+	idle struct {
+		delay    *duration
+		operands []*expr
+	}
 	block       struct{ body []statement }
 	conditional struct {
 		condition       *expr
@@ -108,6 +111,12 @@ func (call gateCall) mentions(names []string) bool {
 	in := func(e *expr) bool { return e.mentions(names) }
 	return slices.ContainsFunc(call.args, in) || slices.ContainsFunc(call.operands, in) ||
 		slices.ContainsFunc(call.modifiers, func(m modifier) bool { return in(m.arg) })
+}
+
+// duration has no unit if it is anything but a plain length, such as 10ns.
+type duration struct {
+	length float64
+	unit   string
 }
 
 type modifier struct {

@@ -3788,7 +3788,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -4046,7 +4046,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
 	"overlapped\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\xfa\x14\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\xd3\x15\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4058,7 +4058,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04Send\x12\x17.reprise.v1.SendRequest\x1a\x18.reprise.v1.SendResponse\x12D\n" +
 	"\aReplies\x12\x1a.reprise.v1.RepliesRequest\x1a\x1b.reprise.v1.RepliesResponse0\x01\x12;\n" +
 	"\x04Logs\x12\x17.reprise.v1.LogsRequest\x1a\x18.reprise.v1.LogsResponse0\x01\x12N\n" +
-	"\vListDevices\x12\x1e.reprise.v1.ListDevicesRequest\x1a\x1f.reprise.v1.ListDevicesResponse\x12T\n" +
+	"\vListDevices\x12\x1e.reprise.v1.ListDevicesRequest\x1a\x1f.reprise.v1.ListDevicesResponse\x12W\n" +
+	"\x0eDescribeDevice\x12!.reprise.v1.DescribeDeviceRequest\x1a\".reprise.v1.DescribeDeviceResponse\x12T\n" +
 	"\rControlDevice\x12 .reprise.v1.ControlDeviceRequest\x1a!.reprise.v1.ControlDeviceResponse\x12]\n" +
 	"\x10ListReservations\x12#.reprise.v1.ListReservationsRequest\x1a$.reprise.v1.ListReservationsResponse\x12K\n" +
 	"\n" +
@@ -4179,24 +4180,26 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Fault)(nil),                    // 73: reprise.v1.Fault
 	(*NodeStatus)(nil),               // 74: reprise.v1.NodeStatus
 	(*durationpb.Duration)(nil),      // 75: google.protobuf.Duration
-	(*InspectRequest)(nil),           // 76: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 77: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 78: reprise.v1.DiffRequest
-	(*WhatIfRequest)(nil),            // 79: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 80: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 81: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 82: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 83: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 84: reprise.v1.DeclareLostRequest
-	(*InspectResponse)(nil),          // 85: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 86: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 87: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 88: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 89: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 90: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 91: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 92: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 93: reprise.v1.DeclareLostResponse
+	(*DescribeDeviceRequest)(nil),    // 76: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 77: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 78: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 79: reprise.v1.DiffRequest
+	(*WhatIfRequest)(nil),            // 80: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 81: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 82: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 83: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 84: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 85: reprise.v1.DeclareLostRequest
+	(*DescribeDeviceResponse)(nil),   // 86: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 87: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 88: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 89: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 90: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 91: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 92: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 93: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 94: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 95: reprise.v1.DeclareLostResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	66, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -4252,69 +4255,71 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	18, // 50: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
 	20, // 51: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
 	23, // 52: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	25, // 53: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	27, // 54: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	29, // 55: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	31, // 56: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 57: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	36, // 58: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	76, // 59: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	77, // 60: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	78, // 61: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	79, // 62: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	80, // 63: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	81, // 64: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	82, // 65: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	38, // 66: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	40, // 67: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	83, // 68: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	84, // 69: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	43, // 70: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	48, // 71: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	51, // 72: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	53, // 73: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	55, // 74: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	58, // 75: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	61, // 76: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	63, // 77: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 78: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 79: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 80: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 81: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 82: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 83: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 84: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 85: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 86: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 87: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 88: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	26, // 89: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 90: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 91: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 92: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 93: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 94: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	85, // 95: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	86, // 96: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	87, // 97: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	88, // 98: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	89, // 99: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	90, // 100: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	91, // 101: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	39, // 102: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	41, // 103: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	92, // 104: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	93, // 105: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	44, // 106: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	49, // 107: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	52, // 108: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	54, // 109: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	56, // 110: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	59, // 111: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	62, // 112: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	64, // 113: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	78, // [78:114] is the sub-list for method output_type
-	42, // [42:78] is the sub-list for method input_type
+	76, // 53: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	25, // 54: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	27, // 55: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	29, // 56: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	31, // 57: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	34, // 58: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	36, // 59: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	77, // 60: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	78, // 61: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	79, // 62: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	80, // 63: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	81, // 64: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	82, // 65: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	83, // 66: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	38, // 67: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	40, // 68: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	84, // 69: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	85, // 70: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	43, // 71: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	48, // 72: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	51, // 73: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	53, // 74: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	55, // 75: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	58, // 76: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	61, // 77: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	63, // 78: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 79: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 80: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 81: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 82: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 83: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 84: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 85: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 86: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 87: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 88: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 89: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	86, // 90: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	26, // 91: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 92: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 93: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 94: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 95: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 96: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	87, // 97: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	88, // 98: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	89, // 99: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	90, // 100: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	91, // 101: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	92, // 102: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	93, // 103: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	39, // 104: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	41, // 105: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	94, // 106: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	95, // 107: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	44, // 108: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	49, // 109: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	52, // 110: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	54, // 111: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	56, // 112: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	59, // 113: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	62, // 114: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	64, // 115: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	79, // [79:116] is the sub-list for method output_type
+	42, // [42:79] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -4327,6 +4332,7 @@ func file_reprise_v1_api_proto_init() {
 	}
 	file_reprise_v1_cluster_proto_init()
 	file_reprise_v1_debug_proto_init()
+	file_reprise_v1_device_proto_init()
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_rerun_proto_init()
 	file_reprise_v1_types_proto_init()

@@ -45,6 +45,8 @@ type Options struct {
 	Skew func() time.Duration
 	// Metrics, if set, replaces the address for metrics in the configuration.
 	Metrics string
+	// Driver, if set, makes an agent's devices, in place of the simulated ones in the configuration.
+	Driver func(provider string) (agent.Driver, error)
 	// Release names the build.
 	Release string
 	Log     *slog.Logger
@@ -170,20 +172,28 @@ func (o *Options) startAgent(credentials *pki.Credentials, members *access.Membe
 	return mesh, nil
 }
 
-func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
+func (o *Options) newDriver(provider string) (agent.Driver, error) {
+	if o.Driver != nil {
+		return o.Driver(provider)
+	}
 	at := slices.IndexFunc(o.Cluster.Agents, func(a config.Agent) bool { return config.ID(a.Name) == o.ID })
 	if at < 0 {
-		return fmt.Errorf("%s has no [[agent]] named %s", o.Cluster.Path(), o.ID)
+		return nil, fmt.Errorf("%s has no [[agent]] named %s; a provider's own devices are served with the Go or Python kit", o.Cluster.Path(), o.ID)
 	}
 	devices := o.Cluster.Agents[at]
-	driver, err := simulated.New(simulated.Config{
-		Provider: credentials.Provider, Quantum: devices.Quantum, Analog: devices.Analog,
-		Qubits: devices.Qubits, Settings: devices.Settings,
+	return simulated.New(simulated.Config{
+		Provider: provider, Quantum: devices.Quantum, Analog: devices.Analog, Qubits: devices.Qubits, Settings: devices.Settings,
 	})
+}
+
+func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
+	driver, err := o.newDriver(credentials.Provider)
 	if err != nil {
 		return err
 	}
-	defer driver.Close()
+	if closer, ok := driver.(interface{ Close() }); ok {
+		defer closer.Close()
+	}
 	mesh, err := o.startAgent(credentials, members, driver)
 	if err != nil {
 		return err

@@ -57,6 +57,9 @@ const (
 	// RepriseServiceListDevicesProcedure is the fully-qualified name of the RepriseService's
 	// ListDevices RPC.
 	RepriseServiceListDevicesProcedure = "/reprise.v1.RepriseService/ListDevices"
+	// RepriseServiceDescribeDeviceProcedure is the fully-qualified name of the RepriseService's
+	// DescribeDevice RPC.
+	RepriseServiceDescribeDeviceProcedure = "/reprise.v1.RepriseService/DescribeDevice"
 	// RepriseServiceControlDeviceProcedure is the fully-qualified name of the RepriseService's
 	// ControlDevice RPC.
 	RepriseServiceControlDeviceProcedure = "/reprise.v1.RepriseService/ControlDevice"
@@ -146,6 +149,8 @@ type RepriseServiceClient interface {
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest]) (*connect.ServerStreamForClient[reprisev1.LogsResponse], error)
 	ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error)
+	// Asks a device's agent for its native gates, coupling map and durations.
+	DescribeDevice(context.Context, *connect.Request[reprisev1.DescribeDeviceRequest]) (*connect.Response[reprisev1.DescribeDeviceResponse], error)
 	// Injects a failure or sets the noise of simulated devices. Operators only.
 	ControlDevice(context.Context, *connect.Request[reprisev1.ControlDeviceRequest]) (*connect.Response[reprisev1.ControlDeviceResponse], error)
 	ListReservations(context.Context, *connect.Request[reprisev1.ListReservationsRequest]) (*connect.Response[reprisev1.ListReservationsResponse], error)
@@ -269,6 +274,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+RepriseServiceListDevicesProcedure,
 			connect.WithSchema(repriseServiceMethods.ByName("ListDevices")),
+			connect.WithClientOptions(opts...),
+		),
+		describeDevice: connect.NewClient[reprisev1.DescribeDeviceRequest, reprisev1.DescribeDeviceResponse](
+			httpClient,
+			baseURL+RepriseServiceDescribeDeviceProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("DescribeDevice")),
 			connect.WithClientOptions(opts...),
 		),
 		controlDevice: connect.NewClient[reprisev1.ControlDeviceRequest, reprisev1.ControlDeviceResponse](
@@ -437,6 +448,7 @@ type repriseServiceClient struct {
 	replies          *connect.Client[reprisev1.RepliesRequest, reprisev1.RepliesResponse]
 	logs             *connect.Client[reprisev1.LogsRequest, reprisev1.LogsResponse]
 	listDevices      *connect.Client[reprisev1.ListDevicesRequest, reprisev1.ListDevicesResponse]
+	describeDevice   *connect.Client[reprisev1.DescribeDeviceRequest, reprisev1.DescribeDeviceResponse]
 	controlDevice    *connect.Client[reprisev1.ControlDeviceRequest, reprisev1.ControlDeviceResponse]
 	listReservations *connect.Client[reprisev1.ListReservationsRequest, reprisev1.ListReservationsResponse]
 	listFaults       *connect.Client[reprisev1.ListFaultsRequest, reprisev1.ListFaultsResponse]
@@ -517,6 +529,11 @@ func (c *repriseServiceClient) Logs(ctx context.Context, req *connect.Request[re
 // ListDevices calls reprise.v1.RepriseService.ListDevices.
 func (c *repriseServiceClient) ListDevices(ctx context.Context, req *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error) {
 	return c.listDevices.CallUnary(ctx, req)
+}
+
+// DescribeDevice calls reprise.v1.RepriseService.DescribeDevice.
+func (c *repriseServiceClient) DescribeDevice(ctx context.Context, req *connect.Request[reprisev1.DescribeDeviceRequest]) (*connect.Response[reprisev1.DescribeDeviceResponse], error) {
+	return c.describeDevice.CallUnary(ctx, req)
 }
 
 // ControlDevice calls reprise.v1.RepriseService.ControlDevice.
@@ -664,6 +681,8 @@ type RepriseServiceHandler interface {
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest], *connect.ServerStream[reprisev1.LogsResponse]) error
 	ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error)
+	// Asks a device's agent for its native gates, coupling map and durations.
+	DescribeDevice(context.Context, *connect.Request[reprisev1.DescribeDeviceRequest]) (*connect.Response[reprisev1.DescribeDeviceResponse], error)
 	// Injects a failure or sets the noise of simulated devices. Operators only.
 	ControlDevice(context.Context, *connect.Request[reprisev1.ControlDeviceRequest]) (*connect.Response[reprisev1.ControlDeviceResponse], error)
 	ListReservations(context.Context, *connect.Request[reprisev1.ListReservationsRequest]) (*connect.Response[reprisev1.ListReservationsResponse], error)
@@ -783,6 +802,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		RepriseServiceListDevicesProcedure,
 		svc.ListDevices,
 		connect.WithSchema(repriseServiceMethods.ByName("ListDevices")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceDescribeDeviceHandler := connect.NewUnaryHandler(
+		RepriseServiceDescribeDeviceProcedure,
+		svc.DescribeDevice,
+		connect.WithSchema(repriseServiceMethods.ByName("DescribeDevice")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repriseServiceControlDeviceHandler := connect.NewUnaryHandler(
@@ -959,6 +984,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceLogsHandler.ServeHTTP(w, r)
 		case RepriseServiceListDevicesProcedure:
 			repriseServiceListDevicesHandler.ServeHTTP(w, r)
+		case RepriseServiceDescribeDeviceProcedure:
+			repriseServiceDescribeDeviceHandler.ServeHTTP(w, r)
 		case RepriseServiceControlDeviceProcedure:
 			repriseServiceControlDeviceHandler.ServeHTTP(w, r)
 		case RepriseServiceListReservationsProcedure:
@@ -1060,6 +1087,10 @@ func (UnimplementedRepriseServiceHandler) Logs(context.Context, *connect.Request
 
 func (UnimplementedRepriseServiceHandler) ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ListDevices is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) DescribeDevice(context.Context, *connect.Request[reprisev1.DescribeDeviceRequest]) (*connect.Response[reprisev1.DescribeDeviceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.DescribeDevice is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) ControlDevice(context.Context, *connect.Request[reprisev1.ControlDeviceRequest]) (*connect.Response[reprisev1.ControlDeviceResponse], error) {

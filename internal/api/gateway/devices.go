@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,23 @@ import (
 func (g *Gateway) ListDevices(ctx context.Context, r *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error) {
 	answer, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Devices{Devices: r.Msg}})
 	return respond(&reprisev1.ListDevicesResponse{Devices: answer.GetDevices()}, err)
+}
+
+// DescribeDevice asks a device's agent what the device can run.
+func (g *Gateway) DescribeDevice(ctx context.Context, r *connect.Request[reprisev1.DescribeDeviceRequest]) (*connect.Response[reprisev1.DescribeDeviceResponse], error) {
+	if !strings.Contains(r.Msg.Device, "/") {
+		return nil, invalid("%q is not a device's name, which is like PROVIDER/NAME", r.Msg.Device)
+	}
+	agent, err := g.agentOf(ctx, r.Msg.Device)
+	if err != nil {
+		return nil, err
+	}
+	request := &reprisev1.ControlDeviceRequest{Target: r.Msg.Device, Action: "describe"}
+	reply, err := uplink.AskAgent[*meshpb.DeviceControlled](ctx, g.uplink, agent, &meshpb.ControlDevice{Request: request})
+	if errors.Is(err, uplink.ErrNoAgent) { // No other node would do better.
+		return nil, refuse(connect.CodeFailedPrecondition, "%v", err)
+	}
+	return respond(&reprisev1.DescribeDeviceResponse{Target: reply.GetTarget()}, err)
 }
 
 // ListReservations returns windows of device time. A researcher is not told who holds the others.

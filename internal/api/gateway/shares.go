@@ -46,7 +46,7 @@ const (
 )
 
 var costs = map[string]cost{
-	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "Logs": heavy, "ExportTelemetry": heavy,
+	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "DescribeDevice": heavy, "Logs": heavy, "ExportTelemetry": heavy,
 	"SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy,
 	"Submit": control, "Cancel": control, "Finish": control, "Share": control,
 	"Send": free,

@@ -99,6 +99,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newRestoreCommand(),
 		newNodeCommand(),
+		newAgentCommand(),
 		newTokenCommand(),
 		newWhoAmICommand(),
 		newQuotaCommand(),

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -132,13 +133,20 @@ func (a *Agent) receiveFromJournal(from actor.Addr, msg any) {
 	case *meshpb.Listening:
 		a.receiveOutputs(from.Node, m.GetProbe())
 	case *meshpb.ControlDevice:
-		answer := &meshpb.DeviceControlled{}
-		if err := a.driver.Control(a.now(), m.GetRequest()); err != nil {
-			answer.Error = err.Error()
-		}
-		a.env.Send(from, answer)
-		a.due = true
+		a.env.Send(from, a.control(m.GetRequest()))
 	}
+}
+
+func (a *Agent) control(request *reprisev1.ControlDeviceRequest) *meshpb.DeviceControlled {
+	describer, describes := a.driver.(Describer)
+	if d := a.byName[request.GetTarget()]; describes && d != nil && request.GetAction() == "describe" {
+		return &meshpb.DeviceControlled{Target: describer.Target(d.index)}
+	}
+	a.due = true
+	if err := a.driver.Control(a.now(), request); err != nil {
+		return &meshpb.DeviceControlled{Error: err.Error()}
+	}
+	return &meshpb.DeviceControlled{}
 }
 
 // Flush implements actor.Actor.

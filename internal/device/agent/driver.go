@@ -41,6 +41,12 @@ type Listener interface {
 	RepliesLost(now model.Time)
 }
 
+// Describer is for a Driver whose devices say what they can run.
+type Describer interface {
+	// Target returns a device's present description, which nobody changes afterwards, or nil.
+	Target(device int) *reprisev1.DeviceTarget
+}
+
 // Reporter takes a driver's news. It is valid only during Poll, and copies payloads.
 type Reporter interface {
 	// Result reports what a free-running device produced. It returns the window
@@ -81,6 +87,13 @@ type Progress struct {
 	// Next is when to poll again, or 0 if nothing is expected. It sets the size
 	// of a free-running device's batches.
 	Next model.Time
+}
+
+// WakeBy brings the next poll forward to that time, unless it is 0.
+func (p *Progress) WakeBy(at model.Time) {
+	if at != 0 && (p.Next == 0 || at < p.Next) {
+		p.Next = at
+	}
 }
 
 // Window is a reservation of one device. The same pointer stands for it in

@@ -1,7 +1,6 @@
 package simulated
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,15 +10,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/analog"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
+	"github.com/reprise-grid/reprise/internal/device/runner"
 )
-
-// request is the JSON that a program's run() sends.
-type request struct {
-	Program json.RawMessage    `json:"program"`
-	Shots   int                `json:"shots"`
-	Inputs  map[string]float64 `json:"inputs"`
-	Stream  bool               `json:"stream"`
-}
 
 type (
 	quantumShot struct {
@@ -41,34 +33,28 @@ type (
 	}
 )
 
-func decodeStrictly(data []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(into)
-}
-
 // execute runs the command's shots, and returns the value of its outcome.
 func (t *task) execute() (any, error) {
-	var r request
-	if err := decodeStrictly([]byte(t.command.Payload.GetJson()), &r); err != nil {
-		return nil, fmt.Errorf("a command is a JSON object with program, shots, inputs and stream: %w", err)
+	r, err := t.Request()
+	if err != nil {
+		return nil, err
 	}
 	t.wanted = r.Shots
-	t.whole.Store(!r.Stream)
+	t.Whole.Store(!r.Stream)
 	least := r.Shots
 	if r.Stream {
 		least = 1
 	}
-	if err := t.checkLength(least, t.settings.shotSeconds); err != nil {
+	if err := t.CheckLength(least, t.settings.shotSeconds); err != nil {
 		return nil, err
 	}
-	if t.device.GetDomain() == reprisev1.Domain_DOMAIN_QUANTUM {
+	if t.Device.GetDomain() == reprisev1.Domain_DOMAIN_QUANTUM {
 		return t.runCircuit(r)
 	}
 	return t.runOscillators(r)
 }
 
-func (t *task) runCircuit(r request) (any, error) {
+func (t *task) runCircuit(r runner.Request) (any, error) {
 	var source string
 	if json.Unmarshal(r.Program, &source) != nil {
 		return nil, errors.New("a quantum device's program is OpenQASM text")
@@ -77,28 +63,28 @@ func (t *task) runCircuit(r request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	circuit, err := program.BindContext(t.ctx, r.Inputs)
+	circuit, err := program.BindContext(t.Context(), r.Inputs)
 	if err != nil {
 		return nil, err
 	}
-	if circuit.Qubits > int(t.device.GetSize()) {
-		return nil, fmt.Errorf("the circuit's gates act on %d qubits, and %s has %d", circuit.Qubits, t.device.GetName(), t.device.GetSize())
+	if circuit.Qubits > int(t.Device.GetSize()) {
+		return nil, fmt.Errorf("the circuit's gates act on %d qubits, and %s has %d", circuit.Qubits, t.Device.GetName(), t.Device.GetSize())
 	}
-	seen := tally{counts: map[string]int{}}
-	err = quantum.Sample(t.ctx, circuit, r.Shots, t.settings.noise, t.random, func(bits string) error {
-		fits := seen.add(bits)
+	var seen runner.Tally
+	err = quantum.Sample(t.Context(), circuit, r.Shots, t.settings.noise, t.random, func(bits string) error {
+		fits := seen.Add(bits)
 		if r.Stream {
-			return t.finishShot(quantumShot{int(t.shots.Load()), bits})
+			return t.finishShot(quantumShot{int(t.Shots.Load()), bits})
 		}
-		if !fits || seen.boundToOverflow(r.Shots) {
-			return tooLarge(seen.fit(bits))
+		if !fits || seen.BoundToOverflow(r.Shots) {
+			return runner.TooLarge(seen.Fit(bits))
 		}
 		return t.finishShot(nil)
 	})
-	return quantumOutcome{seen.counts}, err
+	return quantumOutcome{seen.Counts}, err
 }
 
-func (t *task) runOscillators(r request) (any, error) {
+func (t *task) runOscillators(r runner.Request) (any, error) {
 	if len(r.Inputs) > 0 {
 		return nil, errors.New("an analog program takes no inputs: put the numbers in the program")
 	}
@@ -109,14 +95,14 @@ func (t *task) runOscillators(r request) (any, error) {
 	// Independent noises add in quadrature. A negative sigma stays, to be refused.
 	problem.Sigma = math.Copysign(math.Hypot(problem.Sigma, t.settings.phaseNoise), problem.Sigma)
 	const bytesPerPhase = 25 // at most
-	if fit := resultRoom / (bytesPerPhase*len(problem.Omega) + len("[],")); !r.Stream && r.Shots > fit {
-		return nil, tooLarge(fit)
+	if fit := runner.ResultRoom / (bytesPerPhase*len(problem.Omega) + len("[],")); !r.Stream && r.Shots > fit {
+		return nil, runner.TooLarge(fit)
 	}
 	outcome := analogOutcome{Samples: [][]float64{}}
-	err = analog.Run(t.ctx, problem, r.Shots, t.random, func(phases []float64) error {
+	err = analog.Run(t.Context(), problem, r.Shots, t.random, func(phases []float64) error {
 		outcome.Phases = phases
 		if r.Stream {
-			return t.finishShot(analogShot{int(t.shots.Load()), phases})
+			return t.finishShot(analogShot{int(t.Shots.Load()), phases})
 		}
 		outcome.Samples = append(outcome.Samples, phases)
 		return t.finishShot(nil)
@@ -135,7 +121,7 @@ func decodeProblem(data []byte) (*analog.Problem, error) {
 		Initial   []float64   `json:"initial"`
 	}
 	program.K = schedule{{Value: 1}}
-	if err := decodeStrictly(data, &program); err != nil {
+	if err := runner.DecodeStrictly(data, &program); err != nil {
 		return nil, fmt.Errorf("an analog device's program is a dict with omega, couplings, k, ks, sigma, duration and initial: %w", err)
 	}
 	problem := &analog.Problem{

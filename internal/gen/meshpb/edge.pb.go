@@ -1776,8 +1776,10 @@ func (x *ControlDevice) GetRequest() *reprisev1.ControlDeviceRequest {
 }
 
 type DeviceControlled struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The answer to the action "describe". An agent that refuses that action has devices that do not say.
+	Target        *reprisev1.DeviceTarget `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1819,11 +1821,18 @@ func (x *DeviceControlled) GetError() string {
 	return ""
 }
 
+func (x *DeviceControlled) GetTarget() *reprisev1.DeviceTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 var File_reprise_mesh_v1_edge_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"G\n" +
+	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/types.proto\"G\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
@@ -1939,9 +1948,10 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\vSetTopology\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"K\n" +
 	"\rControlDevice\x12:\n" +
-	"\arequest\x18\x01 \x01(\v2 .reprise.v1.ControlDeviceRequestR\arequest\"(\n" +
+	"\arequest\x18\x01 \x01(\v2 .reprise.v1.ControlDeviceRequestR\arequest\"Z\n" +
 	"\x10DeviceControlled\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05errorB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x05error\x18\x01 \x01(\tR\x05error\x120\n" +
+	"\x06target\x18\x02 \x01(\v2\x18.reprise.v1.DeviceTargetR\x06targetB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_edge_proto_rawDescOnce sync.Once
@@ -1996,6 +2006,7 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*reprisev1.Job)(nil),                  // 35: reprise.v1.Job
 	(*journalpb.Topology)(nil),             // 36: reprise.journal.v1.Topology
 	(*reprisev1.ControlDeviceRequest)(nil), // 37: reprise.v1.ControlDeviceRequest
+	(*reprisev1.DeviceTarget)(nil),         // 38: reprise.v1.DeviceTarget
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
@@ -2012,11 +2023,12 @@ var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	26, // 11: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
 	36, // 12: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
 	37, // 13: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	38, // 14: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }

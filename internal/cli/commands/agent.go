@@ -1,0 +1,27 @@
+package commands
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/internal/cli/devicepipe"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/provider"
+)
+
+func newAgentCommand() *cobra.Command {
+	agent := provider.Config{Release: version()}
+	command := &cobra.Command{
+		Use:   "agent NAME",
+		Short: "Run a provider's agent, for devices that the parent process drives",
+		Long: "Run a provider's agent, for devices that the parent process drives through standard input and output.\n" +
+			"The Python kit, reprise.provider, starts this by itself. It stops when standard input closes.",
+		Example: "  reprise agent agent-3 --cluster /etc/reprise/reprise.toml",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			agent.Node = args[0]
+			return devicepipe.Serve(command.Context(), agent, command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+	command.Flags().StringVar(&agent.Cluster, "cluster", config.FileName, "the cluster's configuration file")
+	return command
+}

@@ -1,0 +1,234 @@
+// Package devicepipe lends the provider kit to a process in another language, over a pair of pipes.
+//
+// Each line is one JSON object. The other process first sends {"devices": [...]}. From then on it answers calls:
+// each has an id, and ends with a line that has the same id and "done".
+package devicepipe
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/provider"
+)
+
+type declared struct {
+	Name    string `json:"name"`
+	Domain  string `json:"domain"`
+	Size    int    `json:"size"`
+	Streams bool   `json:"streams"`
+}
+
+// call is a line to the other process. Call is "run", "check", or for a run with that id, "cancel".
+type call struct {
+	ID     uint64 `json:"id"`
+	Call   string `json:"call"`
+	Device string `json:"device,omitempty"`
+	*command
+}
+
+// command holds researchers' JSON as text, so that however deep it is, only its own command fails.
+type command struct {
+	Command string             `json:"command"`
+	Program string             `json:"program"`
+	Shots   int                `json:"shots"`
+	Inputs  map[string]float64 `json:"inputs"`
+	Stream  bool               `json:"stream"`
+	Fence   uint64             `json:"fence"`
+	// Deadline is in seconds since 1970.
+	Deadline float64 `json:"deadline"`
+	// LongestShot is in seconds.
+	LongestShot  float64 `json:"longest_shot"`
+	Circuit      string  `json:"circuit,omitempty"`
+	CircuitError string  `json:"circuit_error,omitempty"`
+}
+
+// answer is a line from the other process.
+type answer struct {
+	ID   uint64                     `json:"id"`
+	Shot map[string]json.RawMessage `json:"shot"`
+	Done bool                       `json:"done"`
+	// A run ends with one of these.
+	Error       string          `json:"error"`
+	ShotSeconds float64         `json:"shot_seconds"`
+	Sampled     []string        `json:"sampled"`
+	Outcome     json.RawMessage `json:"outcome"`
+	// A check that passes gives these. One that it leaves out stays as it was.
+	Target   json.RawMessage `json:"target"`
+	Settings json.RawMessage `json:"settings"`
+}
+
+// pipe matches answers with calls.
+type pipe struct {
+	closed <-chan struct{}
+
+	writing sync.Mutex
+	out     *json.Encoder
+
+	mu     sync.Mutex
+	lastID uint64
+	open   map[uint64]chan answer
+}
+
+var errClosed = errors.New("the device's process has ended")
+
+// Serve runs an agent until the context ends, it fails, or the other process closes its end.
+func Serve(ctx context.Context, config provider.Config, in io.Reader, out io.Writer) error {
+	lines := json.NewDecoder(in)
+	var hello struct {
+		Devices []declared `json:"devices"`
+	}
+	if err := lines.Decode(&hello); err != nil {
+		return fmt.Errorf(`standard input must begin with {"devices": [...]}: %w`, err)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	p := &pipe{closed: ctx.Done(), out: json.NewEncoder(out), open: map[uint64]chan answer{}}
+	broken := make(chan error, 1)
+	go func() {
+		broken <- p.read(lines)
+		stop()
+	}()
+	var devices []provider.Device
+	for _, d := range hello.Devices {
+		r := &remote{pipe: p, declared: d, domain: reprisev1.Domain(reprisev1.Domain_value["DOMAIN_"+strings.ToUpper(d.Domain)])}
+		devices = append(devices, provider.Device{Name: d.Name, Domain: r.domain, Size: d.Size, Streams: d.Streams, Run: r.run, Check: r.check})
+	}
+	err := provider.Serve(ctx, config, devices...)
+	select {
+	case cause := <-broken:
+		return cmp.Or(err, cause)
+	default:
+		return err
+	}
+}
+
+func (p *pipe) read(lines *json.Decoder) error {
+	for {
+		var a answer
+		if err := lines.Decode(&a); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("reading from the devices' process: %w", err)
+		}
+		p.mu.Lock()
+		answers := p.open[a.ID]
+		if a.Done {
+			delete(p.open, a.ID)
+		}
+		p.mu.Unlock()
+		if answers == nil {
+			return fmt.Errorf("the devices' process answered call %d, which is not open", a.ID)
+		}
+		select {
+		case answers <- a:
+		case <-p.closed:
+			return nil
+		}
+	}
+}
+
+// send loses the line if the other process has ended, which the reader then notices.
+func (p *pipe) send(c call) {
+	p.writing.Lock()
+	defer p.writing.Unlock()
+	_ = p.out.Encode(c)
+}
+
+// ask returns a call's last answer. It waits for that even after the context ends, since until then the device is busy.
+func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, error) {
+	answers := make(chan answer, 64)
+	p.mu.Lock()
+	p.lastID++
+	c.ID, p.open[p.lastID] = p.lastID, answers
+	p.mu.Unlock()
+	sent := make(chan struct{})
+	go func() { // A process that is paused takes nothing from a full pipe.
+		defer close(sent)
+		p.send(c)
+	}()
+	defer context.AfterFunc(ctx, func() {
+		<-sent
+		p.send(call{ID: c.ID, Call: "cancel"})
+	})()
+	for {
+		select {
+		case <-p.closed:
+			return answer{}, errClosed
+		case a := <-answers:
+			if a.Error != "" {
+				return a, errors.New(a.Error)
+			} else if a.Done {
+				return a, nil
+			}
+			progress(a)
+		}
+	}
+}
+
+// remote is a device in the other process.
+type remote struct {
+	*pipe
+	declared
+	domain reprisev1.Domain
+	status provider.Status
+}
+
+func (r *remote) check(ctx context.Context) (provider.Status, error) {
+	a, err := r.ask(ctx, call{Call: "check", Device: r.Name}, func(answer) {})
+	if err != nil {
+		return r.status, err
+	}
+	if a.Target != nil {
+		target := &reprisev1.DeviceTarget{}
+		if err := protojson.Unmarshal(a.Target, target); err != nil {
+			return r.status, fmt.Errorf("its target is malformed: %w", err)
+		}
+		r.status.Target = target
+	}
+	if a.Settings != nil {
+		r.status.Settings = a.Settings
+	}
+	return r.status, nil
+}
+
+func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
+	sent := &command{
+		Command: c.ID, Program: string(c.Program), Shots: c.Shots, Inputs: c.Inputs, Stream: c.Stream, Fence: c.Fence,
+		Deadline: float64(c.Deadline.UnixNano()) / float64(time.Second), LongestShot: c.LongestShot(),
+	}
+	if r.domain == reprisev1.Domain_DOMAIN_QUANTUM {
+		circuit, err := c.Circuit()
+		text, _ := json.Marshal(circuit) // Its numbers are finite.
+		if err != nil {
+			sent.CircuitError = err.Error()
+		} else {
+			sent.Circuit = string(text)
+		}
+	}
+	a, err := r.ask(ctx, call{Call: "run", Device: r.Name, command: sent}, func(a answer) {
+		values := make(map[string]any, len(a.Shot))
+		for key, value := range a.Shot {
+			values[key] = value
+		}
+		_ = c.Shot(values) // It fails only once the run is cancelled.
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case a.ShotSeconds > 0:
+		return nil, cmp.Or(c.Fits(a.ShotSeconds), errors.New("the command is too long for its window"))
+	case a.Sampled != nil:
+		return c.Sampled(a.Sampled)
+	}
+	return a.Outcome, nil
+}

@@ -1,0 +1,194 @@
+// Package runner is the part of a driver that runs each command on a goroutine of its own. The simulated
+// devices and the provider kit are both built on it, so they keep windows and refuse long commands alike.
+package runner
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+)
+
+// PollInterval is how often running commands are checked for answers.
+const PollInterval = time.Millisecond
+
+// Driver is all of an agent.Driver but Start, which its owner writes with [Driver.Launch].
+type Driver struct {
+	provider string
+	devices  []*device
+	// news holds failures and recoveries, in order, until the next poll.
+	news    []func(agent.Reporter)
+	workers sync.WaitGroup
+}
+
+type device struct {
+	description *reprisev1.Device
+	task        *Task // the running command, if any
+	// busy is held by a command's goroutine. An abandoned one may take a while to stop, and the next waits for it.
+	busy sync.Mutex
+	// announced are the settings that the open window has been told.
+	announced []byte
+
+	down bool
+	// backAt is when a device that is down recovers by itself, or 0.
+	backAt model.Time
+}
+
+// New returns a driver whose devices are all up.
+func New(provider string, devices []*reprisev1.Device) *Driver {
+	d := &Driver{provider: provider}
+	for _, description := range devices {
+		d.devices = append(d.devices, &device{description: description})
+	}
+	return d
+}
+
+// Close stops every running command and waits for it. Call it once the agent has stopped.
+func (d *Driver) Close() {
+	for _, dev := range d.devices {
+		dev.abandon()
+	}
+	d.workers.Wait()
+}
+
+// Describe implements agent.Driver.
+func (d *Driver) Describe() (provider string, devices []*reprisev1.Device) {
+	for _, dev := range d.devices {
+		devices = append(devices, dev.description)
+	}
+	return d.provider, devices
+}
+
+// Acquire implements agent.Driver.
+func (d *Driver) Acquire(_ model.Time, window *agent.Window) {
+	d.devices[window.Device].announced = nil
+}
+
+// Release implements agent.Driver.
+func (d *Driver) Release(now model.Time, window *agent.Window) {
+	dev := d.devices[window.Device]
+	if t := dev.task; t != nil {
+		t.failIfOverlong(now)
+		// What it finished before the window ended still counts.
+		announced := dev.announced
+		d.news = append(d.news, func(report agent.Reporter) { t.report(report, &announced) })
+	}
+	dev.abandon()
+}
+
+func (dev *device) abandon() {
+	if dev.task != nil {
+		dev.task.cancel()
+		dev.task = nil
+	}
+}
+
+// Launch calls run on another goroutine, once the device is free, unless the command has been abandoned by then.
+func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task)) {
+	dev := d.devices[command.Window.Device]
+	if dev.down {
+		return // the next poll says so
+	}
+	t := newTask(now, command, dev.description)
+	dev.task = t
+	d.workers.Go(func() {
+		dev.busy.Lock()
+		defer dev.busy.Unlock()
+		if t.ctx.Err() == nil && t.Left() > 0 {
+			t.waited.Store(int64(t.Elapsed()))
+			run(t)
+		}
+	})
+}
+
+// Poll implements agent.Driver.
+func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
+	var recovered []int
+	for i, dev := range d.devices {
+		if dev.backAt != 0 && now >= dev.backAt {
+			recovered = append(recovered, i)
+		}
+	}
+	d.Restore(recovered)
+	for _, tell := range d.news {
+		tell(report)
+	}
+	d.news = nil
+	progress := agent.Progress{Through: now}
+	for _, dev := range d.devices {
+		if dev.task != nil && dev.task.report(report, &dev.announced) {
+			dev.abandon()
+		}
+		if dev.task != nil {
+			progress.WakeBy(now + model.Time(PollInterval))
+		}
+		progress.WakeBy(dev.backAt)
+	}
+	return progress
+}
+
+// IsDown reports whether a device has failed, and not been restored.
+func (d *Driver) IsDown(device int) bool { return d.devices[device].down }
+
+// Fail takes devices down until a time, or with 0, until they are restored.
+func (d *Driver) Fail(outage agent.Outage, until model.Time) {
+	for _, i := range outage.Devices {
+		dev := d.devices[i]
+		dev.abandon()
+		dev.down, dev.backAt = true, until
+	}
+	d.news = append(d.news, func(report agent.Reporter) { report.Outage(outage) })
+}
+
+// Restore brings devices back.
+func (d *Driver) Restore(devices []int) {
+	if len(devices) == 0 {
+		return
+	}
+	for _, i := range devices {
+		d.devices[i].down, d.devices[i].backAt = false, 0
+	}
+	d.news = append(d.news, func(report agent.Reporter) { report.Up(devices) })
+}
+
+// Named returns the device of that name, or all if it is the provider's.
+func (d *Driver) Named(name string) (devices []int, err error) {
+	for i, dev := range d.devices {
+		if name == d.provider || name == dev.description.GetName() {
+			devices = append(devices, i)
+		}
+	}
+	if len(devices) == 0 {
+		return nil, fmt.Errorf("provider %s has no device %q", d.provider, name)
+	}
+	return devices, nil
+}
+
+// Control implements agent.Driver, for the actions fail and restore.
+func (d *Driver) Control(now model.Time, request *reprisev1.ControlDeviceRequest) error {
+	targets, err := d.Named(request.GetTarget())
+	if err != nil {
+		return err
+	}
+	switch request.GetAction() {
+	case "fail":
+		outage := agent.Outage{
+			At: now, Devices: targets, Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Detail: "injected by an operator", ForGood: request.GetForGood(),
+		}
+		if request.GetTarget() == d.provider {
+			outage.Reason = reprisev1.Reason_REASON_PROVIDER_OUTAGE
+		}
+		if ms := request.GetForMs(); ms > 0 {
+			outage.Until = now + model.Time(ms)*model.Time(time.Millisecond)
+		}
+		d.Fail(outage, outage.Until)
+	case "restore":
+		d.Restore(targets)
+	default:
+		return fmt.Errorf("there is no action %q; use fail, restore or, on a simulated device, set", request.GetAction())
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+)
+
+// maxUnreported bounds the answers that wait for a poll. A command that
+// streams faster than the journal takes them is held back.
+const maxUnreported = 4096
+
+// Task is one command, running on its own goroutine.
+type Task struct {
+	Command *agent.Command
+	Device  *reprisev1.Device
+	// Shots counts those that have finished. A device that cannot tell sets it to -1.
+	Shots atomic.Int64
+	// Whole says that the shots are lost unless all that are wanted finish.
+	Whole atomic.Bool
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// The task began at startAt on the agent's clock, and at began on the monotonic one.
+	startAt model.Time
+	began   time.Time
+	// waited is how long the command before kept the device, or -1 while it still does.
+	waited atomic.Int64
+	// end is the window's, which the agent's thread may change.
+	end model.Time
+	// length is the whole window's.
+	length time.Duration
+
+	// An answer gets its time and joins the queue in one step. Otherwise a poll
+	// could miss an answer older than itself, and the window close without it.
+	mu       sync.Mutex
+	answers  []agent.Result
+	settings []byte
+}
+
+// Request is the JSON that a program's run() sends.
+type Request struct {
+	Program json.RawMessage    `json:"program"`
+	Shots   int                `json:"shots"`
+	Inputs  map[string]float64 `json:"inputs"`
+	Stream  bool               `json:"stream"`
+}
+
+func newTask(now model.Time, command *agent.Command, device *reprisev1.Device) *Task {
+	ctx, cancel := context.WithCancel(context.Background())
+	window := command.Window
+	t := &Task{
+		Command: command, Device: device, ctx: ctx, cancel: cancel,
+		startAt: now, began: time.Now(), end: window.End, length: time.Duration(window.End - window.Start),
+	}
+	t.waited.Store(-1)
+	return t
+}
+
+// DecodeStrictly reads JSON, and refuses keys that it does not know.
+func DecodeStrictly(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
+// Request decodes the command.
+func (t *Task) Request() (r Request, err error) {
+	if err := DecodeStrictly([]byte(t.Command.Payload.GetJson()), &r); err != nil {
+		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs and stream: %w", err)
+	}
+	return r, nil
+}
+
+// Context ends when the command is abandoned.
+func (t *Task) Context() context.Context { return t.ctx }
+
+// Elapsed is the time since the agent started the command.
+func (t *Task) Elapsed() time.Duration { return time.Since(t.began) }
+
+// Left is the time until the window ends, unless it is cut short.
+func (t *Task) Left() time.Duration { return time.Duration(t.end-t.startAt) - t.Elapsed() }
+
+// WindowLength is that of the whole window.
+func (t *Task) WindowLength() time.Duration { return t.length }
+
+// SetSettings states, as JSON, those under which the command runs. They are journaled if they are news to its window.
+func (t *Task) SetSettings(json []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.settings = json
+}
+
+// report hands over the answers so far, and says whether they included the outcome.
+func (t *Task) report(report agent.Reporter, announced *[]byte) (finished bool) {
+	t.mu.Lock()
+	answers, settings := t.answers, t.settings
+	t.answers = nil
+	t.mu.Unlock()
+	if len(answers) > 0 && settings != nil && !bytes.Equal(settings, *announced) {
+		*announced = settings
+		report.Settings(t.Command.Window, settings)
+	}
+	for i := range answers {
+		report.Answer(t.Command, &answers[i])
+		finished = answers[i].Flags&model.FlagLast != 0
+	}
+	return finished
+}
+
+// Answer queues a result. Unless that is the outcome, it then waits while too many are queued.
+func (t *Task) Answer(flags model.Flags, key int, payload []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() == nil {
+		at := t.startAt + model.Time(t.Elapsed())
+		t.answers = append(t.answers, agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload})
+	}
+	for flags&model.FlagLast == 0 && len(t.answers) >= maxUnreported && t.ctx.Err() == nil {
+		t.mu.Unlock()
+		t.Sleep(PollInterval)
+		t.mu.Lock()
+	}
+}
+
+// Fail gives the command an error as its outcome.
+func (t *Task) Fail(err error) { t.Answer(model.FlagLast|model.FlagError, 0, []byte(err.Error())) }
+
+// finishAt stops a command, and fails it unless it has an answer from before that time.
+func (t *Task) finishAt(at model.Time, err error) {
+	t.cancel()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !slices.ContainsFunc(t.answers, func(answer agent.Result) bool { return answer.At <= at }) {
+		t.answers = []agent.Result{{At: at, Flags: model.FlagLast | model.FlagError, Payload: []byte(err.Error())}}
+	}
+}
+
+// Sleep returns early if the command is abandoned.
+func (t *Task) Sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-t.ctx.Done():
+	}
+}

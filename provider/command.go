@@ -1,0 +1,185 @@
+package provider
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/qasm"
+	"github.com/reprise-grid/reprise/internal/device/quantum"
+	"github.com/reprise-grid/reprise/internal/device/runner"
+)
+
+type (
+	// Circuit is an OpenQASM program as a list of standard gates, measurements, delays and control flow.
+	Circuit = qasm.Listing
+	// Instruction is one step of a Circuit.
+	Instruction = qasm.Instruction
+	// Condition is a function of a Circuit's bits.
+	Condition = qasm.Condition
+)
+
+// Command is what a researcher's program asks of a device.
+type Command struct {
+	// ID is JOB.PART.COMMAND, as `reprise commands` numbers them. No command is ever run twice, even across restarts.
+	ID string
+	// Program is JSON: a string of OpenQASM for a quantum device, and an object for an analog one.
+	Program json.RawMessage
+	Shots   int
+	Inputs  map[string]float64
+	// Stream asks for each shot, through [Command.Shot] or [Command.Sampled].
+	Stream bool
+	// Deadline is when the window ends, unless it is cut short.
+	Deadline time.Time
+	// Fence is new each time that an agent starts. Equipment that several can reach should refuse one that it has seen replaced.
+	Fence uint64
+
+	task    *runner.Task
+	circuit func() (*Circuit, error)
+	// together is how many shots must fit in the window for any to be kept.
+	together int
+	streamed int
+}
+
+// Circuit reads the program, in any dialect that the simulated devices read, and binds its inputs.
+func (c *Command) Circuit() (*Circuit, error) { return c.circuit() }
+
+// Fits returns an error for Run to return if shots of that length would outlast the window. Sessions then split the command.
+// The kit has already asked this for the durations in the device's target.
+func (c *Command) Fits(shotSeconds float64) error { return c.task.CheckLength(c.together, shotSeconds) }
+
+// LongestShot is the most seconds that [Command.Fits] accepts.
+func (c *Command) LongestShot() float64 { return c.task.WindowLength().Seconds() / float64(c.together) }
+
+// Shot reports the next shot, if the command is streamed. A quantum device's has the key "bits", and an analog one's "phases".
+// It waits while the journal is behind, and returns an error once the window is over. It is not safe for concurrent use.
+func (c *Command) Shot(values map[string]any) error {
+	if c.Stream {
+		shot := map[string]any{"shot": c.streamed}
+		maps.Copy(shot, values)
+		payload, err := json.Marshal(shot)
+		if err != nil {
+			return err
+		}
+		c.task.Answer(model.FlagJSON, c.streamed, payload)
+	}
+	c.streamed++
+	c.task.Shots.Store(int64(c.streamed))
+	return c.task.Context().Err()
+}
+
+// Sampled reports all of a circuit's shots, and returns the outcome for Run to return. In a shot,
+// the last register comes first, a space separates registers, and bit 0 of each is rightmost.
+func (c *Command) Sampled(shots []string) (any, error) {
+	if len(shots) != c.Shots {
+		return nil, fmt.Errorf("the device took %d of %d shots", len(shots), c.Shots)
+	}
+	var seen runner.Tally
+	for _, bits := range shots {
+		if !seen.Add(bits) && !c.Stream {
+			return nil, runner.TooLarge(seen.Fit(bits))
+		}
+		if err := c.Shot(map[string]any{"bits": bits}); err != nil {
+			return nil, err
+		}
+	}
+	return map[string]any{"counts": seen.Counts}, nil
+}
+
+func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
+	r, err := t.Request()
+	if err != nil {
+		return nil, err
+	}
+	window, status := t.Command.Window, dev.status.Load()
+	c := &Command{
+		ID:      fmt.Sprintf("%d.%d.%d", window.Cell.Job(), window.Cell.Part(), t.Command.Tag),
+		Program: r.Program, Shots: r.Shots, Inputs: r.Inputs, Stream: r.Stream,
+		Deadline: time.Now().Add(t.Left()), Fence: window.Fence,
+		task: t, together: r.Shots, circuit: sync.OnceValues(func() (*Circuit, error) { return dev.read(t, r) }),
+	}
+	if r.Stream && dev.Streams {
+		c.together = 1
+	}
+	t.Whole.Store(!r.Stream)
+	t.Shots.Store(-1)
+	t.SetSettings(status.settings)
+	if r.Shots < 1 || r.Shots > quantum.MaxShots {
+		return nil, fmt.Errorf("shots is %d; it must be from 1 to %d", r.Shots, quantum.MaxShots)
+	}
+	if err := c.Fits(c.leastShotSeconds(status.target)); err != nil {
+		return nil, err
+	}
+	if err := t.Context().Err(); err != nil {
+		return nil, err
+	}
+	value, err := dev.Run(t.Context(), c)
+	if err != nil {
+		return nil, err
+	}
+	if outcome, err = json.Marshal(value); len(outcome) > model.MaxOutcome && !r.Stream {
+		return nil, runner.TooLarge(r.Shots * runner.ResultRoom / len(outcome))
+	}
+	return outcome, err
+}
+
+func (dev *device) read(t *runner.Task, r runner.Request) (*Circuit, error) {
+	var source string
+	if json.Unmarshal(r.Program, &source) != nil {
+		return nil, errors.New("a quantum device's program is OpenQASM text")
+	}
+	program, err := qasm.Parse(source)
+	if err != nil {
+		return nil, err
+	}
+	circuit, err := program.List(t.Context(), r.Inputs)
+	if err == nil && circuit.Qubits > dev.Size {
+		return nil, fmt.Errorf("the circuit needs %d qubits, and %s has %d", circuit.Qubits, t.Device.GetName(), dev.Size)
+	}
+	return circuit, err
+}
+
+// leastShotSeconds leaves out what the device does not describe, and control flow. A program
+// that the kit cannot read may still suit the device, so that is no error here.
+func (c *Command) leastShotSeconds(target *reprisev1.DeviceTarget) float64 {
+	if len(target.GetInstructions()) == 0 {
+		return target.GetShotSeconds()
+	}
+	circuit, err := c.Circuit()
+	if err != nil {
+		return target.GetShotSeconds()
+	}
+	return target.GetShotSeconds() + longestPath(circuit, target)
+}
+
+func longestPath(circuit *Circuit, target *reprisev1.DeviceTarget) (longest float64) {
+	seconds := map[string]float64{}
+	for _, native := range target.GetInstructions() {
+		seconds[fmt.Sprint(native.GetName(), native.GetQubits())] = native.GetSeconds()
+	}
+	units := map[string]float64{"dt": target.GetDt(), "ns": 1e-9, "us": 1e-6, "ms": 1e-3, "s": 1}
+	free := make([]float64, circuit.Qubits)
+	for _, instruction := range circuit.Instructions {
+		length, described := seconds[fmt.Sprint(instruction.Name, instruction.Qubits)]
+		switch {
+		case instruction.Name == "delay":
+			length = instruction.Params[0] * units[instruction.Unit]
+		case !described:
+			length = seconds[fmt.Sprint(instruction.Name, []int{})]
+		}
+		start := 0.0
+		for _, qubit := range instruction.Qubits {
+			start = max(start, free[qubit])
+		}
+		for _, qubit := range instruction.Qubits {
+			free[qubit] = start + length
+		}
+		longest = max(longest, start+length)
+	}
+	return longest
+}

@@ -1,0 +1,180 @@
+package provider
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/device/runner"
+)
+
+const (
+	checkInterval = time.Second
+	checkPatience = 30 * time.Second
+)
+
+var deviceName = regexp.MustCompile(`^[\pL\pN_.-]{1,64}$`)
+
+// driver is the agent.Driver of a provider's devices.
+type driver struct {
+	*runner.Driver
+	devices []*device
+	stop    context.CancelFunc
+	checks  sync.WaitGroup
+}
+
+type device struct {
+	Device
+	log *slog.Logger
+	// checking is held during a Check, so that an old answer cannot replace a newer one.
+	checking sync.Mutex
+	status   atomic.Pointer[status]
+	// unwell is why the latest check failed, if it did.
+	unwell atomic.Pointer[error]
+	// downForHealth says that no operator took it down. Only the agent's thread uses it.
+	downForHealth bool
+}
+
+type status struct {
+	target   *reprisev1.DeviceTarget
+	settings []byte
+}
+
+func newDriver(ctx context.Context, provider string, devices []Device, log *slog.Logger) (*driver, error) {
+	if len(devices) == 0 {
+		return nil, errors.New("an agent needs at least one device")
+	}
+	d, named := &driver{}, map[string]bool{}
+	var descriptions []*reprisev1.Device
+	for _, dev := range devices {
+		switch {
+		case !deviceName.MatchString(dev.Name) || named[dev.Name]:
+			return nil, fmt.Errorf("device %q needs a name of its own, of up to 64 letters, digits, dots, dashes and underscores", dev.Name)
+		case dev.Domain != reprisev1.Domain_DOMAIN_QUANTUM && dev.Domain != reprisev1.Domain_DOMAIN_ANALOG:
+			return nil, fmt.Errorf("device %s must be quantum or analog", dev.Name)
+		case dev.Size < 1 || dev.Size > 1<<30 || dev.Run == nil:
+			return nil, fmt.Errorf("device %s needs a size of at least 1, and a function that runs commands", dev.Name)
+		}
+		named[dev.Name] = true
+		d.devices = append(d.devices, &device{Device: dev, log: log.With("device", dev.Name)})
+		descriptions = append(descriptions, &reprisev1.Device{Name: provider + "/" + dev.Name, Provider: provider, Domain: dev.Domain, Size: uint32(dev.Size)})
+	}
+	d.Driver = runner.New(provider, descriptions)
+	ctx, d.stop = context.WithCancel(ctx)
+	// No command may come before the first description, which decides whether it fits.
+	var first sync.WaitGroup
+	for _, dev := range d.devices {
+		dev.status.Store(&status{})
+		first.Go(func() { dev.check(ctx) })
+		d.checks.Go(func() { dev.keepChecking(ctx) })
+	}
+	first.Wait()
+	return d, nil
+}
+
+func (d *driver) Close() {
+	d.stop()
+	d.checks.Wait()
+	d.Driver.Close()
+}
+
+func (d *driver) Target(device int) *reprisev1.DeviceTarget {
+	return d.devices[device].status.Load().target
+}
+
+func (d *driver) Start(now model.Time, command *agent.Command) {
+	d.Launch(now, command, d.devices[command.Window.Device].run)
+}
+
+func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
+	for i, dev := range d.devices {
+		switch cause := dev.unwell.Load(); {
+		case cause != nil && !d.IsDown(i):
+			d.Fail(agent.Outage{At: now, Devices: []int{i}, Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Detail: fmt.Sprintf("%.200s", *cause)}, 0)
+			dev.downForHealth = true
+		case cause == nil && dev.downForHealth:
+			d.Restore([]int{i})
+			dev.downForHealth = false
+		}
+	}
+	return d.Driver.Poll(now, report)
+}
+
+func (d *driver) Control(now model.Time, request *reprisev1.ControlDeviceRequest) error {
+	if err := d.Driver.Control(now, request); err != nil {
+		return err
+	}
+	named, err := d.Named(request.GetTarget())
+	for _, i := range named {
+		d.devices[i].downForHealth = false
+	}
+	return err
+}
+
+func (dev *device) keepChecking(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(checkInterval):
+			dev.check(ctx)
+		}
+	}
+}
+
+// check reports whether the device works.
+func (dev *device) check(ctx context.Context) bool {
+	if dev.Check == nil {
+		return true
+	}
+	dev.checking.Lock()
+	defer dev.checking.Unlock()
+	patient, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	// The call may ignore its context.
+	silence := time.AfterFunc(checkPatience, func() { dev.fail(fmt.Errorf("it has not answered for %v", checkPatience)) })
+	defer silence.Stop()
+	said, err := dev.Check(patient)
+	latest := &status{target: said.Target}
+	if err == nil && said.Settings != nil {
+		latest.settings, err = json.Marshal(said.Settings)
+	}
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		dev.fail(err)
+	default:
+		dev.status.Store(latest)
+		dev.unwell.Store(nil)
+	}
+	return err == nil
+}
+
+func (dev *device) fail(cause error) {
+	if dev.unwell.Swap(&cause) == nil {
+		dev.log.Warn("the device is down", "cause", cause)
+	}
+}
+
+// run gives a command its outcome, unless the device goes down under it.
+func (dev *device) run(t *runner.Task) {
+	outcome, err := dev.execute(t)
+	if err == nil {
+		t.Answer(model.FlagLast|model.FlagJSON, 0, outcome)
+		return
+	}
+	if t.Context().Err() == nil && !dev.check(t.Context()) {
+		// The next poll abandons it. An outage that ends sooner leaves the error to stand.
+		t.Sleep(checkInterval / 2)
+	}
+	t.Fail(err)
+}

@@ -1,0 +1,75 @@
+// Package provider puts a provider's own devices on a Reprise cluster.
+//
+// An operator issues credentials with `reprise cluster add-agent PROVIDER`. The provider writes a Run function for
+// each device, and calls [Serve]. The kit then follows the schedule, calls Run at most once for each command and only
+// inside its window, refuses commands that cannot fit, and journals results and outages.
+package provider
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/node/config"
+)
+
+// Config says which agent to be.
+type Config struct {
+	// Cluster is the path of the cluster's reprise.toml, which names the folder of credentials.
+	Cluster string
+	// Node is the agent's name, such as agent-3. Its certificate names the provider.
+	Node string
+	// Release names the provider's build in `reprise cluster`.
+	Release string
+	// Log defaults to JSON lines on standard error.
+	Log *slog.Logger
+}
+
+// Device is one piece of equipment.
+type Device struct {
+	// Name is known to the cluster as PROVIDER/Name.
+	Name   string
+	Domain reprisev1.Domain
+	// Size counts its qubits or oscillators.
+	Size int
+	// Run carries out one command, and returns its outcome as a value for encoding/json. An error fails only that
+	// command. The context ends with the window: stop then, since the device's next command waits for Run to return.
+	Run func(context.Context, *Command) (any, error)
+	// Check, if set, is called about once a second, even during Run, and after Run fails. An error, or no answer
+	// in 30 seconds, takes the device down and revokes its windows, until a later call succeeds.
+	Check func(context.Context) (Status, error)
+	// Streams says that Run reports shots as it takes them. A streamed command then runs if one shot fits its window.
+	Streams bool
+}
+
+// Status is what a working device says of itself. The kit keeps the latest, and nobody may change it afterwards.
+type Status struct {
+	// Target is what researchers compile for. Its durations also let the kit refuse a command that is too long.
+	Target *reprisev1.DeviceTarget
+	// Settings, if not nil, are journaled as JSON beside the results that follow. Put the calibration here.
+	Settings any
+}
+
+// Serve runs the agent until the context ends, or until it fails or another process takes its place.
+func Serve(ctx context.Context, c Config, devices ...Device) error {
+	id, err := model.ParseNode(c.Node)
+	if err != nil || id.Role() != model.Agent {
+		return fmt.Errorf("%q is not an agent's name, such as agent-3; `reprise cluster add-agent` gives one", c.Node)
+	}
+	cluster, err := config.Load(c.Cluster)
+	if err != nil {
+		return err
+	}
+	if c.Log == nil {
+		c.Log = node.NewLog(os.Stderr, id)
+	}
+	return node.Run(ctx, node.Options{
+		Cluster: cluster, ID: id, Release: c.Release, Log: c.Log,
+		Driver: func(provider string) (agent.Driver, error) { return newDriver(ctx, provider, devices, c.Log) },
+	})
+}

@@ -15,6 +15,7 @@ dependencies:
   - httpx
   - numpy
   - pip
+  - psutil
   - pyarrow
   - pytest
   - qiskit=2.5

@@ -60,6 +60,7 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [agent](agent.md) | One driver interface, late results, and commands that run at most once |
+| [provider-kits](provider-kits.md) | Kits for providers, an agent for Qiskit backends, and devices that describe themselves |
 | [circuits](circuits.md) | Running the OpenQASM that Qiskit really exports |
 | [analog](analog.md) | Integrating the oscillators |
 | [long-commands](long-commands.md) | Commands longer than a window, results larger than a message, and joining a booking |

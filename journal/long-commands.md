@@ -41,9 +41,3 @@ A circuit that needed 1,594 s of simulation was refused 0.4 s after it was booke
 An explicit `get_backend(booking)` alone would have left the default a trap, and libraries make their own backends. So each `run`
 lists its owner's live jobs, which costs one call, and asks a booking whether it is still there. Joining must not fail work that would have succeeded in the queue, so
 such circuits book more time if they outlast the booking.
-
-## Scheduling in the transpiler
-
-`scheduling_method="alap"` still fails. Qiskit 2 takes durations only for listed qubits: a target with one duration for all qubits, or with its own
-`durations()`, failed inside the passes. Listing every pair worked, but then `transpile` widens each circuit to the whole device, which breaks
-observables that match the circuit today, and the durations would be invented. It needs devices that describe themselves.

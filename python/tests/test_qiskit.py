@@ -1,6 +1,8 @@
 """The Qiskit backend, checked against Qiskit's own simulators where they can run the circuit."""
 
 import copy
+import dataclasses
+import pickle
 from collections import Counter
 
 import numpy as np
@@ -12,12 +14,14 @@ from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.circuit.random import random_circuit
 from qiskit.exceptions import QiskitError
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2, StatevectorEstimator
-from qiskit.providers import JobStatus, JobTimeoutError
+from qiskit.providers import JobError, JobStatus, JobTimeoutError
 from qiskit.providers.basic_provider import BasicSimulator
+from qiskit.providers.exceptions import QiskitBackendNotFoundError
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
 from scipy.optimize import minimize
 
-from reprise.qiskit import get_backend
+import reprise
+from reprise.qiskit import Estimator, Sampler, get_backend
 
 
 @pytest.fixture
@@ -195,3 +199,43 @@ def test_mistakes_are_named(backend):
     circuit.rx(Parameter("θ"), 0)
     with pytest.raises(ValueError, match=r"unbound parameters \(θ\)"):
         backend.run(circuit)
+
+
+@pytest.mark.parametrize("method", ["alap", "asap"])
+@pytest.mark.parametrize("register", ["q", "data"])
+def test_circuits_are_scheduled_and_keep_their_width(backend, method, register):
+    circuit = QuantumCircuit(QuantumRegister(4, register))
+    circuit.x([0, 3])
+    circuit.cx(0, 1)
+    circuit.delay(1, 1, "us")
+    circuit.ccx(0, 1, 2)
+    circuit.measure_all()
+    scheduled = transpile(circuit, backend, scheduling_method=method)
+    assert scheduled.num_qubits == transpile(circuit, backend).num_qubits == 4
+    on_last = [each.name for each in scheduled.data if each.qubits == (scheduled.qubits[3],)]
+    assert on_last == (["delay", "x", "measure"] if method == "alap" else ["x", "delay", "measure"])
+    assert max(scheduled.op_start_times) == 32 + 64 + 1000 + 128
+    assert backend.run(scheduled, shots=5).result().get_counts() == {"1111": 5}
+
+
+def test_errors_are_qiskits_and_the_packages_too(backend, cluster, client, tmp_path, monkeypatch):
+    circuit = lopsided(ClassicalRegister(5))
+    with backend.session() as held:
+        pass
+    monkeypatch.setenv("REPRISE_CONFIG", str(tmp_path / "none.json"))
+    nowhere = dataclasses.replace(cluster.config, endpoints=cluster.config.endpoints[:1], token="wrong")
+    for call, theirs, ours in [
+        (lambda: get_backend("alpha/q9", client=client), QiskitBackendNotFoundError, reprise.NotFound),
+        (get_backend, QiskitError, reprise.ConfigError),
+        (lambda: get_backend(client=reprise.connect(nowhere)), QiskitError, reprise.ApiError),
+        (lambda: backend.retrieve_job("99999999-1"), JobError, reprise.NotFound),
+        (lambda: Sampler(backend).retrieve_job("nonsense"), QiskitError, Exception),
+        (lambda: backend.run(circuit, shots=0), QiskitError, ValueError),
+        (lambda: backend.run([]), QiskitError, ValueError),
+        (lambda: held.run(circuit), JobError, reprise.RepriseError),
+        (lambda: Estimator(backend).run([(QuantumCircuit(1), "Z")], precision=0), QiskitError, ValueError),
+    ]:
+        with pytest.raises(theirs) as caught:
+            call()
+        assert isinstance(caught.value, ours) and str(caught.value)
+        assert str(pickle.loads(pickle.dumps(caught.value))) == str(caught.value)

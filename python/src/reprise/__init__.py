@@ -10,6 +10,7 @@ from .messages import Connection, Reply
 from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
 from .records import Record
 from .session import Batch, Command, Outcome, Session, Together, Window
+from .target import DeviceTarget, NativeInstruction
 from .views import Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
 
 __all__ = [
@@ -25,6 +26,7 @@ __all__ = [
     "Counterfactual",
     "Device",
     "DeviceError",
+    "DeviceTarget",
     "Divergence",
     "Evidence",
     "Explanation",
@@ -33,6 +35,7 @@ __all__ = [
     "Job",
     "JobEnded",
     "JobFailed",
+    "NativeInstruction",
     "NotFound",
     "Outcome",
     "Record",

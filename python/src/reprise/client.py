@@ -22,6 +22,7 @@ from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
 from .past import Counterfactual
 from .session import Batch, Session, Together
+from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
@@ -206,6 +207,10 @@ class Client:
 
     def devices(self) -> list[Device]:
         return [Device._parse(device) for device in self._transport.call("ListDevices", {}).get("devices", ())]
+
+    def describe(self, device: str) -> DeviceTarget:
+        """Asks a device's agent for its native gates, coupling map and durations."""
+        return DeviceTarget._parse(self._transport.call("DescribeDevice", {"device": device}, 10).get("target", {}))
 
     def device(self, name: str) -> Device:
         devices = {device.name: device for device in self.devices()}

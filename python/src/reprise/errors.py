@@ -4,7 +4,7 @@ from .views import Status
 
 
 class RepriseError(Exception):
-    """The base of all the others."""
+    """The base of all the others. They skip ``super().__init__``, since Qiskit's would join their arguments."""
 
 
 class ConfigError(RepriseError):
@@ -15,7 +15,7 @@ class ApiError(RepriseError):
     """The cluster refused a request. ``code`` is the API's, such as ``invalid_argument``."""
 
     def __init__(self, code: str, message: str) -> None:
-        super().__init__(code, message)
+        Exception.__init__(self, code, message)
         self.code = code
         self.message = message
 
@@ -35,7 +35,7 @@ class JobEnded(RepriseError):
     """The job is over, so what was waited for will never come."""
 
     def __init__(self, status: Status) -> None:
-        super().__init__(status)
+        Exception.__init__(self, status)
         self.status = status
 
     def __str__(self) -> str:
@@ -51,7 +51,7 @@ class DeviceError(RepriseError):
     """A booking or a command failed. ``error`` is what a program would see, such as ``quota``."""
 
     def __init__(self, what: str, error: str) -> None:
-        super().__init__(what, error)
+        Exception.__init__(self, what, error)
         self.error = error
 
     def __str__(self) -> str:

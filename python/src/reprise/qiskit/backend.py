@@ -1,26 +1,29 @@
 """The BackendV2."""
 
 import copy
+import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any, Self, Unpack
 
 from qiskit import QuantumCircuit
-from qiskit.circuit import BreakLoopOp, ContinueLoopOp, get_control_flow_name_mapping
-from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.providers import BackendV2, Options
-from qiskit.providers.exceptions import QiskitBackendNotFoundError
 from qiskit.transpiler import Target
+from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from .._wire import Json, Seconds, seconds_of
 from ..client import Client, JobOptions, connect
-from ..errors import NotFound
+from ..errors import ApiError
 from ..session import Command, Session
+from ..target import DeviceTarget
+from .errors import BackendNotFound, as_qiskit
 from .export import command_of
-from .job import JobNotFound, RepriseJob
+from .job import RepriseJob
+from .target import UNRESTRICTED, target_of
 
 
+@as_qiskit()
 def get_backend(
     device: str | Session = "quantum",
     *,
@@ -42,10 +45,6 @@ def get_backend(
     return backend
 
 
-class BackendNotFound(NotFound, QiskitBackendNotFoundError):
-    """There is no such quantum device."""
-
-
 class RepriseBackend(BackendV2):
     """Each ``run`` books its own time, unless its owner has a booking or it comes from :meth:`session`."""
 
@@ -53,12 +52,12 @@ class RepriseBackend(BackendV2):
         super().__init__(
             name=f"reprise:{device}", description="A quantum device of a Reprise grid", backend_version="1"
         )
-        sizes = [
-            each.size for each in client.devices() if each.domain == "quantum" and device in ("quantum", each.name)
+        self._devices = [
+            each for each in client.devices() if each.domain == "quantum" and device in ("quantum", each.name)
         ]
-        if not sizes:
+        if not self._devices:
             raise BackendNotFound("not_found", f"there is no quantum device {device!r}; Client.devices() lists them")
-        self._target = _target(min(sizes))
+        self._target: Target | None = None
         self._device = device
         self._seconds = seconds
         self._job_options = job_options
@@ -71,8 +70,30 @@ class RepriseBackend(BackendV2):
         return Options(shots=1024, memory=False, seed_simulator=None)
 
     @property
+    @as_qiskit()
     def target(self) -> Target:
+        """The device's own, as it was when first read. For any device, theirs if they agree, or else all gates."""
+        if self._target is None:
+            self._target = target_of(self._described(), min(each.size for each in self._devices))
         return self._target
+
+    def _described(self) -> DeviceTarget:
+        common = None
+        for device in [each for each in self._devices if not each.down] or self._devices[:1]:
+            try:
+                own = replace(self.client.describe(device.name), shot_seconds=0)
+            except ApiError as error:
+                if error.code not in ("failed_precondition", "unimplemented"):
+                    raise
+                warnings.warn(f"{device.name} cannot be described ({error}); assuming all gates", stacklevel=2)
+                return UNRESTRICTED
+            if not own.instructions or common not in (None, own):
+                return UNRESTRICTED
+            common = own
+        return common or UNRESTRICTED
+
+    def get_translation_stage_plugin(self) -> str | None:
+        return "reprise" if "reprise" in list_stage_plugins("translation") else None
 
     @property
     def max_circuits(self) -> None:
@@ -90,11 +111,19 @@ class RepriseBackend(BackendV2):
         if self.held or self._own_booking():
             yield copy.deepcopy(self)
             return
-        with self.client.session(self._device, self._seconds, idle=idle, expire=expire, **self._job_options) as session:
-            bound = copy.deepcopy(self)
-            bound.held = session
+        bound = copy.deepcopy(self)
+        with as_qiskit():
+            bound.held = self.client.session(self._device, self._seconds, idle=idle, expire=expire, **self._job_options)
+        # Errors of the caller's own block pass unchanged.
+        try:
             yield bound
+        except BaseException as error:
+            bound.held.__exit__(type(error))
+            raise
+        with as_qiskit():
+            bound.held.__exit__(None)
 
+    @as_qiskit()
     def run(self, run_input: QuantumCircuit | Iterable[QuantumCircuit], **options: Any) -> RepriseJob:
         """Submits circuits, with the options ``shots`` and ``memory``."""
         if unknown := options.keys() - set(self.options):
@@ -106,6 +135,7 @@ class RepriseBackend(BackendV2):
         commands = [replace(command_of(circuit), shots=chosen["shots"]) for circuit in circuits]
         return self.start(commands, bool(chosen["memory"]), [circuit.metadata for circuit in circuits])
 
+    @as_qiskit()
     def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
         """Submits circuits that have been exported already."""
         rules: Json = {"stream": stream}
@@ -120,25 +150,11 @@ class RepriseBackend(BackendV2):
         finally:
             session.close()
 
+    @as_qiskit()
     def _own_booking(self) -> Session | None:
         return self.client._bookings.in_the_way(self._device, self._seconds, self._job_options.get("project"))
 
+    @as_qiskit()
     def retrieve_job(self, job_id: str) -> RepriseJob:
         """Finds a job again by its ``job_id()``, with those of its circuits' ``metadata`` that are JSON."""
-        try:
-            return RepriseJob(self, self.client.batch(job_id))
-        except NotFound as error:
-            raise JobNotFound(error.code, error.message) from error
-
-
-def _target(qubits: int) -> Target:
-    """Every standard gate, between any qubits."""
-    target = Target(num_qubits=qubits)
-    for name, gate in get_standard_gate_name_mapping().items():
-        if name != "global_phase":
-            target.add_instruction(gate, name=name)
-    for name, operation in get_control_flow_name_mapping().items():
-        target.add_instruction(operation, name=name)
-    target.add_instruction(BreakLoopOp, name="break_loop")
-    target.add_instruction(ContinueLoopOp, name="continue_loop")
-    return target
+        return RepriseJob(self, self.client.batch(job_id))

@@ -8,6 +8,7 @@ from qiskit.circuit import ControlFlowOp, ForLoopOp
 
 from .._wire import Json, encode_json
 from ..session import Command
+from .errors import CannotRun
 
 _METADATA_BYTES = 64 << 10
 
@@ -18,11 +19,11 @@ def command_of(circuit: QuantumCircuit) -> Command:
         raise TypeError(f"a backend runs QuantumCircuits, not a {type(circuit).__name__}")
     if circuit.num_parameters:
         names = ", ".join(parameter.name for parameter in circuit.parameters[:5])
-        raise ValueError(f"circuit {circuit.name!r} has unbound parameters ({names}); call assign_parameters")
+        raise CannotRun(f"circuit {circuit.name!r} has unbound parameters ({names}); call assign_parameters")
     try:
         text = qasm3.dumps(_with_listed_countdowns(circuit), allow_aliasing=True)
     except qasm3.QASM3ExporterError as error:
-        raise ValueError(f"circuit {circuit.name!r} cannot run as it is ({error}); transpile it first") from error
+        raise CannotRun(f"circuit {circuit.name!r} cannot run as it is ({error}); transpile it first") from error
     label: Json = {
         "name": circuit.name,
         "creg_sizes": [[register.name, register.size] for register in circuit.cregs],

@@ -4,22 +4,15 @@ from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 from qiskit.exceptions import QiskitError
-from qiskit.providers import BackendV2, JobError, JobStatus, JobTimeoutError, JobV1
+from qiskit.providers import BackendV2, JobError, JobStatus, JobV1
 from qiskit.result import Result
 from qiskit.result.models import ExperimentResult, ExperimentResultData
 
 from .._wire import Json
-from ..errors import JobEnded, NotFound, RepriseError
+from ..errors import JobEnded
 from ..session import Batch, Outcome
 from ..views import State
-
-
-class JobTimeout(JobTimeoutError, TimeoutError):
-    """The wait is over, and the work goes on."""
-
-
-class JobNotFound(NotFound, JobError):
-    """There is no such job, or it is another researcher's."""
+from .errors import JobTimeout, as_qiskit
 
 
 class RepriseJob(JobV1):
@@ -34,11 +27,13 @@ class RepriseJob(JobV1):
     def submit(self) -> NoReturn:
         raise QiskitError("the job was submitted by backend.run")
 
+    @as_qiskit()
     def cancel(self) -> None:
         """Cancels the circuits that have not finished. A session or booking in which they run goes on."""
         if not self.in_final_state():
             (self.batch.session if self._alone else self.batch).cancel()
 
+    @as_qiskit()
     def status(self) -> JobStatus:
         """DONE even if some circuits failed. Qiskit has no "cancelling", so that is RUNNING."""
         try:
@@ -49,6 +44,7 @@ class RepriseJob(JobV1):
             return JobStatus.CANCELLED if ended.status.state == State.CANCELLED else JobStatus.ERROR
         return JobStatus.QUEUED if self.batch.session.job.status().waiting_for else JobStatus.RUNNING
 
+    @as_qiskit()
     def result(self, timeout: float | None = None, *, partial: bool = False) -> Result:
         """Waits for every circuit, or with ``partial``, for none.
 
@@ -62,8 +58,6 @@ class RepriseJob(JobV1):
             raise JobTimeout(f"{error}; job {self.job_id()} goes on") from error
         except JobEnded as ended:
             missing = str(ended)
-        except RepriseError as error:
-            raise JobError(str(error)) from error
         finished = self.batch.so_far()
         if not finished and not partial:
             raise JobError(missing)

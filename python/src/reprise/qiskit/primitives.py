@@ -28,6 +28,7 @@ from qiskit.quantum_info import PauliList
 from .._wire import Json
 from ..session import Command
 from .backend import RepriseBackend
+from .errors import CannotRun
 from .export import command_of, plain_metadata
 from .job import RepriseJob
 
@@ -148,7 +149,7 @@ class Estimator(_Primitive, BaseEstimatorV2):
         plans, commands = [], []
         for n, pub in enumerate(coerced):
             if pub.precision <= 0:
-                raise ValueError(f"pub {n} has a precision of {pub.precision}; a device needs one above 0")
+                raise CannotRun(f"pub {n} has a precision of {pub.precision}; a device needs one above 0")
             shots = math.ceil(pub.precision**-2)
             plans.append({"metadata": {"target_precision": float(pub.precision), "shots": shots}})
             commands += [_command(circuit, shots, pub=n, terms=terms) for circuit, terms in _measurements(pub)]

@@ -1,0 +1,145 @@
+"""Puts any Qiskit BackendV2 on a cluster.
+
+python -m reprise.qiskit.agent agent-3 aer=qiskit_aer:AerSimulator --cluster reprise.toml
+"""
+
+import argparse
+import functools
+import math
+import os
+import pkgutil
+import random
+import sys
+import time
+from collections import Counter
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Any
+
+from qiskit import QuantumCircuit, transpile
+from qiskit.exceptions import QiskitError
+from qiskit.providers import BackendV2, JobV1
+from qiskit.transpiler.passes import GatesInBasis
+
+from .. import provider
+from ..errors import RepriseError
+from .listing import circuit_of, shot_reader
+from .target import describe
+
+_DESCRIPTION_LIFE_S = 60
+_LONGEST_POLL_S = 0.5
+
+
+class BackendDevice(provider.Device):
+    """Calls ``backend.run`` at most once for each command, with ``run_options``, on a circuit named by its id.
+
+    A circuit that is native already runs as it is. Any other is transpiled, on the same qubits if it names physical
+    ones. ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
+    ``qubits`` defaults to the backend's, or to 24 if it states none.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        backend: BackendV2,
+        *,
+        qubits: int | None = None,
+        shot_seconds: float | None = None,
+        **run_options: object,
+    ) -> None:
+        if not isinstance(backend, BackendV2):
+            raise TypeError(f"device {name} needs a BackendV2, not a {type(backend).__name__}")
+        super().__init__(name, qubits or backend.num_qubits or 24)
+        self.backend, self._run_options = backend, run_options
+        if shot_seconds is None:
+            shot_seconds = getattr(backend, "default_rep_delay", None) or 0
+        self._shot_seconds = shot_seconds
+        self._status, self._described_at = provider.Status(), -math.inf
+
+    def check(self) -> provider.Status:
+        if hasattr(self.backend, "status") and not (status := self.backend.status()).operational:
+            raise RepriseError(f"{self.backend.name} is not operational: {status.status_msg}")
+        if time.monotonic() - self._described_at > _DESCRIPTION_LIFE_S:
+            target = describe(self.backend.target, self._shot_seconds)
+            calibration = [[e.name, e.qubits, e.seconds, e.error] for e in target.instructions if e.seconds or e.error]
+            settings = {"backend": self.backend.name, "version": self.backend.backend_version, "gates": calibration}
+            self._status, self._described_at = provider.Status(target, settings), time.monotonic()
+        return self._status
+
+    def run(self, command: provider.Command) -> object:
+        circuit = self._native(circuit_of(command.circuit, command.id), command.circuit["physical"])
+        memory = {"memory": True} if command.stream and "memory" in self.backend.options else {}
+        command.check(self._shot_seconds + self._duration(circuit))
+        job = self.backend.run(circuit, **(self._run_options | {"shots": command.shots} | memory))
+        result = _awaited(job, command)
+        if not result.success:
+            raise QiskitError(str(result.status))
+        data = result.data(0)
+        if "counts" not in data and "measure" not in str(command.circuit["instructions"]):
+            data = {"counts": {"0x0": command.shots}}
+        shots = data.get("memory") if memory else None
+        if shots is None:
+            # The backend keeps no order. A sorted one would look like a drift that never happened.
+            shots = list(Counter(data["counts"]).elements())
+            random.shuffle(shots)
+        return provider.Sampled(list(map(functools.cache(shot_reader(command.circuit)), shots)))
+
+    def _native(self, circuit: QuantumCircuit, physical: bool) -> QuantumCircuit:
+        found: dict[str, Any] = {}
+        GatesInBasis(target=self.backend.target)(circuit, found)
+        if found["all_gates_in_basis"]:
+            return circuit
+        if physical and self.backend.coupling_map:
+            return transpile(circuit, self.backend, initial_layout=range(circuit.num_qubits), optimization_level=0)
+        return transpile(circuit, self.backend, optimization_level=1)
+
+    def _duration(self, circuit: QuantumCircuit) -> float:
+        try:
+            return float(circuit.estimate_duration(self.backend.target))
+        except QiskitError:  # It has control flow, or the backend has no durations.
+            return 0
+
+
+def _awaited(job: JobV1, command: provider.Command) -> Any:
+    """A job that cannot be cancelled keeps the device until it ends, so that no two ever run at once."""
+    began, cancelled = time.monotonic(), False
+    while not job.in_final_state():
+        pause = min(0.001 + (time.monotonic() - began) / 20, _LONGEST_POLL_S)
+        if cancelled:
+            time.sleep(pause)
+        elif cancelled := command.abandoned.wait(pause):
+            with suppress(Exception):
+                job.cancel()
+    return job.result()
+
+
+def serve(backends: Mapping[str, BackendV2], node: str, cluster: str | os.PathLike[str] = "reprise.toml") -> None:
+    """Serves each backend as the device of its name; see :func:`reprise.provider.serve`."""
+    provider.serve([BackendDevice(name, backend) for name, backend in backends.items()], node, cluster)
+
+
+def _load(spec: str) -> tuple[str, BackendV2]:
+    name, _, where = spec.partition("=")
+    try:
+        found = pkgutil.resolve_name(where)
+    except (ValueError, ImportError, AttributeError) as error:
+        raise argparse.ArgumentTypeError(f"{spec} is not like aer=qiskit_aer:AerSimulator ({error})") from error
+    return name, found() if callable(found) else found
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m reprise.qiskit.agent", description="Serve Qiskit backends.")
+    parser.add_argument("node", help="the agent's name, from `reprise cluster add-agent`")
+    parser.add_argument("devices", nargs="+", type=_load, metavar="NAME=MODULE:BACKEND", help="a backend, or its maker")
+    parser.add_argument("--cluster", default="reprise.toml", help="the cluster's configuration file")
+    given = parser.parse_args()
+    try:
+        provider.serve([BackendDevice(*each) for each in given.devices], given.node, given.cluster)
+    except (RepriseError, TypeError) as error:
+        sys.exit(f"reprise: {error}")
+    except KeyboardInterrupt:
+        pass
+
+
+if __name__ == "__main__":
+    main()

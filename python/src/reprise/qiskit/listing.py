@@ -1,0 +1,93 @@
+"""Turns the agent's listing of a circuit into a QuantumCircuit."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit.circuit.classical import expr
+from qiskit.circuit.library import UnitaryGate
+
+from .._wire import Json
+from .target import GATES
+
+
+def circuit_of(listing: Json, name: str | None = None) -> QuantumCircuit:
+    """Builds ``Command.circuit``. Bit n of the result is the listing's bit n."""
+    circuit = QuantumCircuit(listing["qubits"], listing["bits"], name=name)
+    _append(circuit, listing["instructions"] or [])
+    return circuit
+
+
+def shot_reader(listing: Json) -> Callable[[str], str]:
+    """Returns what turns a backend's hexadecimal outcome into a shot, in the listing's registers."""
+    registers = [register[::-1] for register in reversed(listing["registers"])]
+
+    def read(outcome: str) -> str:
+        value = int(outcome, 16) if outcome.startswith("0x") else int(outcome.replace(" ", ""), 2)
+        return " ".join("".join("01"[value >> bit & 1] for bit in register) for register in registers)
+
+    return read
+
+
+def _append(circuit: QuantumCircuit, instructions: Sequence[Json]) -> None:
+    for each in instructions:
+        qubits, params, body = each.get("qubits", []), each.get("params", []), each.get("body", [])
+        match each["name"]:
+            case "measure":
+                circuit.measure(qubits, each["bits"])
+            case "barrier":
+                circuit.barrier(*qubits)
+            case "delay":
+                circuit.delay(round(params[0]) if each["unit"] == "dt" else params[0], qubits, each["unit"])
+            case "unitary":
+                circuit.append(_unitary(each), qubits)
+            case "if_else":
+                with circuit.if_test(_test(circuit, each["condition"])) as otherwise:
+                    _append(circuit, body)
+                if "else" in each:
+                    with otherwise:
+                        _append(circuit, each["else"])
+            case "while_loop":
+                with circuit.while_loop(_test(circuit, each["condition"])):
+                    _append(circuit, body)
+            case "for_loop":
+                with circuit.for_loop(range(each["count"])):
+                    _append(circuit, body)
+            case "break_loop":
+                circuit.break_loop()
+            case "continue_loop":
+                circuit.continue_loop()
+            case name:
+                circuit.append(GATES[name].base_class(*params), qubits)
+
+
+def _unitary(instruction: Json) -> Any:
+    gate = UnitaryGate(np.array([complex(*entry) for entry in instruction["matrix"]]).reshape(2, 2))
+    controls = instruction.get("controls", [])
+    state = sum(value << n for n, value in enumerate(controls))
+    return gate.control(len(controls), ctrl_state=state, annotated=True) if controls else gate
+
+
+def _test(circuit: QuantumCircuit, condition: Json) -> Any:
+    """One bit is tested in the plain way, which more backends support."""
+    holds = True
+    while len(args := condition.get("args", [])) == 1:
+        holds, condition = holds != (condition["op"] == "not"), args[0]
+    if condition["op"] == "bit":
+        return circuit.clbits[condition["bit"]], holds
+    return _expression(circuit, condition) if holds else expr.logic_not(_expression(circuit, condition))
+
+
+def _expression(circuit: QuantumCircuit, condition: Json) -> Any:
+    op, args = condition["op"], condition.get("args", [])
+    if op == "bit":
+        return expr.lift(circuit.clbits[condition["bit"]])
+    if not args:
+        return expr.lift(op == "and")
+    if len(args) == 1:
+        only = _expression(circuit, args[0])
+        return expr.logic_not(only) if op == "not" else only
+    halves = args[: len(args) // 2], args[len(args) // 2 :]
+    join = expr.logic_and if op == "and" else expr.logic_or
+    return join(*(_expression(circuit, {"op": op, "args": half}) for half in halves))

@@ -1,0 +1,81 @@
+"""Converts between Qiskit's Target and a device's description."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+from qiskit.circuit import BreakLoopOp, ContinueLoopOp, get_control_flow_name_mapping
+from qiskit.circuit.library import get_standard_gate_name_mapping
+from qiskit.transpiler import InstructionDurations, InstructionProperties, Target
+
+from ..target import DeviceTarget, NativeInstruction
+
+GATES = {name: gate for name, gate in get_standard_gate_name_mapping().items() if name != "global_phase"}
+_CONTROL_FLOW = get_control_flow_name_mapping() | {"break_loop": BreakLoopOp, "continue_loop": ContinueLoopOp}
+_TIMING = ("granularity", "min_length", "pulse_alignment", "acquire_alignment")
+
+UNRESTRICTED = DeviceTarget([NativeInstruction(name) for name in GATES | _CONTROL_FLOW])
+"""Every standard gate between any qubits, with no durations."""
+
+
+class _OnAnyQubits(dict[Any, Any]):
+    def get(self, qubits: Any, default: Any = None) -> Any:
+        return super().get(None, default)
+
+
+class _Target(Target):
+    """Lets an instruction have one duration on any qubits, which Qiskit's schedulers do not look for.
+
+    Listing every tuple of qubits would give the target a coupling map, and widen every circuit to the whole device.
+    """
+
+    def get(self, name: str, default: Any = None) -> Any:
+        found = super().get(name, default)
+        return _OnAnyQubits(found) if isinstance(found, dict) and None in found else found
+
+    def durations(self) -> InstructionDurations:
+        known = [
+            (name, None if qubits is None else list(qubits), properties.duration, "s")
+            for name, placed in self.items()
+            for qubits, properties in placed.items()
+            if properties is not None and properties.duration is not None
+        ]
+        return InstructionDurations(known, dt=self.dt)
+
+
+def target_of(described: DeviceTarget, qubits: int) -> Target:
+    """Leaves out the instructions that Qiskit does not know."""
+    timing = {name: getattr(described, name) or 1 for name in _TIMING}
+    target = _Target(num_qubits=qubits, dt=described.dt or None, **timing)
+    placed: dict[str, dict[tuple[int, ...] | None, Any]] = defaultdict(dict)
+    for each in described.instructions:
+        known = each.seconds is not None or each.error is not None
+        placed[each.name][each.qubits or None] = InstructionProperties(each.seconds, each.error) if known else None
+    for name, properties in placed.items():
+        if name in _CONTROL_FLOW:
+            target.add_instruction(_CONTROL_FLOW[name], name=name)
+        elif name in GATES:
+            target.add_instruction(GATES[name], properties, name=name)
+    return target
+
+
+def describe(target: Target, shot_seconds: float = 0) -> DeviceTarget:
+    """Leaves out a backend's own instructions, and standard ones that it has only at fixed angles."""
+    timing = {name: int(getattr(target, name)) for name in _TIMING}
+    return DeviceTarget(tuple(_instructions(target)), shot_seconds, target.dt or 0, **timing)
+
+
+def _instructions(target: Target) -> Iterator[NativeInstruction]:
+    for name in sorted(target.operation_names):
+        operation = target.operation_from_name(name)
+        if name in _CONTROL_FLOW or (name in GATES and isinstance(operation, type)):
+            yield NativeInstruction(name)
+        elif name in GATES and not any(isinstance(angle, int | float) for angle in operation.params):
+            for qubits, properties in target[name].items():
+                seconds, error = (properties.duration, properties.error) if properties else (None, None)
+                yield NativeInstruction(name, tuple(qubits or ()), _finite(seconds), _finite(error))
+
+
+def _finite(number: float | None) -> float | None:
+    return number if number is not None and math.isfinite(number) else None

@@ -1,0 +1,57 @@
+"""What a device says that it can run."""
+
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass
+from typing import Self
+
+from ._wire import Json
+
+
+@dataclass(frozen=True)
+class NativeInstruction:
+    """``name`` is as in Qiskit. No ``qubits`` means any. ``error`` is the probability that it goes wrong."""
+
+    name: str
+    qubits: tuple[int, ...] = ()
+    seconds: float | None = None
+    error: float | None = None
+
+
+@dataclass(frozen=True)
+class DeviceTarget:
+    """A device's native instructions, or none if it does not say.
+
+    ``shot_seconds`` is what each shot takes besides them. ``dt`` is its time step in seconds, and
+    the rest are constraints on timing, in such steps. 0 means none.
+    """
+
+    instructions: Sequence[NativeInstruction] = ()
+    shot_seconds: float = 0
+    dt: float = 0
+    granularity: int = 0
+    min_length: int = 0
+    pulse_alignment: int = 0
+    acquire_alignment: int = 0
+
+    @property
+    def coupling_map(self) -> list[tuple[int, ...]] | None:
+        """The ordered pairs that have an instruction, or None if the device names no pairs."""
+        return sorted({each.qubits for each in self.instructions if len(each.qubits) == 2}) or None
+
+    @classmethod
+    def _parse(cls, target: Json) -> Self:
+        return cls(
+            instructions=tuple(
+                NativeInstruction(each["name"], tuple(each.get("qubits", ())), each.get("seconds"), each.get("error"))
+                for each in target.get("instructions", ())
+            ),
+            shot_seconds=target.get("shotSeconds", 0),
+            dt=target.get("dt", 0),
+            granularity=target.get("granularity", 0),
+            min_length=target.get("minLength", 0),
+            pulse_alignment=target.get("pulseAlignment", 0),
+            acquire_alignment=target.get("acquireAlignment", 0),
+        )
+
+    def _encode(self) -> Json:
+        return asdict(self)

@@ -1,0 +1,73 @@
+"""Providers that the tests start as processes: python providers.py KIND NODE CLUSTER FOLDER.
+
+Their devices log each run to FOLDER/runs, wait while FOLDER/hold exists, and are broken while FOLDER/broken does.
+"""
+
+import sys
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from reprise import provider
+
+kind, node, cluster, folder = *sys.argv[1:4], Path(sys.argv[4])
+
+
+def count(name):
+    with (folder / "runs").open("a") as runs:
+        print(name, file=runs)
+    while (folder / "hold").exists():
+        time.sleep(0.005)
+
+
+class Dial(provider.Device):
+    def run(self, command):
+        count(command.id)
+        if "wait" in command.program:
+            command.abandoned.wait()
+        if "nan" in command.program:
+            return float("nan")
+        for n in range(command.shots):
+            command.shot(phases=[n * command.program["step"]])
+        return {"phases": [command.program["step"]]}
+
+    def check(self):
+        if (folder / "broken").exists():
+            raise OSError("the laser is off")
+        return provider.Status(provider.DeviceTarget(shot_seconds=0.01), {"laser": "on"})
+
+
+def backends():
+    from qiskit.providers.basic_provider import BasicSimulator
+    from qiskit.providers.fake_provider import GenericBackendV2
+    from qiskit_aer import AerSimulator
+
+    class Counted(AerSimulator):
+        def run(self, circuit, **options):
+            count(circuit.name)
+            return super().run(circuit, max_parallel_threads=1, **options)
+
+        def status(self):
+            return SimpleNamespace(operational=not (folder / "broken").exists(), status_msg="warming up")
+
+    class Line(GenericBackendV2):
+        """Runs on Aer with its own noise, and as hardware does, refuses what is not native."""
+
+        def run(self, circuit, **options):
+            for each in circuit.data:
+                qubits = tuple(circuit.find_bit(qubit).index for qubit in each.qubits)
+                assert each.name == "barrier" or self.target.instruction_supported(each.name, qubits), each
+            count(f"{circuit.name} {sorted(circuit.count_ops().items())}")
+            return super().run(circuit, **options)
+
+    pairs = [[0, 1], [1, 2], [2, 3], [3, 4]]
+    line = Line(5, ["rz", "sx", "x", "ecr"], coupling_map=pairs, control_flow=True, seed=1)
+    return {"aer": Counted(), "line": line, "basic": BasicSimulator()}
+
+
+if kind == "dial":
+    provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster)
+else:
+    from reprise.qiskit.agent import serve
+
+    serve(backends(), node, cluster)

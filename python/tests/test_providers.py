@@ -1,0 +1,306 @@
+"""The provider kit, and the agent for Qiskit backends with Aer behind it, as processes beside a real cluster."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from collections import Counter
+from contextlib import contextmanager
+from pathlib import Path
+
+import psutil
+import pytest
+from cluster import Cluster, events, eventually
+from qiskit import QuantumCircuit, transpile
+from qiskit.circuit.classical import expr
+from qiskit.circuit.random import random_circuit
+from qiskit.providers.fake_provider import GenericBackendV2
+from qiskit.quantum_info import SparsePauliOp, Statevector
+
+import reprise
+from reprise.qiskit import Estimator, Sampler, get_backend
+
+FLIP = "qubit[2] q; bit[2] c; x q[0]; c = measure q;"
+
+
+class Provider:
+    def __init__(self, cluster, kind, folder):
+        self.cluster, self.kind, self.folder = cluster, kind, folder
+        self.node = re.match(r"agent-\d+", cluster.cli("cluster", "add-agent", kind, "--dir", cluster.folder))[0]
+        (folder / "runs").touch()
+        self.start()
+
+    def start(self):
+        arguments = [self.kind, self.node, self.cluster.folder / "reprise.toml", self.folder]
+        command = [sys.executable, Path(__file__).with_name("providers.py"), *arguments]
+        self.process = subprocess.Popen(command, env=self.cluster.environment)
+
+    def states(self):
+        return {each.down for each in self.cluster.operator.devices() if each.name.startswith(self.kind + "/")}
+
+    def await_up(self):
+        eventually(lambda: self.process.poll() is not None or self.states() == {False})
+        assert self.process.poll() is None
+
+    def runs(self):
+        return (self.folder / "runs").read_text().splitlines()
+
+    def agent(self):
+        (child,) = psutil.Process(self.process.pid).children()
+        return child
+
+    @contextmanager
+    def being(self, state):
+        (self.folder / state).touch()
+        try:
+            yield
+        finally:
+            (self.folder / state).unlink()
+
+
+@pytest.fixture(scope="module")
+def grid(cluster, tmp_path_factory):
+    """A cluster of its own, since devices that have joined would change what other tests get."""
+    grid = Cluster(cluster.binary, tmp_path_factory.mktemp("grid"))
+    yield grid
+    grid.stop()
+
+
+@pytest.fixture(scope="module")
+def client(grid):
+    return grid.operator
+
+
+def provide(kind, grid, tmp_path_factory):
+    provider = Provider(grid, kind, tmp_path_factory.mktemp(kind))
+    try:
+        provider.await_up()
+        yield provider
+    finally:
+        provider.process.kill()
+        provider.process.wait()
+
+
+@pytest.fixture(scope="module")
+def lab(grid, tmp_path_factory):
+    pytest.importorskip("qiskit_aer")
+    yield from provide("lab", grid, tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def dial(grid, tmp_path_factory):
+    yield from provide("dial", grid, tmp_path_factory)
+
+
+def test_a_device_of_the_kit_streams_fails_and_recovers(client, dial):
+    with client.session("dial/dial", 5) as session:
+        outcome = session.run({"step": 0.5}, shots=3, stream=True, timeout=60)
+        assert (outcome.shots, outcome.value) == ([[0], [0.5], [1]], {"phases": [0.5]})
+        for program, cause in ({}, "step"), ({"nan": 1}, "JSON"):
+            with pytest.raises(reprise.DeviceError, match=cause):
+                session.run(program, shots=1, timeout=60)
+        with dial.being("broken"):
+            eventually(lambda: dial.states() == {True})
+            batch = session.submit([{"step": 2}], shots=1)
+        assert batch.result(60)[0].value == {"phases": [2]}
+    assert any("the laser is off" in fault.detail for fault in client.faults(job=session.id))
+    assert next(session.job.commands()).settings == {"laser": "on"}
+    assert session.job.replay().identical
+
+
+def test_a_command_that_outlasts_its_window_is_tried_once(client, dial):
+    before = len(dial.runs())
+    with client.session("dial/dial", 1) as session:
+        assert "needs more than its window of 1 s" in session.submit([{"wait": 1}], shots=1).result(60)[0].error
+    with client.book("dial/dial", 60) as booking, pytest.raises(reprise.DeviceError, match=r"100 s, .* fit: 6000"):
+        booking.run({"step": 1}, shots=10_000, timeout=30)
+    assert len(dial.runs()) == before + 1
+
+
+def test_a_paused_provider_runs_nothing_outside_its_window(client, dial):
+    before = len(dial.runs())
+    dial.process.send_signal(signal.SIGSTOP)
+    try:
+        assert os.WIFSTOPPED(os.waitpid(dial.process.pid, os.WUNTRACED)[1])
+        with client.book("dial/dial", 0.5) as booking, pytest.raises(reprise.DeviceError):
+            booking.run({"step": 1}, shots=1, timeout=60)
+    finally:
+        dial.process.send_signal(signal.SIGCONT)
+    with client.session("dial/dial", 5) as session:
+        session.run({"step": 1}, shots=1, timeout=60)
+    assert len(dial.runs()) == before + 1
+
+
+def test_transpile_targets_the_device_and_its_circuit_runs_unchanged(client, lab):
+    backend = get_backend("lab/line", client=client)
+    own = GenericBackendV2(5, ["rz", "sx", "x", "ecr"], coupling_map=[[0, 1], [1, 2], [2, 3], [3, 4]], seed=1).target
+    assert client.describe("lab/line").coupling_map == sorted(backend.coupling_map) == sorted(own["ecr"])
+    assert (backend.dt, backend.target["ecr"][2, 3].duration) == (own.dt, own["ecr"][2, 3].duration)
+
+    ghz = QuantumCircuit(4)
+    ghz.h(0)
+    ghz.cx(0, [1, 2, 3])
+    ghz.x(1)
+    scheduled = transpile(ghz.measure_all(inplace=False), backend, scheduling_method="alap", seed_transpiler=1)
+    assert {"ecr", "delay"} < scheduled.count_ops().keys()
+    job = Sampler(backend).run([scheduled], shots=500)
+    counts = job.result(60)[0].data.meas.get_counts()
+    assert counts["0010"] > 150 and counts["1101"] > 150
+    assert lab.runs()[-1].endswith(str(sorted(scheduled.count_ops().items())))
+    assert Sampler(backend).retrieve_job(job.job_id()).result(60)[0].data.meas.get_counts() == counts
+
+    placed = transpile(ghz, backend, initial_layout=[4, 1, 0, 2])
+    observables = [SparsePauliOp(each).apply_layout(placed.layout) for each in ("IIZZ", "ZZII", "XXXX")]
+    (estimated,) = Estimator(backend).run([(placed, observables)]).result(60)
+    assert estimated.data.evs == pytest.approx([-1, 1, 1], abs=0.25)
+
+
+def test_a_circuit_too_long_for_its_window_never_reaches_the_backend(client, lab):
+    before = len(lab.runs())
+    native, foreign = (
+        "bit c; delay[1ms] $0; c = measure $0;",
+        "qubit[2] q; bit c; for int i in [1:2000] { cx q[0], q[1]; barrier q; }",
+    )
+    with client.book("lab/line", 60) as booking:
+        for program in native, foreign:
+            with pytest.raises(reprise.DeviceError, match=r"its window is 60 s long; shots that fit: \d+$"):
+                booking.run(program, shots=1_000_000, timeout=30)
+    assert len(lab.runs()) == before
+    with client.session("lab/line", 2) as session:
+        assert sum(session.run(native, shots=2500, timeout=60).counts.values()) == 2500
+    assert [event["event"] for event in events(session.job, "split", "retry")] == ["split"]
+
+
+DIALECTS = [
+    "qubit[3] q; bit[3] c; h q[0]; cnot q[0], q[1]; gpi2(0.3) q[2]; ms(0.1, 0.2, 0.9) q[1], q[2]; c = measure q;",
+    'OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; creg a[1]; creg b[1]; U1q(1, 2) q[0]; ZZ q[0], q[1]; h q[1];'
+    "measure q[0] -> a[0]; if (a == 1) x q[1]; measure q[1] -> b[0];",
+    "gate x a { h a; } gate sx a { rx(pi/2) a; } qubit[2] q; bit[2] c; x q[0]; sx q[1]; sx q[1]; c = measure q;",
+    "qubit[3] q; bit[3] c; ry(1) q; negctrl @ ctrl @ pow(0.3) @ x q[2], q[0], q[1]; inv @ t q[1]; h q; c = measure q;",
+    "qubit[4] q; bit[3] c; bit d; ry(1) q[0:2]; c = measure q[0:2]; if (c > 2 && !c[0]) x q[3]; else ry(0.4) q[3];"
+    "d = measure q[3];",
+    "qubit[2] q; bit[12] c; bit d; h q[0]; c[11] = measure q[0]; if (c != 2048) x q[1]; d = measure q[1];",
+    "qubit[3] q; bit[3] c; for int i in [0:2] { h q[i]; c[i] = measure q[i]; if (c[i]) break; }",
+    "qubit[2] q; bit[2] c; for int i in [0:1] { h q[i]; c[i] = measure q[i]; if (c[i]) continue; ry(1) q[i]; }"
+    "c = measure q;",
+    "def flip(qubit a) { ry(2) a; } qubit[2] q; bit c; flip(q[0]); measure q[0]; cx q[0], q[1]; c = measure q[1];",
+    "qubit q; h q;",
+]
+
+
+def test_aer_agrees_with_the_exact_simulator(client, grid, lab, tmp_path):
+    with client.session("lab/aer") as session:
+        outcomes = session.submit(DIALECTS, shots=3000).result(60)
+    for program, outcome in zip(DIALECTS, outcomes, strict=True):
+        (tmp_path / "c.qasm").write_text(program)
+        exact = grid.cli_json("circuit", tmp_path / "c.qasm", "--exact")["probabilities"]
+        assert outcome.ok, (program, outcome.error)
+        assert {bits: n / 3000 for bits, n in outcome.counts.items()}.keys() <= exact.keys(), program
+        assert {bits: outcome.counts.get(bits, 0) / 3000 for bits in exact} == pytest.approx(exact, abs=0.05), program
+
+
+@pytest.mark.parametrize("device", ["lab/aer", "lab/basic"])
+def test_qiskits_circuits_mean_the_same_behind_the_agent(client, lab, device):
+    circuits = [random_circuit(4, 5, seed=seed) for seed in range(4)]
+    result = (
+        get_backend(device, client=client).run([c.measure_all(inplace=False) for c in circuits], shots=3000).result(60)
+    )
+    for n, circuit in enumerate(circuits):
+        exact = Statevector(circuit).probabilities_dict()
+        assert {bits: result.get_counts(n).get(bits, 0) / 3000 for bits in exact} == pytest.approx(exact, abs=0.05)
+
+
+@pytest.mark.parametrize("device", ["lab/aer", "alpha/q0"])
+def test_loops_and_switches_are_transpiled_and_run(client, lab, device):
+    circuit = QuantumCircuit(3, 3)
+    with circuit.for_loop(range(4)):
+        circuit.rx(1.5707963267948966, 0)
+        circuit.x(1)
+        circuit.measure(1, 1)
+        with circuit.if_test(expr.logic_not(circuit.clbits[1])):
+            circuit.break_loop()
+    circuit.measure(0, 0)
+    with circuit.switch(circuit.cregs[0]) as case:
+        with case(1):
+            circuit.x(2)
+        with case(case.DEFAULT):
+            circuit.h(2)
+    circuit.measure(2, 2)
+    backend = get_backend(device, client=client)
+    assert backend.run(transpile(circuit, backend), shots=200).result(60).get_counts()["101"] > 180
+
+
+def test_what_a_backend_cannot_run_is_named(client, lab):
+    with client.session("lab/line") as session:
+        for program, cause in [
+            ("qubit[6] q; h q;", "needs 6 qubits, and lab/line has 5"),
+            ("qubit q; int n; bit c; c = measure q; n += c;", "line 1: .* classical variables"),
+            ("qubit q; nosuch q;", "nosuch"),
+            ("qubit q; bit c; c = measure q;" + "if (c) {" * 900 + "x q;" + "}" * 900, "recursion"),
+        ]:
+            with pytest.raises(reprise.DeviceError, match=cause):
+                session.run(program, timeout=60)
+        assert session.run(FLIP, shots=100, timeout=60).counts["01"] > 80
+    with lab.being("broken"):
+        eventually(lambda: client.device("lab/aer").down)
+    lab.await_up()
+
+
+def test_each_command_reaches_aer_at_most_once_through_kills_and_restarts(client, grid, lab):
+    def kill_provider():
+        agent = lab.agent()
+        lab.process.kill()
+        lab.process.wait()
+        agent.wait(60)
+        lab.start()
+
+    def kill_agent():
+        lab.agent().kill()
+        assert lab.process.wait(60) != 0
+        lab.start()
+
+    def restart_leader():
+        with grid.killed(grid.leader()):
+            pass
+
+    def pause_agent():
+        lab.agent().suspend()
+        eventually(lambda: client.device("lab/aer").down)
+        lab.agent().resume()
+
+    # Each circuit's one outcome spells its number, so an answer to another command would show.
+    def spell(n):
+        return "qubit[6] q; bit[6] c;" + "".join(f"x q[{i}];" for i in range(6) if n >> i & 1) + "c = measure q;"
+
+    before, faults = len(lab.runs()), [kill_provider, kill_agent, restart_leader, pause_agent]
+    with client.session("lab/aer", 600) as session:
+        for k, fault in enumerate(faults):
+            numbers, ran = range(10 * k, 10 * k + 10), len(lab.runs())
+            with lab.being("hold"):
+                batch = session.submit(map(spell, numbers), shots=7)
+                eventually(lambda ran=ran: len(lab.runs()) > ran)
+                fault()
+            assert [outcome.counts for outcome in batch.result(120)] == [{f"{n:06b}": 7} for n in numbers]
+
+    def name(command):
+        return f"{session.id}.{command.part}.{command.id}"
+
+    runs, commands = Counter(lab.runs()[before:]), list(session.job.commands())
+    assert set(runs.values()) == {1}
+    answered = {name(command) for command in commands if not command.error}
+    assert len(answered) == 40 and answered <= runs.keys() <= set(map(name, commands))
+    # The session asks anew for what was in the device at a kill or a pause, and for nothing else that had run.
+    assert len(runs) <= 43
+    assert session.job.replay().identical
+
+
+def test_the_agents_command_names_its_mistakes(grid):
+    pytest.importorskip("qiskit_aer")
+    for arguments, cause in [
+        (["agent-9", "aer=nosuch:Backend"], "No module named 'nosuch'"),
+        (["agent-9", "aer=qiskit_aer:AerSimulator"], "cannot read the credentials of agent-9"),
+    ]:
+        command = [sys.executable, "-m", "reprise.qiskit.agent", *arguments, "--cluster", grid.folder / "reprise.toml"]
+        done = subprocess.run(command, env=grid.environment, capture_output=True, text=True, timeout=60)
+        assert done.returncode != 0 and cause in done.stderr

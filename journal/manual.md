@@ -14,7 +14,7 @@ In the code, five words each named several things.
 | Join the pages into a dozen | Fewer files, and no fewer words. |
 | Write each page for one reader, and gather the exact rules in one specification | Chosen: 14 pages and 26,000 words, of which the specification has a quarter. |
 
-Not all of that was cut. About 6,000 words of runs and scorecards went to [measurements](measurements.md), and the methods of the benchmark
+Not all of that was cut. About 7,000 words of runs and scorecards went to [measurements](measurements.md), and the methods of the benchmark
 and the checkers, 2,000 words, now lie beside what they describe. Flags, API fields, metrics and the timings of elections are left to
 `--help`, the `.proto` files, `/metrics` and named constants, where they cannot go stale.
 
@@ -34,4 +34,5 @@ That brought back the rules of reruns and of long commands, and a job's states. 
 ## What following the pages found
 
 Two of the debugger's examples did not work on the job beside them. The upgrade loop named three journal nodes after a setup with five, and
-the command for a dead machine lacked `--dir`. A test now checks that each command and flag in the manual exists, but it would have caught none of these.
+the command for a dead machine lacked `--dir`. The providers' page did not say where the certificates go, and the first job
+of the tutorial turned a refused booking into a type error. A test now checks that each command and flag in the manual exists, but it would have caught none of these.

@@ -123,7 +123,7 @@ def _load(spec: str) -> tuple[str, BackendV2]:
     try:
         found = pkgutil.resolve_name(where)
     except (ValueError, ImportError, AttributeError) as error:
-        raise argparse.ArgumentTypeError(f"{spec} is not like aer=qiskit_aer:AerSimulator ({error})") from error
+        raise argparse.ArgumentTypeError(f"cannot load {spec}: {error}") from error
     return name, found() if callable(found) else found
 
 

@@ -59,6 +59,7 @@ func (g *Grid) share(s *journalpb.Share) reprisev1.Reason {
 		return reprisev1.Reason_REASON_LIMIT
 	}
 	if !slices.Equal(names, j.info.Spec.SharedWith) {
+		g.preserveJob(j)
 		// Earlier outcomes and answers share the old message.
 		j.info.Spec = proto.CloneOf(j.info.Spec)
 		j.info.Spec.SharedWith = names

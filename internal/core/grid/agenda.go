@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -25,7 +24,7 @@ func (g *Grid) waitingFor(j *job) string {
 	for _, p := range j.parts {
 		count += max(p.held.Len(), p.withheld.Len())
 		for _, h := range p.devices {
-			if _, r, _ := h.device.held.Min(); r.part == p && r.status == granted && r.Start <= g.now() {
+			if r := h.device.firstHeld(); r.part == p && r.status == granted && r.Start <= g.now() {
 				return ""
 			}
 		}
@@ -60,11 +59,7 @@ func formatTime(t model.Time) string { return time.Unix(0, int64(t)).UTC().Forma
 
 func (g *Grid) describeQueue(r *reservation) string {
 	text := fmt.Sprintf("its window on %s at %s", r.device.name, formatTime(r.Start))
-	ahead := sort.Search(r.device.held.Len(), func(i int) bool {
-		start, _, _ := r.device.held.GetAt(i)
-		return start >= r.Start
-	})
-	if ahead > 0 {
+	if ahead := r.device.held.Rank(r.Start); ahead > 0 {
 		text += fmt.Sprintf(", number %d in the queue", ahead+1)
 	}
 	wait := spans.Span{Start: g.now(), End: r.Start}
@@ -76,16 +71,14 @@ func (g *Grid) describeQueue(r *reservation) string {
 
 // reservations returns what a part holds, and then what it still waits for past its end.
 func (p *part) reservations(all []*reservation) []*reservation {
-	p.held.Scan(func(_ uint64, r *reservation) bool {
+	for _, r := range p.held.All() {
 		all = append(all, r)
-		return true
-	})
-	p.withheld.Scan(func(id uint64, r *reservation) bool {
+	}
+	for id, r := range p.withheld.All() {
 		if _, held := p.held.Get(id); !held {
 			all = append(all, r)
 		}
-		return true
-	})
+	}
 	return all
 }
 
@@ -107,7 +100,7 @@ func (d *device) downUntil() (until model.Time) {
 }
 
 func (g *Grid) offeredDevices() []*device {
-	return slices.DeleteFunc(g.devices.Values(), func(d *device) bool { return d.retired })
+	return slices.DeleteFunc(slices.Clone(g.allDevices()), func(d *device) bool { return d.retired })
 }
 
 func (g *Grid) listDevices() (devices []*reprisev1.Device) {
@@ -117,7 +110,7 @@ func (g *Grid) listDevices() (devices []*reprisev1.Device) {
 			Name: d.name, Provider: provider, Domain: d.domain, Size: d.size,
 			Down: len(d.down) > 0, Reservations: uint32(d.held.Len()),
 		}
-		if until := d.bookedUntil(); until != 0 {
+		if until := d.held.End(); until != 0 {
 			info.BookedUntil = timestamp(until)
 		}
 		if until := d.downUntil(); until > g.now() {
@@ -183,16 +176,17 @@ func (d *device) entry(s spans.Span, state string) *reprisev1.Reservation {
 // overlapping returns the first windows that share an instant with a span.
 func (d *device) overlapping(s spans.Span, most int) (windows []*reservation) {
 	from := s.Start
-	d.held.Descend(from, func(start model.Time, _ *reservation) bool {
-		from = start
-		return false
-	})
-	d.held.Ascend(from, func(start model.Time, r *reservation) bool {
-		if r.Overlaps(s) {
-			windows = append(windows, r)
+	if first, found := d.held.EndingAfter(from); found {
+		from = first.Start
+	}
+	for item := range d.held.From(from) {
+		if item.Overlaps(s) {
+			windows = append(windows, item.Value)
 		}
-		return start < s.End && len(windows) < most
-	})
+		if item.Start >= s.End || len(windows) >= most {
+			break
+		}
+	}
 	return windows
 }
 

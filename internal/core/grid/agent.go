@@ -84,7 +84,7 @@ func (g *Grid) announceDue() {
 	if g.announced = announcedAt(g.seal); g.announced <= before {
 		return
 	}
-	for _, d := range g.devices.Values() {
+	for _, d := range g.allDevices() {
 		for _, r := range d.appendStarting(nil, before, g.announced) {
 			g.announce(r)
 		}
@@ -92,12 +92,12 @@ func (g *Grid) announceDue() {
 }
 
 func (d *device) appendStarting(windows []*reservation, from, before model.Time) []*reservation {
-	d.held.Ascend(from, func(start model.Time, r *reservation) bool {
-		if start < before {
-			windows = append(windows, r)
+	for item := range d.held.From(from) {
+		if item.Start >= before {
+			break
 		}
-		return start < before
-	})
+		windows = append(windows, item.Value)
+	}
 	return windows
 }
 
@@ -242,7 +242,7 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart)
 		case a.incarnation != in.source:
 			more = d.appendStarting(nil, 0, g.now()+Lead+1)
 			if len(more) > 0 && g.Rules().FollowsOutages() {
-				d.outages = append(d.outages, &outage{fault: in.ordinal, over: true})
+				g.addOutage(d, &outage{fault: in.ordinal, over: true})
 			}
 		}
 		if lost = append(lost, more...); len(more) > 0 {

@@ -162,7 +162,7 @@ func (g *Grid) candidates(book *journalpb.Book) []*device {
 		return nil
 	}
 	slices.Sort(book.Avoid)
-	return slices.DeleteFunc(g.devices.Values(), func(d *device) bool {
+	return slices.DeleteFunc(slices.Clone(g.allDevices()), func(d *device) bool {
 		_, avoided := slices.BinarySearch(book.Avoid, d.name)
 		return avoided || d.retired || d.domain != book.Domain
 	})

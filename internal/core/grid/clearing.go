@@ -52,11 +52,11 @@ func (g *Grid) giveUpSet(p *part, set *journalpb.ReservationSet, forfeit bool) b
 func (g *Grid) clearParts() {
 	for room := clearedPerEpoch; room > 0 && g.clearing.Len() > 0; {
 		_, p, _ := g.clearing.Min()
+		g.preserve(p)
 		c := p.clearing
-		for id, _, more := p.held.Min(); more && room > 0; id, _, more = p.held.Min() {
-			g.giveUp(p, []uint64{id}, g.disposal(c.forfeit))
-			room--
-		}
+		ids := p.held.FirstKeys(room)
+		g.giveUp(p, ids, g.disposal(c.forfeit))
+		room -= len(ids)
 		if p.held.Len() > 0 {
 			return
 		}

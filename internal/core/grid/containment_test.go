@@ -417,6 +417,7 @@ func TestSavingAndAskingChangeNothing(t *testing.T) {
 		var saves [][]byte
 		straight := playLane(lane, func(d *driver) {
 			rulesFor(seed)(d)
+			d.overlap = t
 			saves = append(saves, d.Save())
 		})
 		for i, outcome := range playLane(lane, func(d *driver) {
@@ -494,6 +495,7 @@ func FuzzApply(f *testing.F) {
 		if isControl {
 			in.Kind = model.KindControl
 		}
+		d.overlap = t
 		d.apply(in, in)
 		d.seal(0)
 		askEverything(d.Grid)

@@ -27,10 +27,9 @@ type device struct {
 
 	freeTime
 	maintenance []*journalpb.Maintenance
-	// held is what has been handed out, by start. These never overlap.
-	held btree.Map[model.Time, *reservation]
-	// eager has those of them that may pass others, and offered is the one whose cell has yet to answer an offer.
-	eager   spans.Set
+	// held has its windows, which never overlap. Those that may not pass others are hidden.
+	held spans.Tree[*reservation]
+	// offered is the one whose cell has yet to answer an offer.
 	offered *reservation
 	// lookAt is the soonest that a window can be due to move, and left the latest gap that was left idle.
 	lookAt model.Time
@@ -85,13 +84,22 @@ func (g *Grid) devicesOf(target string) []*device {
 	return devices
 }
 
-// bookedUntil returns the end of the device's last window, or 0.
-func (d *device) bookedUntil() model.Time {
-	if _, last, booked := d.held.Max(); booked {
-		return last.End
+// allDevices returns them in order of name. The caller must not change the list.
+func (g *Grid) allDevices() []*device {
+	if len(g.deviceList) != g.devices.Len() {
+		g.deviceList = g.devices.Values()
 	}
-	return 0
+	return g.deviceList
 }
+
+// firstHeld returns the device's first window, or nil.
+func (d *device) firstHeld() *reservation {
+	first, _ := d.held.First()
+	return first.Value
+}
+
+// allHeld returns the device's windows in order.
+func (d *device) allHeld() []*reservation { return d.appendStarting(nil, 0, never) }
 
 func spanOf(m *journalpb.Maintenance) spans.Span {
 	return spans.Span{Start: model.Time(m.Start), End: model.Time(m.End)}

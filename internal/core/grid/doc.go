@@ -4,7 +4,7 @@
 // The caller gives it the lane's committed inputs in order. Apply only buffers
 // an input; Seal makes the epoch's inputs take effect at the seal's time, and
 // returns what was decided. A caller in a hurry for the decisions calls its two
-// halves, Decide and Report. Save is called between a Seal and the next Apply.
+// halves, Decide and Report. Save and BeginSave are called between a Seal and the next Apply.
 // Input that makes no sense is logged as a rejection.
 //
 // # Blind state and the overlay

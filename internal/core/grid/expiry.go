@@ -9,12 +9,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// hold enters a reservation in its part's and its device's lists. Most come last in both, which Load is quick at.
+// hold enters a reservation in its part's and its device's lists.
 func (g *Grid) hold(r *reservation) {
 	d := r.device
-	r.part.held.Load(r.id, r)
-	d.held.Load(r.Start, r)
-	d.enlist(r)
+	r.part.held.Set(r.id, r)
+	d.held.Insert(r.item())
 	r.part.count(d, 1)
 	if due := &g.expiries[d.slot]; r.End < due.at {
 		due.at = r.End
@@ -26,7 +25,7 @@ func (r *reservation) unhold() {
 	r.part.held.Delete(r.id)
 	r.part.count(r.device, -1)
 	r.device.held.Delete(r.Start)
-	r.device.withdraw(r)
+	r.device.endOffer(r)
 }
 
 // holding is how many windows a part holds on a device.
@@ -48,25 +47,33 @@ func (p *part) count(d *device, change int) {
 
 // expireReservations needs no records: cells and agents know when a window ends.
 func (g *Grid) expireReservations() {
+	var due []*device
 	for len(g.expiries) > 0 && g.expiries[0].at <= g.now() && g.expiries[0].at != never {
-		due := &g.expiries[0]
-		due.at = due.device.expire(g.now())
+		due, g.expiries[0].at = append(due, g.expiries[0].device), never
 		heap.Fix(&g.expiries, 0)
+	}
+	for devices := range slices.Chunk(due, warmBatch) {
+		g.warmExpiries(devices)
+		for _, d := range devices {
+			g.expiries[d.slot].at = g.expire(d)
+			heap.Fix(&g.expiries, d.slot)
+		}
 	}
 }
 
 const never = model.Time(math.MaxInt64)
 
 // expire lets go of the windows that are over, and returns when the next will be. They never overlap, so they end in order.
-func (d *device) expire(now model.Time) model.Time {
+func (g *Grid) expire(d *device) model.Time {
 	for {
-		_, r, found := d.held.Min()
+		first, found := d.held.First()
 		if !found {
 			return never
-		} else if r.End > now {
-			return r.End
+		} else if first.End > g.now() {
+			return first.End
 		}
-		r.unhold()
+		g.preserve(first.Value.part)
+		first.Value.unhold()
 	}
 }
 

@@ -158,9 +158,12 @@ func (g *Grid) strike(f *fault, hits []*hit) {
 	// pass over the jobs, each is fetched from memory once.
 	g.record(nil)
 	place := len(g.out.otherRecords) - 1
-	for _, h := range hits {
-		g.enterScope(f, h.job)
-		g.act(f, h)
+	for some := range slices.Chunk(hits, warmBatch) {
+		g.warmHits(some)
+		for _, h := range some {
+			g.enterScope(f, h.job)
+			g.act(f, h)
+		}
 	}
 	g.out.otherRecords[place].record = f.record()
 }
@@ -233,6 +236,7 @@ func (g *Grid) notify(f *fault, h *hit) {
 
 // interrupt does to one window what a fault does, and reports whether its cell must hear of it.
 func (g *Grid) interrupt(f *fault, r *reservation, jobEnds bool) (news bool) {
+	g.preserve(r.part)
 	o, was := r.device.outageOf(f.info.Id), r.status
 	f.keepUntil = max(f.keepUntil, r.End)
 	// This also replaces a fault that withheld the window, which without this one might have been granted.
@@ -260,7 +264,7 @@ func (g *Grid) interrupt(f *fault, r *reservation, jobEnds bool) (news bool) {
 // the calendar until the parts forfeit them.
 func (g *Grid) terminate(f *fault, h *hit) {
 	j := h.job
-	if !slices.Contains(j.terminatedBy, f.info.Id) {
+	if g.preserveJob(j); !slices.Contains(j.terminatedBy, f.info.Id) {
 		j.terminatedBy = append(j.terminatedBy, f.info.Id)
 	}
 	if j.stopped {

@@ -28,11 +28,10 @@ func (d *device) deriveFreeTime(from model.Time) {
 		d.calendar.Add(spans.Span{Start: from, End: until}, 0)
 		d.open.Add(spans.Span{Start: from, End: until}, 0)
 	}
-	d.held.Scan(func(_ model.Time, r *reservation) bool {
-		free(r.Start)
-		from = r.End
-		return true
-	})
+	for window := range d.held.Overlapping(spans.Always()) {
+		free(window.Start)
+		from = window.End
+	}
 	free(never)
 	for entry := range d.spare.Overlapping(spans.Always()) {
 		d.calendar.Remove(entry.Span)

@@ -1,6 +1,8 @@
 package grid
 
 import (
+	"slices"
+
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
 
@@ -28,8 +30,10 @@ type Grid struct {
 	admissions    []*journalpb.Submit
 	pressure      pressure
 
-	agents   btree.Map[model.NodeID, *agent]
-	devices  btree.Map[string, *device]
+	agents  btree.Map[model.NodeID, *agent]
+	devices btree.Map[string, *device]
+	// troubled are the devices that have outages.
+	troubled btree.Map[string, *device] // overlay
 	expiries expiryHeap
 	// announced is the time before which agents know of every window.
 	announced model.Time
@@ -47,9 +51,13 @@ type Grid struct {
 	// These maps only shorten lookups. Whatever is listed or saved comes from the trees.
 	parts        map[model.CellID]*part
 	deviceByName map[string]*device
+	deviceList   []*device
 
 	inputs []input
 	out    output
+	warmth int
+	// saving is the save that is under way, if one is.
+	saving *Saving
 	// backlogged are the parts with deferred decisions.
 	backlogged []*part
 	// clearing are the parts that are giving up their windows in steps.
@@ -143,8 +151,11 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.adopt(rulesBefore)
 	g.advanceOutages()
 	g.admitWaiting()
-	for i := range g.inputs {
-		g.execute(&g.inputs[i])
+	for inputs := range slices.Chunk(g.inputs, warmBatch) {
+		g.warmInputs(inputs)
+		for i := range inputs {
+			g.execute(&inputs[i])
+		}
 	}
 	clear(g.inputs)
 	g.inputs = g.inputs[:0]
@@ -249,6 +260,7 @@ func (g *Grid) executeRequests(in *input) {
 			g.reject(in, reprisev1.Reason_REASON_JOB_ENDED)
 			return
 		}
+		g.preserve(p)
 		switch kind := request.Kind.(type) {
 		case *journalpb.Request_Book:
 			g.reserve(in, p, kind.Book, false)

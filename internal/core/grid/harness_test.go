@@ -39,13 +39,30 @@ type driver struct {
 	now model.Time
 	// semantics is that of its seals, or 0 for the latest.
 	semantics uint32
+	// overlap, if set, has each epoch run during a save, which must not notice.
+	overlap testing.TB
 }
 
 func newDriver() *driver { return &driver{Grid: grid.New()} }
 
 func (d *driver) seal(after model.Time) *grid.Outcome {
+	if d.overlap != nil {
+		want, epoch, saving := d.Save(), d.Epoch(), d.BeginSave()
+		defer func() {
+			if !bytes.Equal(finish(saving), want) {
+				d.overlap.Fatalf("epoch %d has leaked into the save of the one before", epoch+1)
+			}
+		}()
+	}
 	d.now += after
 	return d.Seal(model.Seal{Epoch: d.Epoch() + 1, Time: d.now, Lanes: lanes, Semantics: cmp.Or(d.semantics, model.Semantics)})
+}
+
+func finish(saving *grid.Saving) (saved []byte) {
+	for !saving.Done() {
+		saved = append(saved, saving.Step()...)
+	}
+	return saved
 }
 
 func (d *driver) apply(inputs ...model.Input) {

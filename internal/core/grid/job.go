@@ -19,6 +19,8 @@ type job struct {
 	// encodedInfo is kept from the last Save until the job changes.
 	encodedInfo []byte
 	changed     bool
+	// preserved is the job as the save that is under way needs it.
+	preserved *preservedJob
 
 	// parts is nil once all of them have ended.
 	parts []*part
@@ -66,9 +68,9 @@ type part struct {
 	// devices counts what it holds on each, in order of name.
 	devices []holding
 	// held is what the calendar holds for the part, by id, whatever faults did to it.
-	held btree.Map[uint64, *reservation]
+	held byID
 	// withheld is overlay: the reservations that wait for their device, even past their end.
-	withheld btree.Map[uint64, *reservation]
+	withheld byID
 
 	// decisions are this epoch's, as they are hashed. If start is set, it is sent in place of their first bareBytes.
 	decisions   []byte
@@ -77,6 +79,10 @@ type part struct {
 	answerBytes int
 	deferred    [][]byte
 	introduced  []model.NodeID
+
+	// Room for devices and held, which saves most parts two cache misses.
+	fewDevices [2]holding
+	fewHeld    [8]listed
 }
 
 type groupKey struct{ owner, group string }
@@ -100,6 +106,7 @@ func (g *Grid) makeParts(j *job) {
 	j.parts = make([]*part, partCount(j.info.Spec))
 	for i := range j.parts {
 		p := &part{job: j, cell: model.CellOf(j.id, i, int(j.info.Lanes))}
+		p.devices, p.held.list = p.fewDevices[:0], p.fewHeld[:0]
 		j.parts[i], g.parts[p.cell] = p, p
 	}
 }
@@ -113,6 +120,7 @@ func (g *Grid) job(id model.JobID) *job {
 func (g *Grid) enrol(j *job, serving bool) {
 	if j.serving = serving; serving {
 		if replaced := g.services[j.info.Spec.Serves]; replaced != nil {
+			g.preserveJob(replaced)
 			replaced.serving = false
 		}
 		g.services[j.info.Spec.Serves] = j
@@ -184,6 +192,7 @@ func (g *Grid) cancel(id model.JobID) reprisev1.Reason {
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
 	if !j.stopped {
+		g.preserveJob(j)
 		j.info.Reason = reprisev1.Reason_REASON_CANCELLED
 		g.setState(j, reprisev1.JobState_JOB_STATE_CANCELLING, 0)
 		g.stop(j, reprisev1.JobState_JOB_STATE_CANCELLED)
@@ -202,6 +211,7 @@ func (g *Grid) finish(id model.JobID) reprisev1.Reason {
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
 	if !j.stopped && !j.finishing {
+		g.preserveJob(j)
 		j.finishing = true
 		g.setState(j, reprisev1.JobState_JOB_STATE_FINISHING, 0)
 		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Finish{Finish: true}}, j.parts...)

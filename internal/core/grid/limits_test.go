@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -163,20 +162,22 @@ func TestOutcomeDescribesAllOfAJob(t *testing.T) {
 	}
 }
 
-func sideBySide(steps []func()) {
-	var running sync.WaitGroup
-	for _, step := range slices.Backward(steps) {
-		running.Go(step)
-	}
-	running.Wait()
-}
-
-func TestSaveStepsMayRunAtOnce(t *testing.T) {
+func TestASaveIsUnmovedByTheEpochsBetweenItsSteps(t *testing.T) {
 	c := newCrowd(1)
-	atOnce := c.SaveWith(sideBySide)
-	if c.reload(t); !bytes.Equal(atOnce, c.Save()) {
-		t.Error("the bytes differ")
+	want, saving := c.Save(), c.BeginSave()
+	c.inputs = append(c.inputs, devicesDown(agentSource(1, 0), deviceNames(providerName(0), crowdDevices/crowdProviders)...))
+	var got []byte
+	steps := 0
+	for ; !saving.Done(); steps++ {
+		got = append(got, saving.Step()...)
+		c.replace(steps*97%crowdJobs, reprisev1.JobState_JOB_STATE_FAILED)
+		c.ordinary()
+		c.epoch()
 	}
+	if !bytes.Equal(got, want) || steps < 20 {
+		t.Errorf("%d steps gave %d bytes, which are not the %d of a save at once", steps, len(got), len(want))
+	}
+	c.reload(t)
 }
 
 // The catalog and the gateway read an outcome on other goroutines, while the grid goes on.

@@ -77,7 +77,9 @@ func (g *Grid) load(state *journalpb.GridState) error {
 		if g.Rules().SharesFreedTime() {
 			d.deriveFreeTime(g.now())
 		}
-		d.offered, _ = d.held.Get(model.Time(saved.Offered))
+		if r := d.heldFrom(model.Time(saved.Offered)); r != nil && int64(r.Start) == saved.Offered {
+			d.offered = r
+		}
 		d.offerWithheld = saved.OfferWithheld && d.offered != nil
 	}
 	for _, id := range state.Ended {
@@ -111,7 +113,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 			return err
 		}
 		for _, o := range saved.Outages {
-			d.outages = append(d.outages, &outage{
+			g.addOutage(d, &outage{
 				fault: o.Fault, until: model.Time(o.Until), reached: model.Time(o.Reached), restored: model.Time(o.Restored),
 				extent: model.Time(o.Extent), over: o.Over,
 			})
@@ -217,6 +219,9 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			packed = packed[n:]
 		}
 		if r.End > g.now() {
+			if next, found := r.device.held.EndingAfter(r.Start); r.Length() == 0 || found && next.Start < r.End {
+				return errors.New("a reservation is empty, or overlaps another")
+			}
 			g.hold(r)
 		}
 		if r.status == withheld {

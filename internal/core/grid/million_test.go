@@ -2,7 +2,6 @@ package grid_test
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -125,6 +124,7 @@ func TestJobsThatEndWithVeryManyWindowsGiveThemUpInSteps(t *testing.T) {
 	for job := range model.JobID(holders) {
 		c.apply(requests(model.CellOf(1+job, 0, lanes), ended(reprisev1.JobState_JOB_STATE_FAILED, nil)))
 	}
+	c.overlap = t
 	freed, failed := 0, 0
 	for range 20 {
 		outcome := c.seal(10 * ms)
@@ -172,15 +172,7 @@ func BenchmarkMillionWindows(b *testing.B) {
 				askEverything(c.Grid)
 				c.Schedule(model.NodeOf(model.Agent, 1))
 				b.ReportMetric(time.Since(began).Seconds()*1000, "queries-ms")
-				began = time.Now()
-				c.SaveWith(func(steps []func()) {
-					var running sync.WaitGroup
-					for _, step := range steps {
-						running.Go(step)
-					}
-					running.Wait()
-				})
-				b.ReportMetric(time.Since(began).Seconds()*1000, "save-ms")
+				reportSave(b, c.Grid)
 			}
 		})
 	}

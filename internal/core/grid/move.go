@@ -27,8 +27,8 @@ func (p *part) borrow() {
 		return
 	}
 	p.borrows = true
-	for _, r := range p.held.Values() {
-		r.device.lookAt = 0
+	for _, h := range p.devices {
+		h.device.lookAt = 0
 	}
 }
 
@@ -42,12 +42,11 @@ func (d *device) queued(now model.Time) {
 // closeGaps moves windows into the idle time that is about to come. Like booking,
 // it sees only requests and time: a window moves whatever a fault has done to it.
 func (g *Grid) closeGaps() {
-	g.devices.Scan(func(_ string, d *device) bool {
+	for _, d := range g.allDevices() {
 		if d.lookAt <= g.now() {
 			d.lookAt = g.closeGapsOf(d)
 		}
-		return true
-	})
+	}
 }
 
 // closeGapsOf returns when to look again, unless a request comes first.
@@ -81,12 +80,11 @@ func (d *device) nextIdle(from model.Time) model.Time {
 	return min(d.calendar.Next(from), d.spare.Next(from))
 }
 
-func (d *device) heldFrom(from model.Time) (first *reservation) {
-	d.held.Ascend(from, func(_ model.Time, r *reservation) bool {
-		first = r
-		return false
-	})
-	return first
+func (d *device) heldFrom(from model.Time) *reservation {
+	for item := range d.held.From(from) {
+		return item.Value
+	}
+	return nil
 }
 
 // gapBefore returns the time, after from, into which a window may move.
@@ -124,6 +122,7 @@ func (d *device) leaves(gap spans.Span) bool {
 
 // move brings a window to an earlier start.
 func (g *Grid) move(r *reservation, start model.Time) {
+	g.preserve(r.part)
 	d, from, to := r.device, r.Start, spans.Span{Start: start, End: start + r.Length()}
 	g.noteLoan(r, to)
 	if g.Rules().SharesFreedTime() {

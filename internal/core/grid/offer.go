@@ -25,7 +25,7 @@ func (p *part) mayAwait() bool { return !p.plans && !p.job.apart }
 func (*Grid) await(p *part, id uint64) {
 	if r, held := p.held.Get(id); held && p.mayAwait() && !r.stated {
 		r.awaited, r.device.lookAt = true, 0
-		r.device.enlist(r)
+		r.device.relist(r)
 	}
 }
 
@@ -35,24 +35,26 @@ func (p *part) plan() {
 		return
 	}
 	p.plans = true
-	p.held.Scan(func(_ uint64, r *reservation) bool {
-		if r.awaited = false; !r.eager() {
-			r.device.withdraw(r)
-		}
-		return true
-	})
-}
-
-// enlist lets a window pass others, if it is eager. One that takes no freed time only ever moves up.
-func (d *device) enlist(r *reservation) {
-	if r.eager() && !r.part.job.apart {
-		d.eager.Add(r.Span, uint64(r.Start))
+	for _, r := range p.held.All() {
+		r.awaited = false
+		r.device.relist(r)
 	}
 }
 
-// withdraw undoes enlist, and ends an offer to the window.
-func (d *device) withdraw(r *reservation) {
-	if d.eager.Remove(r.Span); d.offered == r {
+// item lets a window pass others, if it is eager. One that takes no freed time only ever moves up.
+func (r *reservation) item() spans.Item[*reservation] {
+	return spans.Item[*reservation]{Span: r.Span, Value: r, Hidden: !r.eager() || r.part.job.apart}
+}
+
+// relist follows a change in whether a window is eager.
+func (d *device) relist(r *reservation) {
+	if d.held.Replace(r.Start, r.item()); !r.eager() {
+		d.endOffer(r)
+	}
+}
+
+func (d *device) endOffer(r *reservation) {
+	if d.offered == r {
 		d.offered, d.offerWithheld, d.lookAt = nil, false, 0
 	}
 }
@@ -73,12 +75,12 @@ func (g *Grid) offerGap(d *device, idle model.Time, next *reservation) model.Tim
 		if next.eager() {
 			gap = g.gapBefore(next, hole.Start)
 		}
-		entry, fits := d.eager.FirstUpTo(max(hole.End, hole.Start+leastGain), hole.Length())
+		fitting, fits := d.held.FirstWithLength(max(hole.End, hole.Start+leastGain), 0, hole.Length())
 		switch worthwhile := gap.Length() >= leastGain; {
 		case worthwhile && gap.Start <= g.now()+longestNotice:
 			g.offer(next, gap.Start)
 		case fits:
-			g.offer(d.heldFrom(entry.Start), hole.Start)
+			g.offer(fitting.Value, hole.Start)
 		case worthwhile && hole.End == next.Start:
 			return gap.Start - longestNotice
 		}
@@ -113,8 +115,7 @@ func (g *Grid) advance(p *part, id uint64) {
 		return
 	}
 	d, from := r.device, g.now()+r.lead()
-	d.withdraw(r)
-	d.enlist(r)
+	d.endOffer(r)
 	start := g.gapBefore(r, from).Start
 	if hole, found := d.earliest(g.source(r, d), from, r.Length(), r.Length()); found && !p.job.apart {
 		start = min(start, hole.Start)

@@ -50,14 +50,12 @@ func (d *device) batch(from, before, now model.Time) (windows []*reservation, ne
 		share = windowsAtOnce
 	}
 	next, share = max(from, before), max(share/max(len(d.agent.devices), 1), 1)
-	d.held.Ascend(from, func(start model.Time, r *reservation) bool {
-		if start >= before || len(windows) >= share && start >= now+unpaced {
-			next = max(from, min(start, before))
-			return false
+	for item := range d.held.From(from) {
+		if item.Start >= before || len(windows) >= share && item.Start >= now+unpaced {
+			return windows, max(from, min(item.Start, before))
 		}
-		windows = append(windows, r)
-		return true
-	})
+		windows = append(windows, item.Value)
+	}
 	return windows, next
 }
 
@@ -70,10 +68,15 @@ func (o *outage) advance(d *device, now model.Time) (lost []*reservation) {
 // beginOutage returns the windows that a new fault revokes at once.
 func (g *Grid) beginOutage(d *device, o *outage) []*reservation {
 	if !g.Rules().FollowsOutages() {
-		return d.held.Values()
+		return d.allHeld()
 	}
-	d.outages = append(d.outages, o)
+	g.addOutage(d, o)
 	return o.advance(d, g.now())
+}
+
+func (g *Grid) addOutage(d *device, o *outage) {
+	d.outages = append(d.outages, o)
+	g.troubled.Set(d.name, d)
 }
 
 // statedEnd returns an outage's until.
@@ -87,7 +90,7 @@ func (g *Grid) statedEnd(down *journalpb.DevicesDown) model.Time {
 // advanceOutages revokes the windows that lasting outages have come to.
 func (g *Grid) advanceOutages() {
 	var lost btree.Map[uint64, []*reservation]
-	g.devices.Scan(func(_ string, d *device) bool {
+	g.troubled.Scan(func(_ string, d *device) bool {
 		for _, o := range d.outages {
 			if !o.reaching() {
 				continue
@@ -160,6 +163,7 @@ func (g *Grid) bringUp(d *device) {
 	g.recordDevice(d, first)
 	if !g.Rules().FollowsOutages() {
 		for _, r := range d.withheld.Values() {
+			g.preserve(r.part)
 			r.delayed = true
 			g.restore(r)
 		}
@@ -175,7 +179,7 @@ func (g *Grid) bringUp(d *device) {
 
 // restoreWindows goes on giving back the windows of outages that are over, and forgets the outages that are done.
 func (g *Grid) restoreWindows() {
-	g.devices.Scan(func(_ string, d *device) bool {
+	for _, d := range g.troubled.Values() {
 		d.outages = slices.DeleteFunc(d.outages, func(o *outage) bool {
 			if !o.over {
 				return false
@@ -190,8 +194,10 @@ func (g *Grid) restoreWindows() {
 			}
 			return o.restored >= o.extent && !o.reaching()
 		})
-		return true
-	})
+		if len(d.outages) == 0 {
+			g.troubled.Delete(d.name)
+		}
+	}
 }
 
 // lapsed returns the withheld windows that are over.
@@ -208,6 +214,7 @@ func (d *device) lapsed(now model.Time) (windows []*reservation) {
 // restore tells the holder of a window that has waited for its device what has become of it.
 // One that has only waited, and is whole, loses its label. That must not follow from its status, which other faults may have changed.
 func (g *Grid) restore(r *reservation) {
+	g.preserve(r.part)
 	was, whole := r.status, r.Start >= g.now()+r.lead()
 	if r.delayed && whole && !r.kept {
 		r.fault = 0

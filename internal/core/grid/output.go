@@ -45,7 +45,6 @@ type output struct {
 	startBytes, answerBytes, cleared int
 
 	// Room for the decision that is being made.
-	granted        journalpb.Granted
 	notice         journalpb.FaultNotice
 	revoked, kept  [model.MaxParts][]uint64
 	inner, encoded []byte
@@ -94,6 +93,27 @@ const (
 // spares protobuf the oneof, which it can encode only by reflection.
 func (g *Grid) encode(field protowire.Number, kind proto.Message) []byte {
 	g.out.encoded = appendMessage(g.out.encoded[:0], kind)
+	return g.listEncoded(field)
+}
+
+// encodeGranted is encode for a journalpb.Granted, which is most of all decisions.
+func (g *Grid) encodeGranted(r *reservation) []byte {
+	number := func(b []byte, field protowire.Number, v uint64) []byte {
+		if v == 0 {
+			return b
+		}
+		return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), v)
+	}
+	d := r.device
+	b := protowire.AppendString(protowire.AppendTag(number(g.out.encoded[:0], 1, r.id), 2, protowire.BytesType), d.name)
+	for i, v := range [...]uint64{uint64(d.domain), uint64(d.agent.node), uint64(r.Start), uint64(r.End), protowire.EncodeBool(r.borrowed)} {
+		b = number(b, protowire.Number(3+i), v)
+	}
+	g.out.encoded = b
+	return g.listEncoded(grantedField)
+}
+
+func (g *Grid) listEncoded(field protowire.Number) []byte {
 	return g.list(protowire.AppendBytes(protowire.AppendTag(g.out.inner[:0], field, protowire.BytesType), g.out.encoded))
 }
 
@@ -132,7 +152,7 @@ func (g *Grid) answer(p *part, encoded []byte) {
 		g.deliver(p, encoded)
 		return
 	}
-	if len(p.deferred) == 0 {
+	if g.preserve(p); len(p.deferred) == 0 {
 		g.backlogged = append(g.backlogged, p)
 	}
 	p.deferred = append(p.deferred, slices.Clone(encoded))
@@ -152,6 +172,7 @@ func (g *Grid) resumeDeferred() {
 	g.backlogged = nil
 	slices.SortFunc(backlogged, byCell)
 	for _, p := range backlogged {
+		g.preserve(p)
 		deferred := p.deferred
 		p.deferred = nil
 		for _, encoded := range deferred {

@@ -84,15 +84,10 @@ func (r *reservation) void() {
 }
 
 func (g *Grid) grant(r *reservation) {
-	d := r.device
 	r.status, r.epoch = granted, g.Epoch()
 	g.announce(r)
 	g.recordReservation(reprisev1.ReservationEvent_KIND_GRANTED, r, accepted)
-	g.out.granted = journalpb.Granted{
-		Id: r.id, Device: d.name, Domain: d.domain, Agent: uint32(d.agent.node),
-		Start: int64(r.Start), End: int64(r.End), Borrowed: r.borrowed,
-	}
-	g.send(r.part, g.encode(grantedField, &g.out.granted), false)
+	g.send(r.part, g.encodeGranted(r), false)
 	if r.spread {
 		g.tellSharers(r, &journalpb.Shared{End: int64(r.End)})
 	}

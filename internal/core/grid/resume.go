@@ -20,7 +20,7 @@ func (g *Grid) keep(p *part, ids []uint64) {
 	for _, id := range ids {
 		if r, held := p.held.Get(id); held && !r.kept {
 			r.kept = true
-			r.device.withdraw(r)
+			r.device.relist(r)
 			g.refundForFault(r)
 			g.recordReservation(reprisev1.ReservationEvent_KIND_KEPT, r, accepted)
 		}

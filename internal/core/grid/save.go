@@ -1,114 +1,99 @@
 package grid
 
 import (
-	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // stateFormat is the version of the saved state.
 const stateFormat = 1
 
-// Save returns the state at the latest seal. Equal histories give equal bytes,
-// whatever was saved and loaded on the way. Buffered inputs are not included.
-func (g *Grid) Save() []byte {
-	return g.SaveWith(func(steps []func()) {
-		for _, step := range steps {
-			step()
-		}
-	})
-}
+// spentRequestsField of a GridState is written by hand, since it is too long for one step.
+const spentRequestsField = 10
 
-// chunkJobs cuts the jobs into runs that take a few milliseconds each to save.
-func chunkJobs(jobs []*job) (chunks [][]*job) {
-	const windowsPerJob, windowsPerStep = 16, 16 << 10
-	first, weight := 0, 0
-	for i, j := range jobs {
-		weight += windowsPerJob
-		for _, p := range j.parts {
-			weight += p.held.Len()
-		}
-		if weight >= windowsPerStep || i == len(jobs)-1 {
-			chunks, first, weight = append(chunks, jobs[first:i+1]), i+1, 0
-		}
+// piecesButJobs returns functions that encode the present state, but for its jobs, however the grid changes before they are called.
+// Messages that are joined end to end read as one, and these are in the order of their fields.
+func (g *Grid) piecesButJobs() (pieces []func() []byte) {
+	now := func(state *journalpb.GridState) {
+		encoded := model.Marshal(state)
+		pieces = append(pieces, func() []byte { return encoded })
 	}
-	return chunks
-}
+	later := func(state *journalpb.GridState) {
+		pieces = append(pieces, func() []byte { return model.Marshal(state) })
+	}
 
-// SaveWith is Save for a caller with several cores. run must call each step once, in any order or all at once.
-func (g *Grid) SaveWith(run func(steps []func())) []byte {
-	var steps []func()
-	devices := make([]*journalpb.GridDevice, g.devices.Len())
-	for i, d := range g.devices.Values() {
-		d.index, devices[i] = i, d.save()
-		steps = d.appendSpanSteps(steps, devices[i], g.Rules())
-	}
-	// Messages that are joined end to end read as one.
-	chunks := chunkJobs(g.jobs.Values())
-	pieces := make([][]byte, 1+len(chunks))
-	for i, jobs := range chunks {
-		steps = append(steps, func() { pieces[1+i] = saveJobs(jobs, g.now()) })
-	}
-	run(steps)
-	pieces[0] = g.saveAllButJobs(devices)
-	return bytes.Join(pieces, nil)
-}
-
-func (d *device) appendSpanSteps(steps []func(), saved *journalpb.GridDevice, set rules.Set) []func() {
-	if !set.SharesFreedTime() {
-		return append(steps, func() {
-			saved.Calendar, saved.Spare, saved.Voided = packSpans(&d.calendar), packSpans(&d.spare), packSpans(&d.voided)
-		})
-	}
-	return append(steps, func() { saved.PackedSpare = d.spare.Pack() }, func() { saved.PackedVoided = d.voided.Pack() })
-}
-
-func saveJobs(jobs []*job, now model.Time) []byte {
-	state, packer := new(journalpb.GridState), reservationPacker{now: now}
-	for _, j := range jobs {
-		state.Jobs = append(state.Jobs, j.save(&packer))
-	}
-	return model.Marshal(state)
-}
-
-func (g *Grid) saveAllButJobs(devices []*journalpb.GridDevice) []byte {
-	state := &journalpb.GridState{
-		Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob),
-		Programs: g.programs.Values(), Tokens: g.tokens.Values(), Projects: g.projects.Values(),
-		Admissions: g.admissions, Pressure: g.pressure.save(), Devices: devices,
-	}
-	if g.Rules() != (rules.Set{}) {
-		state.Semantics = g.Rules().Version()
-	}
+	head := &journalpb.GridState{Format: stateFormat, Epoch: uint64(g.Epoch()), Time: int64(g.now()), LastInput: g.lastInput, LastJob: uint64(g.lastJob)}
 	for _, a := range g.agents.Values() {
-		state.Agents = append(state.Agents, &journalpb.GridAgent{
+		head.Agents = append(head.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
 		})
 	}
-	for _, j := range g.ended {
-		state.Ended = append(state.Ended, uint64(j.id))
+	for i, d := range g.allDevices() {
+		d.index, head.Devices = i, append(head.Devices, d.save(g.Rules()))
 	}
-	state.SpentRequests = make([]byte, 0, spentRequestBytes*len(g.spentRequests))
-	for _, spent := range g.spentRequests {
-		state.SpentRequests = append(state.SpentRequests, spent.key[:]...)
-		state.SpentRequests = binary.LittleEndian.AppendUint64(state.SpentRequests, uint64(spent.job))
-		state.SpentRequests = binary.LittleEndian.AppendUint64(state.SpentRequests, uint64(spent.expires))
+	now(head)
+
+	ended := slices.Clone(g.ended)
+	pieces = append(pieces, func() []byte {
+		state := new(journalpb.GridState)
+		for _, j := range ended {
+			state.Ended = append(state.Ended, uint64(j.id))
+		}
+		return model.Marshal(state)
+	})
+	if size := spentRequestBytes * len(g.spentRequests); size > 0 {
+		pieces = append(pieces, func() []byte { return stored.FieldHead(spentRequestsField, int64(size)) })
 	}
-	for _, f := range g.faults.Values() {
-		state.Faults = append(state.Faults, &journalpb.GridFault{Fault: f.info, KeepUntil: int64(f.keepUntil)})
+	for spent := range slices.Chunk(g.spentRequests, stepWeight) {
+		pieces = append(pieces, func() []byte { return packSpentRequests(spent) })
 	}
-	return model.Marshal(state)
+	for faults := range slices.Chunk(g.faults.Values(), stepWeight/jobWeight) {
+		state := new(journalpb.GridState)
+		for _, f := range faults {
+			state.Faults = append(state.Faults, &journalpb.GridFault{Fault: f.snapshot(), KeepUntil: int64(f.keepUntil)})
+		}
+		later(state)
+	}
+	for _, p := range g.programs.Values() {
+		later(&journalpb.GridState{Programs: []*journalpb.GridProgram{{Hash: p.Hash, Program: p.Program, LastUsed: p.LastUsed, Brought: slices.Clone(p.Brought)}}})
+	}
+	for tokens := range slices.Chunk(g.tokens.Values(), stepWeight/jobWeight) {
+		later(&journalpb.GridState{Tokens: tokens})
+	}
+	tail := &journalpb.GridState{Projects: g.projects.Values(), Admissions: g.admissions, Pressure: g.pressure.save()}
+	if g.Rules() != (rules.Set{}) {
+		tail.Semantics = g.Rules().Version()
+	}
+	now(tail)
+	return pieces
 }
 
-func (d *device) save() *journalpb.GridDevice {
+func packSpentRequests(requests []spentRequest) []byte {
+	packed := make([]byte, 0, spentRequestBytes*len(requests))
+	for _, spent := range requests {
+		packed = append(packed, spent.key[:]...)
+		packed = binary.LittleEndian.AppendUint64(packed, uint64(spent.job))
+		packed = binary.LittleEndian.AppendUint64(packed, uint64(spent.expires))
+	}
+	return packed
+}
+
+func (d *device) save(set rules.Set) *journalpb.GridDevice {
 	saved := &journalpb.GridDevice{
 		Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
 		Maintenance: d.maintenance,
 		LookAt:      int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End), OfferWithheld: d.offerWithheld,
+	}
+	if set.SharesFreedTime() {
+		saved.PackedSpare, saved.PackedVoided = d.spare.Pack(), d.voided.Pack()
+	} else {
+		saved.Calendar, saved.Spare, saved.Voided = packSpans(&d.calendar), packSpans(&d.spare), packSpans(&d.voided)
 	}
 	if d.offered != nil {
 		saved.Offered = int64(d.offered.Start)
@@ -123,7 +108,8 @@ func (d *device) save() *journalpb.GridDevice {
 
 const spentRequestBytes = len(requestKey{}) + 8 + 8
 
-func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
+// save leaves out the parts.
+func (j *job) save() *journalpb.GridJob {
 	if j.encodedInfo == nil {
 		j.encodedInfo = model.Marshal(j.info)
 	}
@@ -135,14 +121,13 @@ func (j *job) save(packer *reservationPacker) *journalpb.GridJob {
 	for _, id := range j.links {
 		saved.Links = append(saved.Links, uint64(id))
 	}
-	for _, p := range j.parts {
-		var clearing *journalpb.GridClearing
-		if c := p.clearing; c != nil {
-			clearing = &journalpb.GridClearing{Forfeit: c.forfeit, Ended: c.ended}
-		}
-		saved.Parts = append(saved.Parts, &journalpb.GridPart{
-			Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows, Plans: p.plans, Clearing: clearing,
-		})
+	return saved
+}
+
+func (p *part) save(packer *reservationPacker) *journalpb.GridPart {
+	saved := &journalpb.GridPart{Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows, Plans: p.plans}
+	if c := p.clearing; c != nil {
+		saved.Clearing = &journalpb.GridClearing{Forfeit: c.forfeit, Ended: c.ended}
 	}
 	return saved
 }
@@ -208,7 +193,7 @@ func (w *reservationPacker) pack(p *part) []byte {
 	for _, r := range w.scratch {
 		w.copies = append(w.copies, *r)
 	}
-	buf := w.buf
+	buf := w.buf[:0]
 	for i := range w.copies {
 		r := &w.copies[i]
 		fields := [fieldCount]int64{
@@ -226,7 +211,6 @@ func (w *reservationPacker) pack(p *part) []byte {
 			buf = binary.AppendUvarint(buf, r.asked)
 		}
 	}
-	packed := buf[len(w.buf):]
 	w.buf = buf
-	return packed
+	return slices.Clone(buf)
 }

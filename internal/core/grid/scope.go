@@ -73,6 +73,7 @@ func (f *fault) snapshot() *reprisev1.Fault {
 // enterScope puts a job in a fault's scope, and adds the devices that it holds
 // and the jobs that it is linked with to the exposure.
 func (g *Grid) enterScope(f *fault, j *job) {
+	g.preserveJob(j)
 	f.scope[uint64(j.id)] = true
 	g.touchFault(f)
 	j.info.Faults = append(j.info.Faults[max(len(j.info.Faults)+1-maxJobFaults, 0):], f.info.Id)
@@ -85,10 +86,9 @@ func (g *Grid) enterScope(f *fault, j *job) {
 			}
 			continue
 		}
-		p.held.Scan(func(_ uint64, r *reservation) bool {
+		for _, r := range p.held.All() {
 			g.exposeDevice(f, r.device)
-			return true
-		})
+		}
 	}
 	for _, linked := range [...][]model.JobID{j.links, j.callers.Keys()} {
 		for _, id := range linked {

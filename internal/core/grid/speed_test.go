@@ -152,7 +152,7 @@ func reportMedians(b *testing.B, all []costs) {
 }
 
 func atScales(b *testing.B, run func(b *testing.B, scale int)) {
-	for _, scale := range []int{10, 15} {
+	for _, scale := range []int{10, 20, 33} {
 		b.Run(fmt.Sprint("x", scale), func(b *testing.B) { run(b, scale) })
 	}
 }
@@ -218,16 +218,26 @@ func BenchmarkSave(b *testing.B) {
 	atScales(b, func(b *testing.B, scale int) {
 		c := newCrowd(scale)
 		for b.Loop() {
-			b.ReportMetric(float64(len(c.Save()))/1e6, "MB")
+			reportSave(b, c.Grid)
 		}
 	})
 }
 
-func BenchmarkSaveSideBySide(b *testing.B) {
-	c := newCrowd(10)
-	for b.Loop() {
-		c.SaveWith(sideBySide)
+// reportSave gives the whole time of a save, and the longest that a marker can wait for it.
+func reportSave(b *testing.B, g *grid.Grid) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began, size := threadTime(), 0
+	saving := g.BeginSave()
+	longest := threadTime() - began
+	for !saving.Done() {
+		before := threadTime()
+		size += len(saving.Step())
+		longest = max(longest, threadTime()-before)
 	}
+	b.ReportMetric((threadTime()-began).Seconds()*1e3, "save-ms")
+	b.ReportMetric(longest.Seconds()*1e3, "longest-step-ms")
+	b.ReportMetric(float64(size)/1e6, "MB")
 }
 
 func BenchmarkLoad(b *testing.B) {

@@ -31,7 +31,7 @@ func (g *Grid) succeed(a *agent, provider string) {
 		}
 		for _, d := range before.devices {
 			d.agent = a
-			a.added = append(a.added, d.held.Values()...)
+			a.added = append(a.added, d.allHeld()...)
 		}
 		a.devices = append(a.devices, before.devices...)
 		before.devices, before.added, before.provider = nil, nil, ""

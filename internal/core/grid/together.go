@@ -101,7 +101,7 @@ func (g *Grid) searchTogether(group []*reservation, books []*journalpb.Book) rep
 		}
 		if from = latest; lookups >= maxLookups {
 			for _, d := range chosen {
-				from = max(from, d.bookedUntil())
+				from = max(from, d.held.End())
 			}
 		}
 	}

@@ -84,6 +84,7 @@ func play(t *testing.T, script string, reloading bool) string {
 			results = describeOutcome(t, playEpoch(t, d, text))
 			if reloading {
 				d.reload(t)
+				d.overlap = t
 			}
 		}
 		for _, result := range results {

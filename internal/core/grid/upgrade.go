@@ -11,7 +11,7 @@ func (g *Grid) adopt(before rules.Set) {
 	if g.Rules().FollowsOutages() && !before.FollowsOutages() {
 		for _, d := range g.devices.Values() {
 			for _, id := range d.down { // each has revoked all that it could
-				d.outages = append(d.outages, &outage{fault: id, until: never, reached: never, extent: never})
+				g.addOutage(d, &outage{fault: id, until: never, reached: never, extent: never})
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -40,7 +41,7 @@ func TestOnlyTheAgreedCheckpointIsUploaded(t *testing.T) {
 	f, env := started()
 	cut, next := model.Seal{Epoch: 1, Lanes: 1, Checkpoint: true}.Input(model.KindMarker), model.Seal{Epoch: 2, Lanes: 1}.Input(model.KindMarker)
 	give(f, &meshpb.Feed{Inputs: next.Append(cut.Append(nil)), SealIndexes: []uint64{1, 2}})
-	f.AddCheckpoint(&journalpb.ShardCheckpoint{State: []byte("this copy's state")})
+	f.AddHashedCheckpoint(stored.Memory("this copy's state"), 1, nil)
 	f.Report(Status{Complete: 1})
 	reported, err := model.ReadDigests(actortest.Take[*meshpb.Report](env)[0].Digests)
 	if err != nil {

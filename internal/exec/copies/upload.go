@@ -100,12 +100,7 @@ func (u *uploads) savedThrough() model.Epoch {
 	return u.cuts[0].epoch - 1
 }
 
-// AddCheckpoint takes the machine's state at the next epoch that asked for one.
-func (f *Subscriber) AddCheckpoint(state *journalpb.ShardCheckpoint) {
-	f.AddHashedCheckpoint(stored.Memory(state.State), xxhash.Sum64(state.State), state.Outbox)
-}
-
-// AddHashedCheckpoint is AddCheckpoint for a machine that has hashed its own state.
+// AddHashedCheckpoint takes the machine's state, and its hash, at the next epoch that asked for one.
 // Without the state itself, the checkpoint is compared but never uploaded.
 func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox []byte) {
 	u := &f.uploads

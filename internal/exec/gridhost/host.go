@@ -5,7 +5,6 @@ package gridhost
 
 import (
 	"crypto/sha256"
-	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -41,6 +40,8 @@ type Host struct {
 	schedules schedules
 	jobs      jobUpdates
 	queries   queries
+	// save is the checkpoint that is being made, if one is.
+	save *save
 }
 
 type tick struct{}
@@ -74,6 +75,8 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 	case tick:
 		h.tick()
 		actor.OnBeat(h.env, copies.TickEvery, tick{})
+	case *save:
+		h.continueSave(m)
 	case lane.Leadership:
 		h.leader = m.Leader
 	case lane.BarrierPassed:
@@ -137,7 +140,7 @@ func (h *Host) tick() {
 
 // Restore implements copies.Machine.
 func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint) (err error) {
-	h.seal, h.unsealed = model.Seal{Epoch: epoch}, false
+	h.seal, h.unsealed, h.save = model.Seal{Epoch: epoch}, false, nil
 	h.markers, h.schedules, h.jobs = markers{first: epoch + 1}, schedules{}, jobUpdates{since: epoch}
 	h.changes.Restart(epoch)
 	h.grid, err = grid.Load(checkpoint.State)
@@ -171,19 +174,10 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 		h.subscriber.AddDigest(digest)
 		h.telemetry.Add(h.env, digest, outcome.Records)
 	}
-	if seal.Checkpoint {
-		h.subscriber.AddCheckpoint(&journalpb.ShardCheckpoint{State: h.grid.SaveWith(sideBySide)})
+	if h.saveStep(); seal.Checkpoint {
+		h.beginSave()
 	}
 	return nil
-}
-
-// sideBySide runs steps on every core, since the next marker waits for them.
-func sideBySide(steps []func()) {
-	var running sync.WaitGroup
-	for _, step := range steps {
-		running.Go(step)
-	}
-	running.Wait()
 }
 
 // Backlog implements copies.Machine. The grid works through its inputs as they come.

@@ -10,7 +10,7 @@ import (
 // Pack returns three varints for each entry: the time since the one before, its length and its label.
 func (l *Set) Pack() (packed []byte) {
 	const usualBytes = 12
-	packed = make([]byte, 0, usualBytes*pageNodes*max(len(l.pages)-1, 0))
+	packed = make([]byte, 0, usualBytes*l.tree.Len())
 	var end model.Time
 	for entry := range l.Overlapping(Always()) {
 		for _, v := range [...]uint64{uint64(entry.Start - end), uint64(entry.Length()), entry.Label} {

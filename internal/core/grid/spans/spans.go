@@ -43,7 +43,7 @@ type Entry struct {
 
 // Set is a set of disjoint spans in time order. Neighbours with the same
 // label are joined. The zero value is empty.
-type Set struct{ tree }
+type Set struct{ tree Tree[uint64] }
 
 // Add puts a span into the set, in place of whatever it overlaps.
 func (l *Set) Add(s Span, label uint64) {
@@ -51,57 +51,64 @@ func (l *Set) Add(s Span, label uint64) {
 		return
 	}
 	l.Remove(s)
-	before, joinsBefore := l.firstEndingAfter(s.Start - 1)
-	joinsBefore = joinsBefore && before.End == s.Start && before.Label == label
-	after, joinsAfter := l.firstEndingAfter(s.End)
-	joinsAfter = joinsAfter && after.Start == s.End && after.Label == label
+	before, joinsBefore := l.tree.EndingAfter(s.Start - 1)
+	joinsBefore = joinsBefore && before.End == s.Start && before.Value == label
+	after, joinsAfter := l.tree.EndingAfter(s.End)
+	joinsAfter = joinsAfter && after.Start == s.End && after.Value == label
 	switch {
 	case joinsBefore && joinsAfter:
-		l.delete(after.Start)
-		l.resize(before.Start, Span{before.Start, after.End})
+		l.tree.Delete(after.Start)
+		l.resize(before, Span{before.Start, after.End})
 	case joinsBefore:
-		l.resize(before.Start, Span{before.Start, s.End})
+		l.resize(before, Span{before.Start, s.End})
 	case joinsAfter:
-		l.resize(after.Start, Span{s.Start, after.End})
+		l.resize(after, Span{s.Start, after.End})
 	default:
-		l.insert(Entry{s, label})
+		l.tree.Insert(Item[uint64]{Span: s, Value: label})
 	}
 }
 
 // Remove takes a span out of the set.
 func (l *Set) Remove(s Span) {
 	for s.Start < s.End {
-		e, found := l.firstEndingAfter(s.Start)
+		e, found := l.tree.EndingAfter(s.Start)
 		if !found || e.Start >= s.End {
 			return
 		}
 		switch before, after := (Span{e.Start, s.Start}), (Span{s.End, e.End}); {
 		case before.Length() > 0:
-			if l.resize(e.Start, before); after.Length() > 0 {
-				l.insert(Entry{after, e.Label})
+			if l.resize(e, before); after.Length() > 0 {
+				l.tree.Insert(Item[uint64]{Span: after, Value: e.Value})
 			}
 		case after.Length() > 0:
-			l.resize(e.Start, after)
+			l.resize(e, after)
 		default:
-			l.delete(e.Start)
+			l.tree.Delete(e.Start)
 		}
 		s.Start = e.End
 	}
 }
 
+func (l *Set) resize(e Item[uint64], to Span) {
+	l.tree.Replace(e.Start, Item[uint64]{Span: to, Value: e.Value})
+}
+
+// End returns that of the last entry, or 0.
+func (l *Set) End() model.Time { return l.tree.End() }
+
 // Forget drops the entries that are over at t.
 func (l *Set) Forget(t model.Time) {
-	for e, found := l.firstEndingAfter(math.MinInt64); found && e.End <= t; e, found = l.firstEndingAfter(math.MinInt64) {
-		l.delete(e.Start)
+	for e, found := l.tree.First(); found && e.End <= t; e, found = l.tree.First() {
+		l.tree.Delete(e.Start)
 	}
 }
 
 // Earliest returns the first span of the least length that starts at or after from
 // and lies inside one entry. It is made as long as the entry allows, up to most.
 func (l *Set) Earliest(from, least, most model.Time) (Span, bool) {
-	e, found := l.firstEndingAfter(from)
+	e, found := l.tree.EndingAfter(from)
 	if found && e.After(from).Length() < least {
-		e, found = l.firstWithLength(l.root, e.End, least, math.MaxInt64)
+		e, found = l.tree.FirstWithLength(e.End, least, math.MaxInt64)
 	}
 	if !found {
 		return Span{}, false
@@ -110,14 +117,9 @@ func (l *Set) Earliest(from, least, most model.Time) (Span, bool) {
 	return Span{hole.Start, hole.Start + min(most, hole.Length())}, true
 }
 
-// FirstUpTo returns the first entry that starts at or after from, and is no longer than most.
-func (l *Set) FirstUpTo(from, most model.Time) (Entry, bool) {
-	return l.firstWithLength(l.root, from, 0, most)
-}
-
 // Next returns the first instant at or after from that the set holds, or the end of time.
 func (l *Set) Next(from model.Time) model.Time {
-	if e, found := l.firstEndingAfter(from); found {
+	if e, found := l.tree.EndingAfter(from); found {
 		return max(e.Start, from)
 	}
 	return math.MaxInt64
@@ -125,7 +127,7 @@ func (l *Set) Next(from model.Time) model.Time {
 
 // Back returns the start of the entry that reaches up to t, or t if none does.
 func (l *Set) Back(t model.Time) model.Time {
-	if e, found := l.firstEndingAfter(t - 1); found {
+	if e, found := l.tree.EndingAfter(t - 1); found {
 		return min(e.Start, t)
 	}
 	return t
@@ -134,8 +136,10 @@ func (l *Set) Back(t model.Time) model.Time {
 // Overlapping yields the entries that share an instant with s, in order. The set must not change meanwhile.
 func (l *Set) Overlapping(s Span) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if s.Start < s.End {
-			l.visit(l.root, s, yield)
+		for item := range l.tree.Overlapping(s) {
+			if !yield(Entry{item.Span, item.Value}) {
+				return
+			}
 		}
 	}
 }

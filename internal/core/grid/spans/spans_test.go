@@ -49,10 +49,6 @@ func TestSetAgreesWithAnArray(t *testing.T) {
 		if got, found := l.Earliest(start, length, length); got != first || found != (first.Length() > 0) {
 			t.Fatalf("the earliest %d from %d in %v is %v, not %v", length, start, want, first, got)
 		}
-		short := slices.IndexFunc(want, func(e Entry) bool { return e.Start >= start && e.Length() <= length })
-		if got, found := l.FirstUpTo(start, length); found != (short >= 0) || found && got != want[short] {
-			t.Fatalf("the first of up to %d from %d in %v is not %v", length, start, want, got)
-		}
 		probe := Span{start, start + length}
 		if got := slices.Collect(l.Overlapping(probe)); !slices.Equal(got, slices.DeleteFunc(want, func(e Entry) bool { return !e.Overlaps(probe) })) {
 			t.Fatalf("%v overlaps %v in %v", probe, got, want)
@@ -68,26 +64,5 @@ func TestForgetKeepsWhatIsNotOver(t *testing.T) {
 	l.Forget(10)
 	if got := slices.Collect(l.Overlapping(Always())); !slices.Equal(got, []Entry{{Span: Span{12, 20}}}) {
 		t.Fatal(got)
-	}
-}
-
-// Every operation follows one or two paths down the tree, so its height bounds them all.
-func TestTreeStaysShallow(t *testing.T) {
-	const count, tallest = 1 << 15, 22 // 1.44 times the logarithm, for an AVL tree
-	random := rand.New(rand.NewPCG(2, 2))
-	for name, place := range map[string]func(i int) int{
-		"rising": func(i int) int { return i }, "falling": func(i int) int { return count - i }, "random": func(int) int { return random.IntN(count) },
-	} {
-		var l Set
-		for i := range count {
-			start := model.Time(2 * place(i))
-			l.Add(Span{start, start + 1}, 0)
-			if i%3 == 0 {
-				l.Remove(Span{start / 2, start/2 + 2})
-			}
-		}
-		if height := l.node(l.root).height; height > tallest {
-			t.Errorf("%s: the height is %d", name, height)
-		}
 	}
 }

@@ -1,170 +1,286 @@
 package spans
 
-import "github.com/reprise-grid/reprise/internal/core/model"
+import (
+	"iter"
+	"math"
+	"slices"
 
-// tree is an AVL tree of disjoint entries. Each node knows the shortest and the longest entry below it,
-// so that a search by length skips whole subtrees; the libraries' trees offer no such summary.
-// Nodes name each other by index, which gives the garbage collector nothing to follow.
-type tree struct {
-	// pages hold the nodes, so that growing never copies them all.
-	pages [][]node
-	// unused leads, by left, through the nodes that can be used again.
-	root, unused link
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Tree holds disjoint spans in time order, each with a value. The zero value is empty.
+//
+// It is a B-tree whose nodes know how short and how long the spans below them can be, so that a search by
+// length skips whole nodes; the libraries' trees offer no such summary. A grid has thousands of trees and
+// visits each rarely, so their cost is in cache misses. Nodes therefore lie inside their parents, and the
+// first and the last span are reached without a search.
+type Tree[T any] struct{ root node[T] }
+
+// Item is a span in a tree.
+type Item[T any] struct {
+	Span
+	Value T
+	// Hidden items are passed over by searches by length.
+	Hidden bool
 }
 
-// link is a node's index. That of the first node, which is empty, stands for none.
-type link uint32
+// A node is split when it has more than so many items or kids, and is dropped when it has none.
+const maxItems, maxKids = 63, 31
 
-type node struct {
-	Entry
+// node has either items or kids.
+type node[T any] struct {
+	items []Item[T]
+	kids  []node[T]
+	count int
+	// end is that of its last span.
+	end model.Time
+	// No span that a search by length can find lies outside these bounds. A search that they mislead tightens them.
 	shortest, longest model.Time
-	left, right       link
-	height            int8
 }
 
-const pageNodes = 1 << 12
+// Len returns the number of spans.
+func (t *Tree[T]) Len() int { return t.root.count }
 
-func (t *tree) node(i link) *node { return &t.pages[i/pageNodes][i%pageNodes] }
+// End returns that of the last span, or 0.
+func (t *Tree[T]) End() model.Time { return t.root.end }
 
-func (t *tree) grow() link {
-	if len(t.pages[len(t.pages)-1]) == pageNodes {
-		t.pages = append(t.pages, make([]node, 0, pageNodes))
-	}
-	last := len(t.pages) - 1
-	t.pages[last] = append(t.pages[last], node{})
-	return link(last*pageNodes + len(t.pages[last]) - 1)
-}
-
-func (t *tree) firstEndingAfter(at model.Time) (first Entry, found bool) {
-	for i := t.root; i != 0; {
-		if n := t.node(i); n.End > at {
-			first, found, i = n.Entry, true, n.left
-		} else {
-			i = n.right
-		}
-	}
-	return first, found
-}
-
-// firstWithLength is logarithmic if one of its two bounds excludes nothing.
-func (t *tree) firstWithLength(i link, from, least, most model.Time) (Entry, bool) {
-	if i == 0 || t.node(i).longest < least || t.node(i).shortest > most {
-		return Entry{}, false
-	}
-	n := t.node(i)
-	if n.Start >= from {
-		if e, found := t.firstWithLength(n.left, from, least, most); found {
-			return e, true
-		}
-		if least <= n.Length() && n.Length() <= most {
-			return n.Entry, true
-		}
-	}
-	return t.firstWithLength(n.right, from, least, most)
-}
-
-func (t *tree) visit(i link, s Span, yield func(Entry) bool) bool {
-	if i == 0 {
-		return true
-	}
-	n := t.node(i)
-	return (n.Start <= s.Start || t.visit(n.left, s, yield)) &&
-		(!n.Overlaps(s) || yield(n.Entry)) &&
-		(n.End >= s.End || t.visit(n.right, s, yield))
-}
-
-func (t *tree) insert(e Entry) {
-	if t.pages == nil {
-		t.pages = [][]node{make([]node, 1)}
-	}
-	added := t.unused
-	if added == 0 {
-		added = t.grow()
-	}
-	t.unused, *t.node(added) = t.node(added).left, node{Entry: e}
-	t.root = t.change(t.root, e.Start, func(link) link { return added })
-}
-
-// resize gives the entry with that start another span, which must leave the order as it is.
-func (t *tree) resize(start model.Time, to Span) {
-	t.root = t.change(t.root, start, func(i link) link {
-		t.node(i).Span = to
-		return i
-	})
-}
-
-func (t *tree) delete(start model.Time) { t.root = t.change(t.root, start, t.unlink) }
-
-// unlink returns a subtree without its top entry.
-func (t *tree) unlink(i link) link {
-	n := t.node(i)
-	if n.left == 0 || n.right == 0 {
-		child := max(n.left, n.right)
-		n.left, t.unused = t.unused, i
-		return child
-	}
-	next := n.right
-	for t.node(next).left != 0 {
-		next = t.node(next).left
-	}
-	n.Entry = t.node(next).Entry
-	n.right = t.change(n.right, n.Start, t.unlink)
-	return i
-}
-
-// change replaces the subtree whose top has that start, or the empty one where it would be, and returns the new top.
-func (t *tree) change(i link, start model.Time, replace func(link) link) link {
-	switch n := t.node(i); {
-	case i == 0 || start == n.Start:
-		i = replace(i)
-	case start < n.Start:
-		n.left = t.change(n.left, start, replace)
-	default:
-		n.right = t.change(n.right, start, replace)
-	}
-	if i == 0 {
+// locate returns the index of the first item or kid that ends after a time. If none does, it is the last.
+func (n *node[T]) locate(at model.Time) int {
+	last := len(n.items) + len(n.kids) - 1
+	switch {
+	case at >= n.end || last == 0:
+		return last
+	case n.endOf(0) > at:
 		return 0
 	}
-	switch n, lean := t.node(i), t.lean(i); {
-	case lean > 1:
-		if t.lean(n.right) < 0 {
-			n.right = t.rotateRight(n.right)
-		}
-		return t.rotateLeft(i)
-	case lean < -1:
-		if t.lean(n.left) > 0 {
-			n.left = t.rotateLeft(n.left)
-		}
-		return t.rotateRight(i)
-	}
-	return t.summarise(i)
-}
-
-func (t *tree) lean(i link) int8 {
-	return t.node(t.node(i).right).height - t.node(t.node(i).left).height
-}
-
-func (t *tree) rotateLeft(i link) link {
-	top := t.node(i).right
-	t.node(i).right = t.node(top).left
-	t.node(top).left = t.summarise(i)
-	return t.summarise(top)
-}
-
-func (t *tree) rotateRight(i link) link {
-	top := t.node(i).left
-	t.node(i).left = t.node(top).right
-	t.node(top).right = t.summarise(i)
-	return t.summarise(top)
-}
-
-func (t *tree) summarise(i link) link {
-	n := t.node(i)
-	n.height, n.shortest, n.longest = 1, n.Length(), n.Length()
-	for _, child := range [...]link{n.left, n.right} {
-		if c := t.node(child); child != 0 {
-			n.height, n.shortest, n.longest = max(n.height, c.height+1), min(n.shortest, c.shortest), max(n.longest, c.longest)
+	low, high := 1, last
+	for low < high {
+		if middle := (low + high) / 2; n.endOf(middle) > at {
+			high = middle
+		} else {
+			low = middle + 1
 		}
 	}
-	return i
+	return low
+}
+
+func (n *node[T]) endOf(i int) model.Time {
+	if n.kids != nil {
+		return n.kids[i].end
+	}
+	return n.items[i].End
+}
+
+// EndingAfter returns the first span that ends after a time.
+func (t *Tree[T]) EndingAfter(at model.Time) (first Item[T], found bool) {
+	n := &t.root
+	if n.count == 0 || n.end <= at {
+		return first, false
+	}
+	for n.kids != nil {
+		n = &n.kids[n.locate(at)]
+	}
+	return n.items[n.locate(at)], true
+}
+
+// First returns the first span.
+func (t *Tree[T]) First() (Item[T], bool) { return t.EndingAfter(math.MinInt64) }
+
+// Rank returns how many spans end at or before a time.
+func (t *Tree[T]) Rank(at model.Time) (rank int) {
+	n := &t.root
+	if n.count == 0 || n.end <= at {
+		return n.count
+	}
+	for n.kids != nil {
+		i := n.locate(at)
+		for k := range i {
+			rank += n.kids[k].count
+		}
+		n = &n.kids[i]
+	}
+	return rank + n.locate(at)
+}
+
+// Overlapping yields the spans that share an instant with s, in order. The tree must not change meanwhile.
+func (t *Tree[T]) Overlapping(s Span) iter.Seq[Item[T]] {
+	return func(yield func(Item[T]) bool) {
+		if s.Start < s.End {
+			t.root.visit(s.Start, func(item Item[T]) bool { return item.Start < s.End && yield(item) })
+		}
+	}
+}
+
+// From yields the spans that start at or after a time, in order. The tree must not change meanwhile.
+func (t *Tree[T]) From(from model.Time) iter.Seq[Item[T]] {
+	return func(yield func(Item[T]) bool) {
+		t.root.visit(from, func(item Item[T]) bool { return item.Start < from || yield(item) })
+	}
+}
+
+func (n *node[T]) visit(after model.Time, yield func(Item[T]) bool) bool {
+	if n.count == 0 || n.end <= after {
+		return true
+	}
+	first := n.locate(after)
+	for i := first; i < len(n.items); i++ {
+		if !yield(n.items[i]) {
+			return false
+		}
+	}
+	for i := first; i < len(n.kids); i++ {
+		if !n.kids[i].visit(after, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// FirstWithLength returns the first span that is not hidden, starts at or after from, and has a length
+// from least to most. It is logarithmic, over many calls, if one of those bounds excludes nothing.
+func (t *Tree[T]) FirstWithLength(from, least, most model.Time) (Item[T], bool) {
+	return t.root.firstWithLength(from, least, most)
+}
+
+func (n *node[T]) firstWithLength(from, least, most model.Time) (first Item[T], found bool) {
+	if n.count == 0 || n.end <= from || n.longest < least || n.shortest > most {
+		return first, false
+	}
+	for _, item := range n.items {
+		if !item.Hidden && item.Start >= from && least <= item.Length() && item.Length() <= most {
+			return item, true
+		}
+	}
+	for i := range n.kids {
+		if first, found = n.kids[i].firstWithLength(from, least, most); found {
+			return first, true
+		}
+	}
+	n.summarise()
+	return first, false
+}
+
+func (n *node[T]) summarise() {
+	n.count, n.shortest, n.longest = len(n.items), math.MaxInt64, 0
+	for i := range n.items {
+		n.end = n.items[i].End
+		n.cover(&n.items[i])
+	}
+	for i := range n.kids {
+		kid := &n.kids[i]
+		n.count, n.end, n.shortest, n.longest = n.count+kid.count, kid.end, min(n.shortest, kid.shortest), max(n.longest, kid.longest)
+	}
+}
+
+func (n *node[T]) cover(item *Item[T]) {
+	if !item.Hidden {
+		n.shortest, n.longest = min(n.shortest, item.Length()), max(n.longest, item.Length())
+	}
+}
+
+// Insert adds a span, which must not be empty or overlap another.
+func (t *Tree[T]) Insert(item Item[T]) {
+	if t.root.count == 0 {
+		t.root.items = append(t.root.items, item)
+		t.root.summarise()
+	} else if later, split := t.root.insert(&item); split {
+		t.root = node[T]{kids: []node[T]{t.root, later}}
+		t.root.summarise()
+	}
+}
+
+// insert returns the node's later part, if it has had to split.
+func (n *node[T]) insert(item *Item[T]) (later node[T], split bool) {
+	i, atEnd := n.locate(item.Start), item.Start >= n.end
+	n.count, n.end = n.count+1, max(n.end, item.End)
+	n.cover(item)
+	if n.kids != nil {
+		if later, split = n.kids[i].insert(item); split {
+			n.kids = slices.Insert(n.kids, i+1, later)
+		}
+		if len(n.kids) <= maxKids {
+			return later, false
+		}
+		later = node[T]{}
+		n.kids, later.kids = halve(n.kids)
+	} else {
+		if atEnd {
+			i++
+		}
+		if n.items = slices.Insert(n.items, i, *item); len(n.items) <= maxItems {
+			return later, false
+		}
+		n.items, later.items = halve(n.items)
+	}
+	n.summarise()
+	later.summarise()
+	return later, true
+}
+
+func halve[E any](list []E) (first, second []E) {
+	half := len(list) / 2
+	return slices.Clone(list[:half]), append(make([]E, 0, len(list)), list[half:]...)
+}
+
+// Replace puts an item in the place of the one that starts at a time. That must leave the order as it is.
+func (t *Tree[T]) Replace(start model.Time, item Item[T]) {
+	for n := &t.root; ; {
+		i := n.locate(start)
+		if n.cover(&item); i == len(n.items)+len(n.kids)-1 && n.lastStart() == start {
+			n.end = item.End
+		}
+		if n.kids == nil {
+			n.items[i] = item
+			return
+		}
+		n = &n.kids[i]
+	}
+}
+
+// LastStart returns the start of the last span, or 0.
+func (t *Tree[T]) LastStart() model.Time {
+	if t.root.count == 0 {
+		return 0
+	}
+	return t.root.lastStart()
+}
+
+func (n *node[T]) lastStart() model.Time {
+	for n.kids != nil {
+		n = &n.kids[len(n.kids)-1]
+	}
+	return n.items[len(n.items)-1].Start
+}
+
+// Delete removes the span that starts at a time, which there must be.
+func (t *Tree[T]) Delete(start model.Time) {
+	t.root.delete(start)
+	for len(t.root.kids) == 1 {
+		t.root = t.root.kids[0]
+	}
+}
+
+func (n *node[T]) delete(start model.Time) {
+	i := n.locate(start)
+	wasLast := i == len(n.items)+len(n.kids)-1
+	if n.kids == nil {
+		n.items = without(n.items, i)
+	} else if n.kids[i].delete(start); n.kids[i].count == 0 {
+		n.kids = without(n.kids, i)
+	}
+	if n.count--; n.count == 0 {
+		n.kids, n.end = nil, 0
+	} else if wasLast {
+		n.end = n.endOf(len(n.items) + len(n.kids) - 1)
+	}
+}
+
+// without closes the gap from the nearer end. A list of one keeps its room.
+func without[E any](list []E, i int) []E {
+	if i >= len(list)/2 {
+		return slices.Delete(list, i, i+1)
+	}
+	copy(list[1:], list[:i])
+	clear(list[:1])
+	return list[1:]
 }

@@ -1,0 +1,49 @@
+package gridhost
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+)
+
+// save is a checkpoint of the grid. All hosts make it at the same seal, so none could cover for one
+// that stopped for it. It takes a step in each of the host's turns, and after each seal.
+type save struct {
+	*grid.Saving
+	pieces []stored.Bytes
+	hash   *xxhash.Digest
+}
+
+func (h *Host) beginSave() {
+	for h.save != nil {
+		h.saveStep()
+	}
+	h.save = &save{Saving: h.grid.BeginSave(), hash: xxhash.New()}
+	h.env.After(0, h.save)
+}
+
+func (h *Host) continueSave(s *save) {
+	// A copy that is starting again has forgotten its checkpoints.
+	if s != h.save || !h.subscriber.Restored() {
+		return
+	}
+	if h.saveStep(); h.save != nil {
+		h.env.After(0, s)
+	}
+}
+
+func (h *Host) saveStep() {
+	s := h.save
+	if s == nil {
+		return
+	}
+	if piece := s.Step(); len(piece) > 0 {
+		_, _ = s.hash.Write(piece)
+		s.pieces = append(s.pieces, stored.Memory(piece))
+	}
+	if s.Done() {
+		h.save = nil
+		h.subscriber.AddHashedCheckpoint(stored.Join(s.pieces...), s.hash.Sum64(), nil)
+	}
+}

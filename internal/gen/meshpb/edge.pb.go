@@ -1202,10 +1202,13 @@ func (x *GridAnswer) GetAnswer() *journalpb.Answer {
 	return nil
 }
 
-// To a grid host, each second: push the jobs that change after this epoch. 0 starts now.
+// To a grid host or a gateway, twice a second: push the jobs that change.
 type WatchGrid struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Send again those that changed after this epoch. 0 asks for none.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A gateway ignores the message unless it has heard of a seal later than this.
+	IfPastTime    int64 `protobuf:"varint,2,opt,name=if_past_time,json=ifPastTime,proto3" json:"if_past_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1246,13 @@ func (*WatchGrid) Descriptor() ([]byte, []int) {
 func (x *WatchGrid) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WatchGrid) GetIfPastTime() int64 {
+	if x != nil {
+		return x.IfPastTime
 	}
 	return 0
 }
@@ -1915,9 +1925,11 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05query\x18\x01 \x01(\v2\x19.reprise.journal.v1.QueryR\x05query\"@\n" +
 	"\n" +
 	"GridAnswer\x122\n" +
-	"\x06answer\x18\x01 \x01(\v2\x1a.reprise.journal.v1.AnswerR\x06answer\"!\n" +
+	"\x06answer\x18\x01 \x01(\v2\x1a.reprise.journal.v1.AnswerR\x06answer\"C\n" +
 	"\tWatchGrid\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x98\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
+	"\fif_past_time\x18\x02 \x01(\x03R\n" +
+	"ifPastTime\"\x98\x01\n" +
 	"\n" +
 	"GridUpdate\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +

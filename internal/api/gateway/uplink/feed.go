@@ -45,8 +45,10 @@ type Feed struct {
 	updates      []update
 	bytes        int
 	floor, epoch uint64
-	advanced     time.Time
-	gapSince     time.Time
+	// changed is the epoch of the latest change.
+	changed  uint64
+	advanced time.Time
+	gapSince time.Time
 	// sealed is the time of the latest epoch.
 	sealed time.Time
 	// grown is closed and replaced whenever there is news for After.
@@ -105,6 +107,16 @@ func (f *Feed) missing() bool {
 	return f.epoch == 0 || !f.gapSince.IsZero()
 }
 
+// latest returns an update that tells only how far the feed has come.
+func (f *Feed) latest() *meshpb.GridUpdate {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.epoch == 0 {
+		return new(meshpb.GridUpdate)
+	}
+	return &meshpb.GridUpdate{Since: f.changed, Epoch: f.epoch, Time: f.sealed.UnixNano()}
+}
+
 // add reports whether the update was taken.
 func (f *Feed) add(msg *meshpb.GridUpdate) bool {
 	f.mu.Lock()
@@ -132,7 +144,9 @@ func (f *Feed) add(msg *meshpb.GridUpdate) bool {
 		f.updates[0] = update{}
 		f.updates = f.updates[1:]
 	}
-	if !gap && len(msg.Jobs) == 0 {
+	if f.changed = max(f.changed, msg.Since); len(msg.Jobs) > 0 || msg.TokensChanged {
+		f.changed = msg.Epoch
+	} else if !gap {
 		return true
 	}
 	size := proto.Size(msg)

@@ -40,26 +40,50 @@ func sourceOf(topology *journalpb.Topology, node model.NodeID) actor.Addr {
 	return actor.Addr{Node: model.NodeID(others[at/treeFanout-1].Id), Port: actor.PortGateway}
 }
 
-// watchJobs renews the subscription. The source may fail or lag, and a gateway resends nothing.
-// The gateway then watches every grid host too, and the fastest sets the pace.
+// watchJobs renews the subscription. While the source has failed or lags, the gateway of one grid host stands in for it, but
+// only one that is well ahead of it. So a grid that is late everywhere, as under overload, makes nobody send more.
 func (c *carrier) watchJobs() {
-	watch := &meshpb.WatchGrid{Epoch: c.uplink.Jobs.Epoch()}
-	c.source = sourceOf(c.router.Topology(), c.env.Self().Node)
-	c.env.Send(c.source, watch)
-	if max(time.Duration(c.env.Now()-c.sourceTime), c.env.Uptime()-c.sourceAt) < staleAfter && !c.uplink.Jobs.missing() {
+	feed, source := c.uplink.Jobs, sourceOf(c.router.Topology(), c.env.Self().Node)
+	// What is still on its way would be sent twice, so the epoch is named only when something is known to be missing.
+	watch := new(meshpb.WatchGrid)
+	stale := max(time.Duration(c.env.Now()-c.sourceTime), c.env.Uptime()-c.sourceAt) >= staleAfter
+	if feed.missing() || source != c.source {
+		watch.Epoch = feed.Epoch()
+	}
+	c.source = source
+	c.env.Send(source, watch)
+	others := slices.DeleteFunc(slices.Clone(c.router.Replicas(model.ControlLane)), func(node uint32) bool { return model.NodeID(node) == source.Node })
+	if !stale && !feed.missing() || len(others) == 0 {
 		return
 	}
-	for _, replica := range c.router.Replicas(model.ControlLane) {
-		if host := (actor.Addr{Node: model.NodeID(replica), Port: actor.PortGrid}); host != c.source {
-			c.env.Send(host, watch)
-		}
+	watch = &meshpb.WatchGrid{IfPastTime: int64(c.sourceTime + model.Time(staleAfter/2))}
+	if c.env.Uptime()-c.standInAt >= staleAfter/2 || feed.missing() {
+		c.standIn, watch.Epoch = c.standIn+1, feed.Epoch()
 	}
+	c.env.Send(actor.Addr{Node: model.NodeID(others[(int(c.env.Self().Node)+c.standIn)%len(others)]), Port: actor.PortGateway}, watch)
 }
 
-func (c *carrier) adoptChild(addr actor.Addr) {
-	now := c.env.Uptime()
-	c.children = slices.DeleteFunc(c.children, func(known child) bool { return known.addr == addr || now > known.expires })
-	c.children = append(c.children, child{addr, now + childLease})
+func (c *carrier) adoptChild(addr actor.Addr, watch *meshpb.WatchGrid) {
+	now, latest := c.env.Uptime(), c.uplink.Jobs.latest()
+	if watch.IfPastTime != 0 && latest.Time <= watch.IfPastTime {
+		return
+	}
+	c.children = slices.DeleteFunc(c.children, func(known child) bool { return now > known.expires })
+	at := slices.IndexFunc(c.children, func(known child) bool { return known.addr == addr })
+	if at >= 0 {
+		c.children[at].expires = now + childLease
+	} else {
+		c.children = append(c.children, child{addr, now + childLease})
+	}
+	if watch.Epoch != 0 {
+		missed, _, _ := c.uplink.Jobs.After(watch.Epoch)
+		for _, update := range missed {
+			c.env.Send(addr, update)
+		}
+	}
+	if latest.Epoch != 0 && (at < 0 || watch.Epoch != 0) {
+		c.env.Send(addr, latest)
+	}
 }
 
 func (c *carrier) takeUpdate(from actor.Addr, update *meshpb.GridUpdate) {
@@ -68,6 +92,9 @@ func (c *carrier) takeUpdate(from actor.Addr, update *meshpb.GridUpdate) {
 	}
 	if !c.uplink.Jobs.add(update) {
 		return
+	}
+	if from != c.source {
+		c.standInAt = c.env.Uptime()
 	}
 	for _, child := range c.children {
 		if c.env.Uptime() <= child.expires {

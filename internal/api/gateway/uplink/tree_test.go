@@ -3,7 +3,9 @@ package uplink
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -33,39 +35,134 @@ func TestNobodyFeedsMoreThanAFewGateways(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatIsBehindAsksTheGridHosts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Journal, 9), Port: actor.PortGateway})
-		c := &carrier{uplink: &Uplink{Jobs: newFeed(func() {})}, env: env, router: producer.NewRouter(env, journalNodes(20))}
-		const parentOnly, hostsToo = 1, 4
-		watches := func(when string, want int) {
-			t.Helper()
-			c.watchJobs()
-			if got := len(actortest.Take[*meshpb.WatchGrid](env)); got != want {
-				t.Errorf("%s, it watches %d nodes, want %d", when, got, want)
+// testTree is twenty gateways and the three grid hosts that feed them. Messages take no time.
+type testTree struct {
+	carriers map[model.NodeID]*carrier
+	// Each host passes on the epochs that are older than its lag.
+	lags   [3]time.Duration
+	passed [3]int
+	seals  []*meshpb.GridUpdate
+	down   model.NodeID
+	// sent counts the updates with jobs that have gone from node to node.
+	sent int
+}
+
+// addressing keeps each message with its address.
+type addressing struct {
+	*actortest.Env
+	sent []addressed
+}
+
+type addressed struct {
+	to  actor.Addr
+	msg any
+}
+
+func (e *addressing) Send(to actor.Addr, msg any) { e.sent = append(e.sent, addressed{to, msg}) }
+
+func journalNode(number int) model.NodeID { return model.NodeOf(model.Journal, number) }
+
+func newTestTree() *testTree {
+	tree := &testTree{carriers: map[model.NodeID]*carrier{}}
+	for number := 1; number <= 20; number++ {
+		env := &addressing{Env: actortest.NewEnv(actor.Addr{Node: journalNode(number), Port: actor.PortGateway})}
+		tree.carriers[journalNode(number)] = &carrier{uplink: &Uplink{Jobs: newFeed(func() {})}, env: env, router: producer.NewRouter(env, journalNodes(20))}
+	}
+	return tree
+}
+
+const sealGap = renewEvery / 5
+
+// run returns how many updates were sent for each epoch.
+func (tree *testTree) run(d time.Duration) float64 {
+	tree.sent = 0
+	for range d / sealGap {
+		time.Sleep(sealGap)
+		for _, c := range tree.carriers {
+			c.env.(*addressing).Clock += sealGap
+		}
+		now, last := tree.carriers[journalNode(1)].env.Now(), uint64(len(tree.seals))
+		tree.seals = append(tree.seals, &meshpb.GridUpdate{Since: last, Epoch: last + 1, Time: int64(now), Jobs: []*reprisev1.Job{{Id: last + 1}}})
+		for i := range tree.lags {
+			host := actor.Addr{Node: journalNode(i + 1), Port: actor.PortGrid}
+			for ; tree.passed[i] < len(tree.seals) && time.Duration(int64(now)-tree.seals[tree.passed[i]].Time) >= tree.lags[i]; tree.passed[i]++ {
+				tree.carriers[host.Node].takeUpdate(host, tree.seals[tree.passed[i]])
 			}
 		}
-		from := sourceOf(journalNodes(20), env.Self().Node)
-		passes := func(since, epoch uint64, want int) {
-			t.Helper()
-			c.takeUpdate(from, &meshpb.GridUpdate{Since: since, Epoch: epoch, Time: int64(env.Now())})
-			if got := len(actortest.Take[*meshpb.GridUpdate](env)); got != want {
-				t.Errorf("the update from %d to %d was passed on %d times, want %d", since, epoch, got, want)
+		for _, c := range tree.carriers {
+			if tree.deliver(); last%5 == 0 {
+				c.watchJobs()
 			}
 		}
-		c.adoptChild(actor.Addr{Node: model.NodeOf(model.Journal, 16), Port: actor.PortGateway})
-		watches("at the start", hostsToo)
-		passes(0, 5, 1)
-		passes(0, 5, 0)
-		watches("when current", parentOnly)
-		passes(7, 9, 0)
-		watches("after a gap", hostsToo)
-		passes(5, 9, 1)
-		watches("once the gap is filled", parentOnly)
-		env.Clock += staleAfter
-		watches("after a silence", hostsToo)
-		from = actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.PortGrid}
-		passes(9, 10, 1)
-		watches("while only a grid host has news", hostsToo)
+		tree.deliver()
+	}
+	return float64(tree.sent) / float64(d/sealGap)
+}
+
+func (tree *testTree) deliver() {
+	for more := true; more; {
+		more = false
+		for id, c := range tree.carriers {
+			env := c.env.(*addressing)
+			sent := env.sent
+			env.sent = nil
+			for _, m := range sent {
+				if more = true; id == tree.down || m.to.Node == tree.down || m.to.Port != actor.PortGateway {
+					continue
+				}
+				if update, ok := m.msg.(*meshpb.GridUpdate); ok {
+					tree.sent += len(update.Jobs)
+					tree.carriers[m.to.Node].takeUpdate(env.Self(), update)
+				} else if watch, ok := m.msg.(*meshpb.WatchGrid); ok {
+					tree.carriers[m.to.Node].adoptChild(env.Self(), watch)
+				}
+			}
+		}
+	}
+}
+
+func (tree *testTree) wantWhole(t *testing.T, when string, after uint64) {
+	t.Helper()
+	for id, c := range tree.carriers {
+		if updates, whole, _ := c.uplink.Jobs.After(after); id != tree.down && (!whole || len(updates) != len(tree.seals)-int(after)) {
+			t.Errorf("%s, %s has %d of %d updates", when, id, len(updates), len(tree.seals)-int(after))
+		}
+	}
+}
+
+func TestALateGridMakesNobodySendMore(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		tree := newTestTree()
+		tree.run(5 * time.Second)
+		if calm := tree.run(5 * time.Second); calm != 17 {
+			t.Errorf("each update is sent %v times", calm)
+		}
+		tree.lags = [3]time.Duration{4 * time.Second, 4200 * time.Millisecond, 4400 * time.Millisecond}
+		tree.run(5 * time.Second)
+		if late := tree.run(10 * time.Second); late != 17 {
+			t.Errorf("while the grid is late, each update is sent %v times", late)
+		}
 	})
+}
+
+func TestAnotherGatewayStandsInForASourceThatFails(t *testing.T) {
+	for name, fail := range map[string]func(*testTree){
+		"a late host": func(tree *testTree) { tree.lags[1] = time.Minute }, "a dead host": func(tree *testTree) { tree.down = journalNode(2) },
+		"a dead gateway": func(tree *testTree) { tree.down = journalNode(4) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			tree := newTestTree()
+			tree.run(5 * time.Second)
+			fail(tree)
+			tree.run(stallAfter)
+			tree.wantWhole(t, "after "+name, 40)
+			tree.run(5 * time.Second)
+			if sent := tree.run(5 * time.Second); sent > 18 {
+				t.Errorf("with %s, each update is sent %v times", name, sent)
+			}
+			tree.lags, tree.down = [3]time.Duration{}, 0
+			tree.run(5 * time.Second)
+			tree.wantWhole(t, "after the end of "+name, 40)
+		})
+	}
 }

@@ -78,6 +78,9 @@ type carrier struct {
 	sourceTime model.Time
 	// sourceAt is the uptime at which it did.
 	sourceAt time.Duration
+	// standIn counts the gateways that have been asked in its place, and standInAt is when one last brought news.
+	standIn   int
+	standInAt time.Duration
 }
 
 type renew struct{}
@@ -98,7 +101,7 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	case *meshpb.GridUpdate:
 		c.takeUpdate(from, m)
 	case *meshpb.WatchGrid:
-		c.adoptChild(from)
+		c.adoptChild(from, m)
 	case *Listener:
 		c.replies.add(m)
 	case newMailbox:

@@ -2,51 +2,133 @@ package client
 
 import (
 	"context"
-	"crypto/x509"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/platform/gather"
 )
 
-// One HTTP/2 connection passes its calls one at a time, and a stream of changed jobs lies in their way.
-// Calls that change jobs come by the thousand after an outage, so a burst of them takes more connections.
-const burstConnections, callsPerConnection = 8, 32
+// Calls that change jobs come by the thousand after an outage. Those that come together share a request, which names each program once.
+const (
+	batchGap   = time.Millisecond
+	batchCalls = 256
+	// batchBytes closes a request. Calls that it has no room for go alone.
+	batchBytes = 4 << 20
+)
 
-// spread is the transport of such calls. Its first connection is the one that all others use.
-type spread struct {
-	transports [burstConnections]*http.Transport
-	open       atomic.Int64
+type jobCall = gather.Call[*reprisev1.JobCall, *reprisev1.JobCallResult]
+
+// batching is an endpoint's API for such calls.
+type batching struct {
+	API
+	batches  reprisev1connect.BatchServiceClient
+	gatherer gather.Gatherer[*reprisev1.JobCall, *reprisev1.JobCallResult]
 }
 
-func newSpread(roots *x509.CertPool) *spread {
-	s := new(spread)
-	for i := range s.transports {
-		t := newTransport(roots)
-		t.ForceAttemptHTTP2 = true
-		// Pings are how a stream learns that its node is paused or cut off.
-		t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
-		if i > 0 {
-			// Without a limit, every call that comes during the handshake would begin its own.
-			t.MaxConnsPerHost, t.IdleConnTimeout = 8, time.Minute
+func newBatching(alone API, batches reprisev1connect.BatchServiceClient) *batching {
+	b := &batching{API: alone, batches: batches}
+	b.gatherer.Gap, b.gatherer.Most, b.gatherer.Send = batchGap, batchCalls, b.send
+	return b
+}
+
+func (b *batching) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
+	job, err := b.call(ctx, r.Header(), &reprisev1.JobCall{Kind: &reprisev1.JobCall_Submit{Submit: r.Msg}})
+	if job == nil && err == nil {
+		return b.API.Submit(ctx, r)
+	}
+	return connect.NewResponse(&reprisev1.SubmitResponse{Job: job}), err
+}
+
+func (b *batching) Finish(ctx context.Context, r *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
+	job, err := b.call(ctx, r.Header(), &reprisev1.JobCall{Kind: &reprisev1.JobCall_Finish{Finish: r.Msg}})
+	if job == nil && err == nil {
+		return b.API.Finish(ctx, r)
+	}
+	return connect.NewResponse(&reprisev1.FinishResponse{Job: job}), err
+}
+
+func (b *batching) Cancel(ctx context.Context, r *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error) {
+	job, err := b.call(ctx, r.Header(), &reprisev1.JobCall{Kind: &reprisev1.JobCall_Cancel{Cancel: r.Msg}})
+	if job == nil && err == nil {
+		return b.API.Cancel(ctx, r)
+	}
+	return connect.NewResponse(&reprisev1.CancelResponse{Job: job}), err
+}
+
+// call returns neither a job nor an error if the call is to be made alone.
+func (b *batching) call(ctx context.Context, header http.Header, call *reprisev1.JobCall) (*reprisev1.Job, error) {
+	call.Authorization, call.User, call.NewSince = header.Get("Authorization"), header.Get(UserHeader), header.Get(newSinceHeader)
+	result, err := b.gatherer.Ask(ctx, call)
+	if err != nil || result.GetCode() == 0 {
+		return result.GetJob(), err
+	}
+	failure := connect.NewWireError(connect.Code(result.Code), errors.New(result.Error))
+	for name, value := range result.Headers {
+		failure.Meta().Set(name, value)
+	}
+	return nil, failure
+}
+
+// send leaves each call to its caller if it has no company, or if the batch fails. That may be another call's fault, or the node may be an older one.
+func (b *batching) send(ctx context.Context, calls []*jobCall) {
+	defer func() {
+		for _, call := range calls {
+			call.Answer(nil)
 		}
-		s.transports[i] = t
+	}()
+	if len(calls) == 1 {
+		return
 	}
-	return s
+	request, sent := batchOf(calls)
+	if len(sent) == 0 {
+		return
+	}
+	request.Header().Set("Authorization", sent[0].Question.Authorization)
+	stream, err := b.batches.ChangeJobs(ctx, request)
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		for _, result := range stream.Msg().Results {
+			if int(result.Call) < len(sent) {
+				sent[result.Call].Answer(result)
+			}
+		}
+	}
 }
 
-func (s *spread) RoundTrip(r *http.Request) (*http.Response, error) {
-	defer s.open.Add(-1)
-	open := s.open.Add(1)
-	if open <= callsPerConnection {
-		return s.transports[0].RoundTrip(r)
+func batchOf(calls []*jobCall) (_ *connect.Request[reprisev1.ChangeJobsRequest], sent []*jobCall) {
+	batch, sources, room := new(reprisev1.ChangeJobsRequest), map[string]uint32{}, batchBytes
+	for _, c := range calls {
+		call, submit := c.Question, c.Question.GetSubmit()
+		number, size := sources[submit.GetSource()], proto.Size(call)
+		if number != 0 {
+			size -= len(submit.GetSource())
+		}
+		if size > room {
+			c.Answer(nil)
+			continue
+		}
+		if submit.GetSource() != "" {
+			if number == 0 {
+				batch.Sources = append(batch.Sources, submit.Source)
+				number = uint32(len(batch.Sources))
+				sources[submit.Source] = number
+			}
+			submit = proto.CloneOf(submit)
+			submit.Source, call.Source, call.Kind = "", number, &reprisev1.JobCall_Submit{Submit: submit}
+		}
+		batch.Calls, sent, room = append(batch.Calls, call), append(sent, c), room-size
 	}
-	return s.transports[1+open%(burstConnections-1)].RoundTrip(r)
-}
-
-func (s *spread) closeIdle() {
-	for _, t := range s.transports {
-		t.CloseIdleConnections()
-	}
+	return connect.NewRequest(batch), sent
 }
 
 // callControl is CallSlow for a call that submits or changes a job.

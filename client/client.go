@@ -48,7 +48,8 @@ type Client struct {
 type cluster struct {
 	config    Config
 	transport *http.Transport
-	bursts    *spread
+	// batchTransport keeps batches of calls apart from streams, such as that of the jobs which they change.
+	batchTransport *http.Transport
 	// plainTransport speaks HTTP/1.1, which costs both ends a fraction of what HTTP/2 does for each small call.
 	plainTransport *http.Transport
 	endpoints      atomic.Pointer[endpoints]
@@ -70,8 +71,9 @@ func New(config Config) (*Client, error) {
 	if !roots.AppendCertsFromPEM([]byte(config.CA)) {
 		return nil, errors.New(`"ca" in the client configuration holds no PEM certificate; copy it from the cluster's client.json`)
 	}
-	bursts := newSpread(roots)
-	shared := &cluster{config: config, transport: bursts.transports[0], bursts: bursts, plainTransport: newTransport(roots)}
+	shared := &cluster{config: config, transport: newPingedTransport(roots), batchTransport: newPingedTransport(roots), plainTransport: newTransport(roots)}
+	// Without a limit, every batch that comes during the handshake would begin its own.
+	shared.batchTransport.MaxConnsPerHost, shared.batchTransport.IdleConnTimeout = 2, time.Minute
 	shared.plainTransport.MaxIdleConnsPerHost, shared.plainTransport.IdleConnTimeout = idleConnections, time.Minute
 	c := &Client{cluster: shared, retryFor: defaultRetryFor, token: config.Token}
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, c}}
@@ -88,6 +90,13 @@ func newTransport(roots *x509.CertPool) *http.Transport {
 		TLSHandshakeTimeout: 5 * time.Second,
 		DisableCompression:  true,
 	}
+}
+
+// newPingedTransport speaks HTTP/2. Pings are how a stream learns that its node is paused or cut off.
+func newPingedTransport(roots *x509.CertPool) *http.Transport {
+	t := newTransport(roots)
+	t.ForceAttemptHTTP2, t.HTTP2 = true, &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
+	return t
 }
 
 // As returns a client with which an operator acts for a researcher. It shares c's connections.
@@ -138,7 +147,8 @@ func (c *Client) API() API {
 
 // Close drops the idle connections of this client and of those that share them.
 func (c *Client) Close() {
-	c.bursts.closeIdle()
+	c.transport.CloseIdleConnections()
+	c.batchTransport.CloseIdleConnections()
 	c.plainTransport.CloseIdleConnections()
 }
 

@@ -26,18 +26,19 @@ type endpoints struct {
 }
 
 func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
-	over := func(transport http.RoundTripper) (apis []API) {
-		shared := &http.Client{Transport: authorizer{c, transport, nil}}
-		for _, url := range urls {
-			apis = append(apis, reprisev1connect.NewRepriseServiceClient(shared, strings.TrimRight(url, "/"),
-				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil)))
-		}
-		return apis
+	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	over := func(transport http.RoundTripper) *http.Client {
+		return &http.Client{Transport: authorizer{c, transport, nil}}
 	}
-	return &endpoints{
-		version: version, urls: urls, apis: over(c.transport), plain: over(c.plainTransport),
-		control: over(c.bursts), answered: make(answerTimes, len(urls)),
+	all := &endpoints{version: version, urls: urls, answered: make(answerTimes, len(urls))}
+	for _, url := range urls {
+		url = strings.TrimRight(url, "/")
+		api := reprisev1connect.NewRepriseServiceClient(over(c.transport), url, options)
+		all.apis = append(all.apis, api)
+		all.plain = append(all.plain, reprisev1connect.NewRepriseServiceClient(over(c.plainTransport), url, options))
+		all.control = append(all.control, newBatching(api, reprisev1connect.NewBatchServiceClient(over(c.batchTransport), url, options)))
 	}
+	return all
 }
 
 func (c *cluster) apis() []API { return c.endpoints.Load().apis }

@@ -181,7 +181,7 @@ func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown bool) (
 func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.Handler {
 	failures := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		g, caller, err := t.identify(r, slices.Contains(lastKnownPaths, r.URL.Path))
+		ctx, done, err := t.Identify(r.Context(), r.Header, slices.Contains(lastKnownPaths, r.URL.Path))
 		if err != nil {
 			if connect.CodeOf(err) == connect.CodeUnauthenticated {
 				w.Header().Set("WWW-Authenticate", "Bearer")
@@ -189,23 +189,32 @@ func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.
 			_ = failures.Write(w, r, err) // The caller has gone.
 			return
 		}
-		ctx, cancel := context.WithCancelCause(context.WithValue(r.Context(), callerKey{}, caller))
-		defer cancel(nil)
-		defer context.AfterFunc(g.valid, func() { cancel(ErrRevoked) })()
+		defer done()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 
-func (t *Tokens) identify(r *http.Request, lastKnown bool) (*grant, Caller, error) {
+// Identify returns the context that Authenticate would pass on for those headers, and a function that ends it.
+func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown bool) (_ context.Context, done func(), _ error) {
+	g, caller, err := t.identify(ctx, header, lastKnown)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, callerKey{}, caller))
+	stop := context.AfterFunc(g.valid, func() { cancel(ErrRevoked) })
+	return ctx, func() { stop(); cancel(nil) }, nil
+}
+
+func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown bool) (*grant, Caller, error) {
 	refuse := func(code connect.Code, err error) (*grant, Caller, error) {
 		return nil, Caller{}, connect.NewError(code, err)
 	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return refuse(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
 	}
-	g, err := t.find(r.Context(), pki.HashToken(strings.TrimSpace(token)), lastKnown)
-	user, acting := r.Header[UserHeader]
+	g, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown)
+	user, acting := header[UserHeader]
 	switch {
 	case err != nil:
 		return nil, Caller{}, err

@@ -70,6 +70,7 @@ type Gateway struct {
 	known    *knownJobs
 	effects  effects
 	saving   savingControls
+	lookUps  *lookUps
 
 	largestPartMiB uint32
 	records        *recordReaders
@@ -88,6 +89,7 @@ func Start(config Config) *Gateway {
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
 	}
+	g.lookUps = g.newLookUps()
 	g.tokens = access.NewTokens(config.Bootstrap, g.tokenLoader())
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
 	go g.tokens.Run(ctx)
@@ -101,6 +103,8 @@ func Start(config Config) *Gateway {
 	// The cluster's status is most wanted, and a lost node declared, when there is no majority to confirm a token.
 	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure,
 		reprisev1connect.RepriseServiceDeclareLostProcedure))
+	path, many := reprisev1connect.NewBatchServiceHandler(batches{g}, options...)
+	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(many))))
 	path, summaries := reprisev1connect.NewViewServiceHandler(newViews(g), options...)
 	g.mux.Handle(path, g.Authenticated(summaries))
 	g.mux.Handle("/", web.Page())

@@ -3,8 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -32,8 +29,13 @@ type programs struct {
 	compilers *semaphore.Weighted
 
 	mu    sync.Mutex
-	cache map[model.Hash]func() (*program, error)
+	cache map[programKey]func() (*program, error)
 	bytes int
+}
+
+type programKey struct {
+	semantics        uint32
+	filename, source string
 }
 
 type program struct {
@@ -59,10 +61,7 @@ func newPrograms() *programs { return &programs{compilers: semaphore.NewWeighted
 
 // compile returns the program of a source file. Compile errors are cached too.
 func (ps *programs) compile(ctx context.Context, inForce rules.Set, filename, source string) (*program, error) {
-	sum := sha256.New()
-	fmt.Fprintf(sum, "%d%q%s", inForce.Version(), filename, source)
-	key := model.Hash(sum.Sum(nil))
-
+	key := programKey{inForce.Version(), filename, source}
 	ps.mu.Lock()
 	compiled := ps.cache[key]
 	ps.mu.Unlock()
@@ -86,15 +85,15 @@ func (ps *programs) hasHash(ctx context.Context, filename, source string, hash [
 	return false
 }
 
-func (ps *programs) entry(key model.Hash, inForce rules.Set, filename, source string) func() (*program, error) {
+func (ps *programs) entry(key programKey, inForce rules.Set, filename, source string) func() (*program, error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.cache == nil || ps.bytes > programCacheBytes {
-		ps.cache, ps.bytes = map[model.Hash]func() (*program, error){}, 0
+		ps.cache, ps.bytes = map[programKey]func() (*program, error){}, 0
 	}
 	if ps.cache[key] == nil {
-		// Bytecode is about twice the size of its source.
-		ps.bytes += programOverhead + len(filename) + 3*len(source)
+		// Bytecode is about twice the size of its source, which is kept twice.
+		ps.bytes += programOverhead + len(filename) + 4*len(source)
 		ps.cache[key] = sync.OnceValues(func() (*program, error) {
 			code, hash, err := cell.CompileUnder(inForce, filename, []byte(source))
 			if err != nil {

@@ -14,8 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/gather"
 )
 
 const (
@@ -26,8 +28,8 @@ const (
 
 	// newFor is well within the grid's memory of request ids.
 	newFor = model.Time(5 * time.Minute)
-	// catalogSlack in epochs spares a look-up the wait for a replica that is a little behind.
-	catalogSlack = 100
+	// catalogSlack in epochs spares a look-up the wait for a replica that is a little behind. Even idle epochs make it less than newFor.
+	catalogSlack = 400
 )
 
 // stampNow lets clients say how old a request is by the cluster's time, whatever their own clocks show.
@@ -47,16 +49,42 @@ func (g *Gateway) earlierJob(ctx context.Context, submit *journalpb.Submit, clai
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
-	query := &journalpb.Query{Viewer: submit.Owner, Kind: &journalpb.Query_RequestId{RequestId: submit.RequestId}}
-	past, err := g.history.Catalog(ctx, query, model.Epoch(max(epoch, catalogSlack)-catalogSlack))
-	if err != nil {
+	past, err := g.lookUps.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
+	if err = cmp.Or(err, past.err); err != nil {
 		return nil, err
 	}
-	submit.NewSince = past.Time
-	if len(past.Jobs) == 0 || past.Jobs[0].Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
+	if submit.NewSince = past.time; past.job == nil || past.job.Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
 		return nil, nil
 	}
-	return g.job(ctx, past.Jobs[0].Id)
+	return g.job(ctx, past.job.Id)
+}
+
+// lookUps finds request ids in the catalog, which is usually on another node. Those of a burst share a question.
+type lookUps = gather.Gatherer[*journalpb.RequestName, lookedUp]
+
+// lookedUp is the job that had a request id at some time, if any had.
+type lookedUp struct {
+	job  *reprisev1.Job
+	time int64
+	err  error
+}
+
+func (g *Gateway) newLookUps() *lookUps {
+	return &lookUps{Gap: time.Millisecond, Most: 256, Send: func(ctx context.Context, calls []*gather.Call[*journalpb.RequestName, lookedUp]) {
+		names := new(journalpb.RequestNames)
+		for _, call := range calls {
+			names.Names = append(names.Names, call.Question)
+		}
+		atLeast := model.Epoch(max(g.uplink.Jobs.Epoch(), catalogSlack) - catalogSlack)
+		past, err := g.history.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: names}}, atLeast)
+		jobs := map[uplink.JobKey]*reprisev1.Job{}
+		for _, job := range past.GetJobs() {
+			jobs[uplink.JobKey{Owner: job.Owner, Request: job.RequestId}] = job
+		}
+		for _, call := range calls {
+			call.Answer(lookedUp{jobs[uplink.JobKey{Owner: call.Question.Owner, Request: call.Question.RequestId}], past.GetTime(), err})
+		}
+	}}
 }
 
 // sameSubmission refuses a request id that belongs to a job with other content.

@@ -202,3 +202,28 @@ func TestLaterEpochsLeaveOutcomesAlone(t *testing.T) {
 		}
 	}
 }
+
+// Nine cells use up an epoch's answers, so that a tenth has one deferred without having asked for anything.
+func TestDeferredAnswersDoNotLeakIntoASave(t *testing.T) {
+	d, provider := newDriver(), strings.Repeat("p", 250)
+	d.apply(agentStart(agentSource(1, 0), provider, 1))
+	for range 10 {
+		d.apply(submit("ada", "", program, nil))
+	}
+	d.seal(ms)
+	for job := range model.JobID(9) {
+		var flood []*journalpb.Request
+		for id := range uint64(7500) {
+			flood = append(flood, book(id+1, provider+"/0", ms))
+		}
+		d.apply(requests(model.CellOf(1+job, 0, lanes), flood...))
+	}
+	d.apply(control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: 10}}))
+	d.overlap = t
+	told := func(outcome *grid.Outcome) bool {
+		return slices.ContainsFunc(outcome.Decisions, func(in model.Input) bool { return in.Cell.Job() == 10 })
+	}
+	if told(d.seal(ms)) || !told(d.seal(ms)) {
+		t.Error("the order to finish was not deferred by one epoch")
+	}
+}

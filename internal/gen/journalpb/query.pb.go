@@ -41,6 +41,7 @@ type Query struct {
 	//	*Query_EndedAmong
 	//	*Query_WaitingAmong
 	//	*Query_OwnersOf
+	//	*Query_RequestIds
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -202,6 +203,15 @@ func (x *Query) GetOwnersOf() *JobList {
 	return nil
 }
 
+func (x *Query) GetRequestIds() *RequestNames {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_RequestIds); ok {
+			return x.RequestIds
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -274,6 +284,11 @@ type Query_OwnersOf struct {
 	OwnersOf *JobList `protobuf:"bytes,41,opt,name=owners_of,json=ownersOf,proto3,oneof"`
 }
 
+type Query_RequestIds struct {
+	// For the catalog: the id, owner, request_id and reason of the jobs that have these request ids.
+	RequestIds *RequestNames `protobuf:"bytes,42,opt,name=request_ids,json=requestIds,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -298,6 +313,104 @@ func (*Query_WaitingAmong) isQuery_Kind() {}
 
 func (*Query_OwnersOf) isQuery_Kind() {}
 
+func (*Query_RequestIds) isQuery_Kind() {}
+
+type RequestNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []*RequestName         `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestNames) Reset() {
+	*x = RequestNames{}
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestNames) ProtoMessage() {}
+
+func (x *RequestNames) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestNames.ProtoReflect.Descriptor instead.
+func (*RequestNames) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RequestNames) GetNames() []*RequestName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type RequestName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestName) Reset() {
+	*x = RequestName{}
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestName) ProtoMessage() {}
+
+func (x *RequestName) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestName.ProtoReflect.Descriptor instead.
+func (*RequestName) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RequestName) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *RequestName) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type JobList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order.
@@ -308,7 +421,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +433,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +446,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JobList) GetJobs() []uint64 {
@@ -368,7 +481,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +493,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +506,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetEpoch() uint64 {
@@ -498,7 +611,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +623,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_query_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +636,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -551,7 +664,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x9c\x05\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xe1\x05\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -568,10 +681,18 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\vended_among\x18\v \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\n" +
 	"endedAmong\x12B\n" +
 	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmong\x12:\n" +
-	"\towners_of\x18) \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\bownersOf\x12!\n" +
+	"\towners_of\x18) \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\bownersOf\x12C\n" +
+	"\vrequest_ids\x18* \x01(\v2 .reprise.journal.v1.RequestNamesH\x00R\n" +
+	"requestIds\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
-	"\x04kind\"\x1d\n" +
+	"\x04kind\"E\n" +
+	"\fRequestNames\x125\n" +
+	"\x05names\x18\x01 \x03(\v2\x1f.reprise.journal.v1.RequestNameR\x05names\"B\n" +
+	"\vRequestName\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xfd\x03\n" +
 	"\x06Answer\x12\x14\n" +
@@ -608,44 +729,48 @@ func file_reprise_journal_v1_query_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_query_proto_rawDescData
 }
 
-var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*Query)(nil),                             // 0: reprise.journal.v1.Query
-	(*JobList)(nil),                           // 1: reprise.journal.v1.JobList
-	(*Answer)(nil),                            // 2: reprise.journal.v1.Answer
-	(*Usage)(nil),                             // 3: reprise.journal.v1.Usage
-	(*reprisev1.ListJobsRequest)(nil),         // 4: reprise.v1.ListJobsRequest
-	(*reprisev1.ListDevicesRequest)(nil),      // 5: reprise.v1.ListDevicesRequest
-	(*reprisev1.ListReservationsRequest)(nil), // 6: reprise.v1.ListReservationsRequest
-	(*reprisev1.ListFaultsRequest)(nil),       // 7: reprise.v1.ListFaultsRequest
-	(*reprisev1.Job)(nil),                     // 8: reprise.v1.Job
-	(*reprisev1.Device)(nil),                  // 9: reprise.v1.Device
-	(*reprisev1.Reservation)(nil),             // 10: reprise.v1.Reservation
-	(*reprisev1.Fault)(nil),                   // 11: reprise.v1.Fault
-	(*Token)(nil),                             // 12: reprise.journal.v1.Token
-	(*Quota)(nil),                             // 13: reprise.journal.v1.Quota
+	(*RequestNames)(nil),                      // 1: reprise.journal.v1.RequestNames
+	(*RequestName)(nil),                       // 2: reprise.journal.v1.RequestName
+	(*JobList)(nil),                           // 3: reprise.journal.v1.JobList
+	(*Answer)(nil),                            // 4: reprise.journal.v1.Answer
+	(*Usage)(nil),                             // 5: reprise.journal.v1.Usage
+	(*reprisev1.ListJobsRequest)(nil),         // 6: reprise.v1.ListJobsRequest
+	(*reprisev1.ListDevicesRequest)(nil),      // 7: reprise.v1.ListDevicesRequest
+	(*reprisev1.ListReservationsRequest)(nil), // 8: reprise.v1.ListReservationsRequest
+	(*reprisev1.ListFaultsRequest)(nil),       // 9: reprise.v1.ListFaultsRequest
+	(*reprisev1.Job)(nil),                     // 10: reprise.v1.Job
+	(*reprisev1.Device)(nil),                  // 11: reprise.v1.Device
+	(*reprisev1.Reservation)(nil),             // 12: reprise.v1.Reservation
+	(*reprisev1.Fault)(nil),                   // 13: reprise.v1.Fault
+	(*Token)(nil),                             // 14: reprise.journal.v1.Token
+	(*Quota)(nil),                             // 15: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
-	4,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
-	5,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
-	6,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
-	7,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
-	1,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
-	1,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
-	1,  // 6: reprise.journal.v1.Query.owners_of:type_name -> reprise.journal.v1.JobList
-	8,  // 7: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	9,  // 8: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	10, // 9: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	11, // 10: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	12, // 11: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
-	3,  // 12: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
-	1,  // 13: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
-	13, // 14: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
+	7,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
+	8,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
+	9,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
+	3,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
+	3,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
+	3,  // 6: reprise.journal.v1.Query.owners_of:type_name -> reprise.journal.v1.JobList
+	1,  // 7: reprise.journal.v1.Query.request_ids:type_name -> reprise.journal.v1.RequestNames
+	2,  // 8: reprise.journal.v1.RequestNames.names:type_name -> reprise.journal.v1.RequestName
+	10, // 9: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	11, // 10: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	12, // 11: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	13, // 12: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	14, // 13: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	5,  // 14: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
+	3,  // 15: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
+	15, // 16: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -667,6 +792,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_EndedAmong)(nil),
 		(*Query_WaitingAmong)(nil),
 		(*Query_OwnersOf)(nil),
+		(*Query_RequestIds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -674,7 +800,7 @@ func file_reprise_journal_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_query_proto_rawDesc), len(file_reprise_journal_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

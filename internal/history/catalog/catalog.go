@@ -28,6 +28,8 @@ const (
 	retryAfter      = time.Second
 	// takeEvery is how often the live grid's changes are fetched while nobody asks.
 	takeEvery = time.Second
+	// stepJobs of them are taken in about a millisecond.
+	stepJobs = 256
 )
 
 // Catalog is one node's catalog. It is safe for concurrent use.
@@ -44,8 +46,8 @@ type Catalog struct {
 	savedAt time.Time
 	// deriving says that the catalog's own grid is running.
 	deriving bool
-	// saving says that the store must not change, as it is being written without the lock.
-	saving bool
+	// busy says that readers must not change the store, as Run is working on it without the lock.
+	busy bool
 	// changed is closed and replaced at each seal.
 	changed chan struct{}
 	// abandon ends the use of the present files.
@@ -106,7 +108,7 @@ func (c *Catalog) follow(ctx context.Context) error {
 // keepUp takes the live grid's changes, or derives those that it no longer holds.
 func (c *Catalog) keepUp(ctx context.Context) error {
 	c.mu.Lock()
-	c.takeLive()
+	c.takeLiveInSteps()
 	reached, since := c.seal.Epoch, c.live.Since()
 	c.deriving = reached < since
 	err := c.saveIfDue()
@@ -149,9 +151,24 @@ func (c *Catalog) derived(seal model.Seal, outcome *grid.Outcome) error {
 	return c.saveIfDue()
 }
 
-// takeLive is called with the lock held, like the three methods after it.
+// takeLiveInSteps lets readers in between the steps, since an outage changes very many jobs and submissions wait for answers.
+// It is called with the lock held, like the four methods after it.
+func (c *Catalog) takeLiveInSteps() {
+	batch, ok := c.live.Take(c.seal.Epoch)
+	if !ok {
+		return
+	}
+	for c.busy = true; len(batch.Jobs) > stepJobs; batch.Jobs = batch.Jobs[stepJobs:] {
+		c.note(history.Batch{Seal: c.seal, Jobs: batch.Jobs[:stepJobs]})
+		c.mu.Unlock()
+		c.mu.Lock() //nolint:staticcheck // Unlock has let in the readers that were waiting.
+	}
+	c.busy = false
+	c.note(batch)
+}
+
 func (c *Catalog) takeLive() {
-	if c.store == nil || c.deriving || c.saving {
+	if c.store == nil || c.deriving || c.busy {
 		return
 	}
 	if batch, ok := c.live.Take(c.seal.Epoch); ok {
@@ -181,11 +198,11 @@ func (c *Catalog) saveIfDue() error {
 	if c.seal.Epoch == 0 || few && time.Since(c.savedAt) < saveEvery {
 		return nil
 	}
-	c.savedAt, c.saving = time.Now(), true
+	c.savedAt, c.busy = time.Now(), true
 	c.mu.Unlock()
 	err := c.store.save(c.seal)
 	c.mu.Lock()
-	if c.saving = false; err == nil {
+	if c.busy = false; err == nil {
 		c.store.forgetSaved()
 	}
 	c.wake()

@@ -200,11 +200,13 @@ func TestRemembersWhatTheGridForgets(t *testing.T) {
 		t.Fatalf("got %d jobs that differ from the %d wanted", len(got), len(want))
 	}
 	ended := want[0]
-	retry := &journalpb.Query{Viewer: ended.Owner, Kind: &journalpb.Query_RequestId{RequestId: ended.RequestId}}
-	if got := ask(t, c, retry, j.Epoch()); len(j.Grid.Query(retry).Jobs) != 0 || len(got.Jobs) != 1 || got.Jobs[0].Id != ended.Id || got.Time == 0 {
+	name := &journalpb.RequestName{Owner: ended.Owner, RequestId: ended.RequestId}
+	retry := &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: &journalpb.RequestNames{Names: []*journalpb.RequestName{name}}}}
+	remembered := j.Grid.Query(&journalpb.Query{Viewer: ended.Owner, Kind: &journalpb.Query_RequestId{RequestId: ended.RequestId}}).Jobs
+	if got := ask(t, c, retry, j.Epoch()); len(remembered) != 0 || len(got.Jobs) != 1 || got.Jobs[0].Id != ended.Id || got.Time == 0 {
 		t.Errorf("the request id of job %d gives %v", ended.Id, got)
 	}
-	if retry.Viewer = "guest"; len(ask(t, c, retry, j.Epoch()).Jobs) != 0 {
+	if name.Owner = "guest"; len(ask(t, c, retry, j.Epoch()).Jobs) != 0 {
 		t.Error("a request id is found under another owner")
 	}
 }

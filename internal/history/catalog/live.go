@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -15,11 +16,17 @@ type liveJobs struct {
 	of map[string]*btree.Set[uint64]
 }
 
+func ended(job *reprisev1.Job) bool { return job.State >= reprisev1.JobState_JOB_STATE_SUCCEEDED }
+
 func (l *liveJobs) note(job *reprisev1.Job) {
 	if l.of == nil {
 		l.of = map[string]*btree.Set[uint64]{}
 	}
-	if earlier, was := l.all.Delete(job.Id); was {
+	if earlier, was := l.all.Get(job.Id); was && !ended(job) && slices.Equal(earlier.Spec.GetSharedWith(), job.Spec.GetSharedWith()) {
+		l.all.Set(job.Id, job)
+		return
+	} else if was {
+		l.all.Delete(job.Id)
 		for _, reader := range readers(earlier) {
 			if ids := l.of[reader]; ids != nil {
 				if ids.Delete(job.Id); ids.Len() == 0 {
@@ -28,7 +35,7 @@ func (l *liveJobs) note(job *reprisev1.Job) {
 			}
 		}
 	}
-	if job.State >= reprisev1.JobState_JOB_STATE_SUCCEEDED {
+	if ended(job) {
 		return
 	}
 	l.all.Set(job.Id, job)

@@ -17,13 +17,10 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 		if job := v.job(kind.Job); job != nil && grid.Visible(job, viewer) {
 			answer.Jobs = append(answer.Jobs, v.whole(job))
 		}
-	case *journalpb.Query_RequestId:
-		wanted := func(job *reprisev1.Job) bool { return job.GetOwner() == viewer && job.GetRequestId() == kind.RequestId }
-		table := submittedAs(viewer, kind.RequestId)
-		for id := range v.descending(table, v.requests[table], 0) {
-			if job := v.job(id); job != nil && wanted(job) {
-				answer.Jobs = append(answer.Jobs, job)
-				break
+	case *journalpb.Query_RequestIds:
+		for _, name := range kind.RequestIds.GetNames() {
+			if job := v.submittedAs(name.Owner, name.RequestId); job != nil && grid.Visible(job, viewer) {
+				answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: job.Id, Owner: job.Owner, RequestId: job.RequestId, Reason: job.Reason})
 			}
 		}
 	case *journalpb.Query_Jobs:
@@ -31,6 +28,16 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 	case *journalpb.Query_Faults:
 		answer.Faults = v.listFaults(viewer, kind.Faults)
 	}
+}
+
+func (v *view) submittedAs(owner, requestID string) *reprisev1.Job {
+	table := submittedAs(owner, requestID)
+	for id := range v.descending(table, v.requests[table], 0) {
+		if job := v.job(id); job != nil && job.Owner == owner && job.RequestId == requestID {
+			return job
+		}
+	}
+	return nil
 }
 
 func (v *view) unsavedJobs(wanted func(*reprisev1.Job) bool) (ids []uint64) {
@@ -100,12 +107,11 @@ func (v *view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) [
 
 // newlyShared returns the saved faults of jobs that may have been shared with a reader since the last save.
 func (v *view) newlyShared(reader string) (faults []uint64) {
-	shared := func(job *reprisev1.Job) bool {
-		return len(job.Faults) > 0 && slices.Contains(job.Spec.GetSharedWith(), reader)
-	}
-	for _, job := range v.unsavedJobs(shared) {
-		for id := range v.descending(faultsOfJob(job), nil, 0) {
-			faults = append(faults, id)
+	for job := range v.reshared {
+		if slices.Contains(v.jobs[job].Spec.GetSharedWith(), reader) {
+			for id := range v.descending(faultsOfJob(job), nil, 0) {
+				faults = append(faults, id)
+			}
 		}
 	}
 	return faults

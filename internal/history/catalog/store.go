@@ -62,6 +62,8 @@ type store struct {
 	bulkBytes int
 	// requests holds the rows of submittedAs that jobs will add.
 	requests map[uint64][]uint64
+	// reshared has those of the jobs that may have gained readers after a fault.
+	reshared map[uint64]bool
 
 	// indexed says how much of each fault in the last save is in the indexes. An outage's
 	// fault changes in every epoch, and to index a job that has ended is to read it again.
@@ -82,7 +84,7 @@ func openStore(fs disk.FS) (*store, error) {
 	s := &store{
 		Table: table, opened: model.Seal{Epoch: model.Epoch(mark[0]), Time: model.Time(mark[1])},
 		jobs: map[uint64]*reprisev1.Job{}, faults: map[uint64]*reprisev1.Fault{}, bulk: map[runs.Key][]byte{},
-		requests: map[uint64][]uint64{},
+		requests: map[uint64][]uint64{}, reshared: map[uint64]bool{},
 	}
 	v := &view{store: s}
 	for ids, id := v.value(runs.Key{Table: liveTable}), uint64(0); len(ids) > 0 && v.err == nil; {
@@ -114,6 +116,12 @@ func (s *store) noteJob(job *reprisev1.Job) {
 		table := submittedAs(job.Owner, job.RequestId)
 		s.requests[table] = append(s.requests[table], job.Id)
 	}
+	if readers := len(job.Spec.GetSharedWith()); len(job.Faults) > 0 && readers > 0 {
+		// Sharing only grows. A job that is live and was not is new, and so are its faults' entries for it.
+		if earlier, wasLive := s.live.all.Get(job.Id); wasLive && readers != len(earlier.Spec.GetSharedWith()) || !wasLive && ended(job) {
+			s.reshared[job.Id] = true
+		}
+	}
 	s.jobs[job.Id] = short
 	s.live.note(short)
 }
@@ -125,9 +133,8 @@ func (s *store) save(seal model.Seal) error {
 		encoded := model.Marshal(job)
 		rows[runs.Key{Table: jobsTable, ID: id}] = encoded
 		rows[runs.Key{Table: submittedAs(job.Owner, job.RequestId), ID: id}] = nil
-		// A job can be shared after its faults.
 		var faults []uint64
-		if len(job.Faults) > 0 && len(job.Spec.GetSharedWith()) > 0 {
+		if s.reshared[id] {
 			faults = slices.Collect(maps.Keys(maps.Collect(v.descending(faultsOfJob(id), nil, 0))))
 		}
 		for _, reader := range readers(job) {
@@ -170,6 +177,7 @@ func (s *store) forgetSaved() {
 	}
 	clear(s.jobs)
 	clear(s.requests)
+	clear(s.reshared)
 	clear(s.faults)
 	clear(s.bulk)
 	s.bulkBytes = 0

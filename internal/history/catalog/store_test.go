@@ -32,7 +32,7 @@ func TestAFaultThatGrowsBetweenSavesIsIndexedWhole(t *testing.T) {
 		}
 		s.faults[fault.Id] = fault
 		s.noteJob(&reprisev1.Job{Id: id, Owner: owner, RequestId: "r"})
-		if jobs := ask(&journalpb.Query{Viewer: owner, Kind: &journalpb.Query_RequestId{RequestId: "r"}}).Jobs; len(jobs) != 1 || jobs[0].Id != id {
+		if jobs := ask(&journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: &journalpb.RequestNames{Names: []*journalpb.RequestName{{Owner: owner, RequestId: "r"}, {Owner: owner, RequestId: "unused"}}}}}).Jobs; len(jobs) != 1 || jobs[0].Id != id {
 			t.Errorf("before the save, the request of %s finds %v", owner, jobs)
 		}
 		if err := s.save(model.Seal{Epoch: model.Epoch(id)}); err != nil {

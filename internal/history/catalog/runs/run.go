@@ -51,6 +51,8 @@ type run struct {
 	listing
 	file   disk.File
 	blocks []block
+	// tables is nil if the run was found on the disk, or is very large.
+	tables *filter
 }
 
 var order = binary.LittleEndian
@@ -101,9 +103,10 @@ func writeRun(fs disk.FS, name string, number uint64, rows iter.Seq2[Row, error]
 	}()
 	r := &run{listing: listing{Number: number}, file: file}
 	var (
-		data []byte
-		last Key
-		size uint64
+		data   []byte
+		last   Key
+		size   uint64
+		tables []uint64
 	)
 	write := func() (extent, error) {
 		e := extent{Offset: size, Size: uint64(len(data)), Sum: xxhash.Sum64(data)}
@@ -123,6 +126,9 @@ func writeRun(fs disk.FS, name string, number uint64, rows iter.Seq2[Row, error]
 		if err != nil {
 			return nil, err
 		}
+		if (len(tables) == 0 || row.Table != last.Table) && len(tables) <= maxFiltered {
+			tables = append(tables, row.Table)
+		}
 		data, last = protowire.AppendBytes(order.AppendUint64(order.AppendUint64(data, row.Table), row.ID), row.Value), row.Key
 	}
 	if err := endBlock(); err != nil {
@@ -133,6 +139,9 @@ func writeRun(fs disk.FS, name string, number uint64, rows iter.Seq2[Row, error]
 	}
 	if r.Blocks, err = write(); err != nil {
 		return nil, err
+	}
+	if len(tables) <= maxFiltered {
+		r.tables = newFilter(tables)
 	}
 	return r, file.Sync()
 }

@@ -121,6 +121,9 @@ func (t *Table) Get(key Key) ([]byte, error) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, r := range slices.Backward(t.runs) {
+		if !r.tables.mayHave(key.Table) {
+			continue
+		}
 		if c, err := r.seek(key); err != nil || c.valid && c.row.Key == key {
 			return c.row.Value, err
 		}
@@ -132,7 +135,16 @@ func (t *Table) Get(key Key) ([]byte, error) {
 func (t *Table) Rows(from Key, limit int) (rows []Row, _ error) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	for row, err := range merge(t.runs, from) {
+	var having []*run
+	for _, r := range t.runs {
+		if r.tables.mayHave(from.Table) {
+			having = append(having, r)
+		}
+	}
+	if len(having) == 0 {
+		return nil, nil
+	}
+	for row, err := range merge(having, from) {
 		if err != nil || row.Table != from.Table || len(rows) == limit {
 			return rows, err
 		}

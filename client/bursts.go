@@ -30,10 +30,12 @@ type batching struct {
 	API
 	batches  reprisev1connect.BatchServiceClient
 	gatherer gather.Gatherer[*reprisev1.JobCall, *reprisev1.JobCallResult]
+	// heard is called at each response.
+	heard func()
 }
 
-func newBatching(alone API, batches reprisev1connect.BatchServiceClient) *batching {
-	b := &batching{API: alone, batches: batches}
+func newBatching(alone API, batches reprisev1connect.BatchServiceClient, heard func()) *batching {
+	b := &batching{API: alone, batches: batches, heard: heard}
 	b.gatherer.Gap, b.gatherer.Most, b.gatherer.Send = batchGap, batchCalls, b.send
 	return b
 }
@@ -97,6 +99,7 @@ func (b *batching) send(ctx context.Context, calls []*jobCall) {
 	}
 	defer stream.Close()
 	for stream.Receive() {
+		b.heard()
 		for _, result := range stream.Msg().Results {
 			if int(result.Call) < len(sent) {
 				sent[result.Call].Answer(result)

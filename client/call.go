@@ -18,6 +18,8 @@ const (
 	// minHedge keeps a healthy cluster from seeing most requests twice.
 	minHedge = 30 * time.Millisecond
 	maxHedge = time.Second
+	// queuePatience is how long a call waits at a node that is answering others.
+	queuePatience = 5 * time.Second
 	// One call in probeOneIn does not go by the usual latency, which a slow node's own answers raise.
 	probeOneIn = 16
 	minBackoff = 5 * time.Millisecond
@@ -80,7 +82,7 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered 
 	)
 	defer launch.Stop()
 	c.watchGateways(apis)
-	patientUntil := time.Now().Add(maxHedge)
+	patientUntil := time.Now().Add(queuePatience)
 	if rand.N(probeOneIn) == 0 {
 		hedge, patientUntil = expected+minHedge, time.Time{}
 	}

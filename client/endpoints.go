@@ -31,12 +31,13 @@ func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
 		return &http.Client{Transport: authorizer{c, transport, nil}}
 	}
 	all := &endpoints{version: version, urls: urls, answered: make(answerTimes, len(urls))}
-	for _, url := range urls {
+	for i, url := range urls {
 		url = strings.TrimRight(url, "/")
 		api := reprisev1connect.NewRepriseServiceClient(over(c.transport), url, options)
 		all.apis = append(all.apis, api)
 		all.plain = append(all.plain, reprisev1connect.NewRepriseServiceClient(over(c.plainTransport), url, options))
-		all.control = append(all.control, newBatching(api, reprisev1connect.NewBatchServiceClient(over(c.batchTransport), url, options)))
+		batches := reprisev1connect.NewBatchServiceClient(over(c.batchTransport), url, options)
+		all.control = append(all.control, newBatching(api, batches, func() { all.answered.note(i) }))
 	}
 	return all
 }

@@ -207,6 +207,7 @@ func (*JobCall_Finish) isJobCall_Kind() {}
 
 func (*JobCall_Cancel) isJobCall_Kind() {}
 
+// One without results says that the node is well, and the calls are waiting their turn.
 type ChangeJobsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*JobCallResult       `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`

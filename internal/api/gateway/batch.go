@@ -15,8 +15,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 )
 
-// maxBatch is the most calls in one ChangeJobs.
-const maxBatch = 1024
+const (
+	// maxBatch is the most calls in one ChangeJobs.
+	maxBatch = 1024
+	// An empty response each batchHeartbeat says that the calls are only waiting their turn. At another node they would lengthen the same queue.
+	batchHeartbeat = 25 * time.Millisecond
+)
 
 // batches implements reprisev1connect.BatchServiceHandler.
 type batches struct{ g *Gateway }
@@ -33,8 +37,20 @@ func (b batches) ChangeJobs(ctx context.Context, r *connect.Request[reprisev1.Ch
 	for i, call := range calls {
 		go func() { results <- resultOf(i)(b.callAs(ctx, call, r.Msg.Sources)) }()
 	}
+	heartbeat := time.NewTicker(batchHeartbeat)
+	defer heartbeat.Stop()
 	for left := len(calls); left > 0; {
-		ready := []*reprisev1.JobCallResult{<-results}
+		var ready []*reprisev1.JobCallResult
+		select {
+		case result := <-results:
+			ready = append(ready, result)
+		case <-heartbeat.C:
+			if b.g.saving.flowing() {
+				if err := stream.Send(&reprisev1.ChangeJobsResponse{}); err != nil {
+					return err
+				}
+			}
+		}
 		for len(results) > 0 {
 			ready = append(ready, <-results)
 		}

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -16,6 +18,15 @@ const promptControls = 16
 type savingControls struct {
 	mu sync.Mutex
 	of map[string]int
+	// savedAt is when the lane last saved one.
+	savedAt atomic.Pointer[time.Time]
+}
+
+// flowing reports whether the control lane has lately saved a request of this node's. It cannot for long without a majority.
+func (s *savingControls) flowing() bool {
+	const lately = 500 * time.Millisecond
+	at := s.savedAt.Load()
+	return at != nil && time.Since(*at) < lately
 }
 
 // add returns the new count.
@@ -47,5 +58,9 @@ func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Contr
 	}
 	user := access.CallerOf(ctx).User
 	defer g.saving.add(user, -1)
-	return g.uplink.SaveControls(ctx, packed, g.saving.add(user, 1) > promptControls)
+	epoch, err := g.uplink.SaveControls(ctx, packed, g.saving.add(user, 1) > promptControls)
+	if err == nil {
+		g.saving.savedAt.Store(new(time.Now()))
+	}
+	return epoch, err
 }

@@ -133,6 +133,12 @@ func (c *Client) Config() Config {
 // Use it only for the cluster's endpoints.
 func (c *Client) HTTP() *http.Client { return c.http }
 
+// BulkHTTP is HTTP with a connection for each open request, which long answers fill several times as fast.
+// Unlike HTTP, it does not notice a node that has gone silent.
+func (c *Client) BulkHTTP() *http.Client {
+	return &http.Client{Transport: authorizer{c.cluster, c.plainTransport, c}}
+}
+
 // Endpoints lists the endpoints, starting with the one that last answered first.
 func (c *Client) Endpoints() []string {
 	all := c.endpoints.Load().urls

@@ -25,7 +25,7 @@ type Options struct {
 	// This process then reads the history, runs the grid and passes on crossings.
 	Machines []Machine
 	// Origin, if set, tells the Opener of each machine where the history is. Machines then read their own
-	// lanes and run stretches side by side, and this process reads only the control lane. Carried must not be set.
+	// lanes, run stretches side by side and send each other their crossings, and this process reads only the control lane. Carried must not be set.
 	Origin []byte
 	// Progress, if set, is called as epochs are verified, one call at a time.
 	Progress func(verified, total uint64)
@@ -73,6 +73,10 @@ type Report struct {
 	// Stretches counts the parts of the history that Grid ran side by side and
 	// joined. It has no bearing on the verdict.
 	Stretches int
+	// Misled says that a stretch had to begin again and wait for the grid in every epoch, because its lanes
+	// did not say which cells had decisions. DirectBytes counts the crossings that machines sent straight to each other.
+	Misled      bool
+	DirectBytes uint64
 	// Divergence is the earliest difference, or nil. Job 0 is the grid.
 	Divergence *reprisev1.Divergence
 }

@@ -36,21 +36,21 @@ type epochInputs struct {
 
 type laneInputs struct {
 	marker []byte
-	// bins holds the packed inputs, sorted into the reader's bins. It is nil if there are none.
-	bins [][]byte
+	// decided names the reader's cells that had decisions.
+	decided []model.CellID
+	// parcels hold the packed inputs of the reader's workers.
+	parcels []parcel
 }
 
-func (e *epochInputs) size() (size int) {
-	for _, lane := range e.lanes {
-		for _, bin := range lane.bins {
-			size += len(bin)
-		}
+func (l *laneInputs) inputsOf(worker int) []byte {
+	if at := slices.IndexFunc(l.parcels, func(p parcel) bool { return p.to == worker }); at >= 0 {
+		return l.parcels[at].packed
 	}
-	return size
+	return nil
 }
 
 // reader reads the lanes of a span of the history, a chunk of epochs at a time.
-// It leaves out decisions, which the grid derives.
+// Of decisions, which the grid derives, it only notes whom they were for.
 type reader struct {
 	src  history.Source
 	head history.Head
@@ -60,6 +60,8 @@ type reader struct {
 	carried bool
 	// bare leaves out the control lane's too.
 	bare bool
+	// patient does not even note whom decisions were for.
+	patient bool
 	// serial starts no goroutines.
 	serial bool
 	// deal sorts the inputs of the data lanes into bins. Those with none of its shards are not read, nor without control, the control lane.
@@ -99,7 +101,9 @@ func newReader(ctx context.Context, src history.Source, from, through model.Epoc
 
 // span returns a reader of some of the epochs, which sees the same head.
 func (r *reader) span(from, through model.Epoch) *reader {
-	return &reader{src: r.src, head: r.head, bare: r.bare, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs}
+	return &reader{
+		src: r.src, head: r.head, bare: r.bare, patient: r.patient, from: from, through: through, next: from + 1, chunkEpochs: firstChunkEpochs,
+	}
 }
 
 // only says what to read.
@@ -264,6 +268,14 @@ func (r *reader) readLane(ctx context.Context, lane model.LaneID, first model.Ep
 	}
 	due := from // the next seal or marker
 	carried := r.carried || lane == model.ControlLane && !r.bare
+	open := spareBins.Get().(*bins)
+	defer spareBins.Put(open)
+	endEpoch := func() {
+		if len(open.used) > 0 {
+			epochs[due-1-first].lanes[lane-1].parcels = open.take()
+		}
+	}
+	defer endEpoch()
 	err = r.src.Lane(ctx, lane, from, last, carried, eachInput(func(in *model.Input, packed []byte) error {
 		size += len(packed)
 		if in.Kind == model.KindCrossing && len(in.Body) > 0 && !carried && !r.recorded(in) {
@@ -271,7 +283,13 @@ func (r *reader) readLane(ctx context.Context, lane model.LaneID, first model.Ep
 			packed = in.Append(nil)
 		}
 		switch boundary := in.Kind == model.KindSeal || in.Kind == model.KindMarker; {
-		case !in.Kind.ForMachines() || in.Kind == model.KindDecision:
+		case in.Kind == model.KindDecision:
+			if lane == model.ControlLane || r.patient || due == from || in.Cell.Lane() != lane || r.deal.workerOf(in.Cell) == nobody {
+				return nil
+			}
+			inputs := &epochs[due-1-first].lanes[lane-1]
+			inputs.decided = append(inputs.decided, in.Cell)
+		case !in.Kind.ForMachines():
 			return nil
 		case boundary && in.Epoch != due, due > last && (boundary || lane == model.ControlLane):
 			return fmt.Errorf("an input of epoch %d lies where the start or end of epoch %d is due", in.Epoch, due)
@@ -286,17 +304,14 @@ func (r *reader) readLane(ctx context.Context, lane model.LaneID, first model.Ep
 			e.seal, err = in.Seal()
 			return err
 		case boundary:
+			endEpoch()
 			epochs[due-first].lanes[lane-1].marker = in.Body
 			due++
 		case due == from || in.Cell.Lane() != lane:
 			return fmt.Errorf("an input for %v lies before its marker or in the wrong lane", in.Cell)
 		default:
-			inputs := &epochs[due-1-first].lanes[lane-1]
-			if inputs.bins == nil {
-				inputs.bins = make([][]byte, r.deal.workers)
-			}
-			if bin := r.deal.workerOf(in.Cell); bin != nobody {
-				inputs.bins[bin] = append(inputs.bins[bin], packed...)
+			if to := r.deal.workerOf(in.Cell); to != nobody {
+				open.add(to, packed)
 			}
 		}
 		return nil

@@ -6,13 +6,12 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// epochsPerOrder spares workers a wake-up for each epoch. They also hear of verified epochs in such steps.
+// epochsPerOrder is the most that the grid decides before it passes the decisions on.
 const epochsPerOrder = 16
 
-// controller runs the grid, and hands epochs to the workers as soon as their decisions exist.
+// controller runs the grid, and passes on its decisions.
 //
 // If the grid waited for the cells' requests, each cell would wait for the slowest every few epochs. So it
 // takes a request's carried bytes as a prediction, and the epoch counts only once the very same bytes have
@@ -23,8 +22,7 @@ type controller struct {
 	grid    *grid.Grid
 	matcher *matcher
 
-	queue          []epochInputs
-	verified, told model.Epoch
+	queue []epochInputs
 	// requests are those that are stamped and not yet derived.
 	requests map[crossingKey]request
 	// unconfirmed are the epochs from the first that has any of those.
@@ -48,7 +46,7 @@ type stampedEpoch struct {
 }
 
 func newController(run *gridRun, g *grid.Grid) *controller {
-	c := &controller{run: run, grid: g, verified: run.reader.from, told: run.reader.from, requests: map[crossingKey]request{}}
+	c := &controller{run: run, grid: g, requests: map[crossingKey]request{}}
 	c.matcher = newMatcher(c.supply)
 	c.station = run.scheduler.add(c.step)
 	return c
@@ -71,15 +69,14 @@ func (c *controller) supply(in *model.Input) {
 }
 
 func (c *controller) step() (more bool) {
-	var batch []dispatch
+	var batch []decidedEpoch
 	for len(batch) < epochsPerOrder && len(c.queue) > 0 && c.mayDecide(&c.queue[0]) {
 		batch = append(batch, c.decide(&c.queue[0]))
 		c.queue[0] = epochInputs{}
 		c.queue, c.next = c.queue[1:], nil
 	}
-	if len(batch) > 0 || c.verified >= c.told+epochsPerOrder {
-		c.told = c.verified
-		order(c.run.workers, batch, c.told)
+	if len(batch) > 0 {
+		c.run.decided(batch)
 	}
 	var confirmed model.Epoch
 	for len(c.unconfirmed) > 0 && c.unconfirmed[0] != c.next && c.unconfirmed[0].underived == 0 {
@@ -130,45 +127,20 @@ func (c *controller) addStamp(stamp model.Input) {
 	c.matcher.addStamp(&stamp, e.epoch)
 }
 
-// dispatch is an epoch that is ready for the workers.
-type dispatch struct {
-	marker []byte
-	// decisions are by worker.
-	decisions [][]byte
-	lanes     []laneInputs
+// decidedEpoch is what the grid made of one.
+type decidedEpoch struct {
+	epoch     model.Epoch
+	decisions []model.Input
+	records   []byte
 }
 
-func (c *controller) decide(e *epochInputs) dispatch {
+func (c *controller) decide(e *epochInputs) decidedEpoch {
 	for in := range model.Inputs(e.control) {
 		if body, derived := c.next.derived[keyOf(in)]; derived && in.Kind == model.KindCrossing {
 			in.Body = body
 		}
 		c.grid.Apply(in)
 	}
-	run, outcome, marker := c.run, c.grid.Seal(e.seal), e.seal.Input(model.KindMarker)
-	run.verifier.expect(e.seal, e.hash, outcome.Records)
-	d := dispatch{marker: marker.Append(nil), decisions: make([][]byte, len(run.workers)), lanes: e.lanes}
-	for i := range outcome.Decisions {
-		in := &outcome.Decisions[i]
-		run.deal.addDecision(d.decisions, in)
-		run.carry(in)
-	}
-	return d
-}
-
-// order sends each worker its part of some epochs, and tells it how far they are verified.
-func order(workers []func(*journalpb.ReplayOrder), batch []dispatch, verified model.Epoch) {
-	for w, send := range workers {
-		order, epochs := &journalpb.ReplayOrder{Verified: uint64(verified)}, make([]journalpb.ReplayEpoch, len(batch))
-		for i, d := range batch {
-			inputs := append(make([][]byte, 0, 2+len(d.lanes)), d.marker, d.decisions[w])
-			for _, lane := range d.lanes {
-				if lane.bins != nil && len(lane.bins[w]) > 0 {
-					inputs = append(inputs, lane.bins[w])
-				}
-			}
-			epochs[i].Inputs, order.Epochs = inputs, append(order.Epochs, &epochs[i])
-		}
-		send(order)
-	}
+	outcome := c.grid.Seal(e.seal)
+	return decidedEpoch{e.seal.Epoch, outcome.Decisions, outcome.Records}
 }

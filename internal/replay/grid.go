@@ -39,6 +39,11 @@ type gridRun struct {
 	controller *controller
 	verifier   *verifier
 	workers    []func(*journalpb.ReplayOrder)
+	// Machines that read their own lanes have dealers of their own, and traffic in place of this one.
+	dealer  *dealer
+	traffic *traffic
+	// told is the last verified epoch that was passed on.
+	told model.Epoch
 	// locals are the workers, unless they are processes.
 	locals    []*worker
 	carrying  sync.Mutex
@@ -64,7 +69,8 @@ func Grid(ctx context.Context, src history.Source, options Options) (*Report, er
 	if err != nil {
 		return nil, err
 	}
-	whole.bare = options.WithoutCarried
+	// A cell that is misled sends crossings that never were, so Carried must not see them.
+	whole.bare, whole.patient = options.WithoutCarried, options.Carried != nil
 	var threads *pool
 	if options.Workers > 0 {
 		threads = newPool(threadsFor(options.Workers))
@@ -81,14 +87,14 @@ func Grid(ctx context.Context, src history.Source, options Options) (*Report, er
 
 // replayStretch replays the epochs of one reader, and leaves the outcome in the stretch.
 func replayStretch(ctx context.Context, reader *reader, options Options, threads *pool, s *stretch) error {
-	if reader.from != 0 {
+	if s.hash = (model.Hash{}); reader.from != 0 {
 		hashes, err := savedHashes(ctx, reader.src, reader.from, 1)
 		if err != nil {
 			return err
 		}
 		s.hash = hashes[0]
 	}
-	run := &gridRun{options: options, stretch: s, reader: reader, scheduler: newScheduler(ctx, threads)}
+	run := &gridRun{options: options, stretch: s, reader: reader, scheduler: newScheduler(ctx, threads), told: reader.from}
 	defer run.scheduler.stop()
 	ctx = run.scheduler.ctx
 	err := run.start(ctx)
@@ -97,6 +103,9 @@ func replayStretch(ctx context.Context, reader *reader, options Options, threads
 	}
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
+	}
+	if run.traffic != nil {
+		s.direct = run.traffic.bytes
 	}
 	if s.opening != nil || s.closing != nil {
 		return run.noteSeams()
@@ -111,7 +120,7 @@ func (r *gridRun) start(ctx context.Context) error {
 	if r.deal = own; r.options.Origin != nil {
 		workers = max(min(workers, shards), 1)
 		r.options.Machines = r.options.Machines[:workers]
-		r.deal, own = deal{slicing: 1, end: shards, workers: workers, inRuns: true}, deal{slicing: 1}
+		r.deal, own = dealToMachines(shards, workers), deal{slicing: 1}
 	}
 	r.workers, r.reader.serial = make([]func(*journalpb.ReplayOrder), workers), r.scheduler.serial()
 	r.reader.only(own, true)
@@ -137,11 +146,19 @@ func (r *gridRun) start(ctx context.Context) error {
 		return err
 	}
 	r.controller, r.verifier = newController(r, g), newVerifier(r, r.stretch.hash, workers)
+	if r.options.Origin != nil {
+		r.traffic, r.verifier.matched = newTraffic(r.scheduler, workers), r.reader.through
+	} else {
+		r.dealer = newDealer(r.reader, r.workers, r.matched)
+		r.dealer.station = r.scheduler.add(r.dealer.step)
+	}
 	if err := r.startWorkers(); err != nil {
 		return err
 	}
 	if r.options.Origin != nil {
-		r.assign(setup)
+		if err := r.assign(setup); err != nil {
+			return err
+		}
 	}
 	for w, setup := range setups {
 		r.workers[w](&journalpb.ReplayOrder{Setup: setup})
@@ -166,21 +183,25 @@ func (r *gridRun) loadGrid(ctx context.Context) (*grid.Grid, error) {
 }
 
 // assign gives each machine its shards.
-func (r *gridRun) assign(setup *journalpb.ReplaySetup) {
+func (r *gridRun) assign(setup *journalpb.ReplaySetup) (err error) {
+	passes := make([]*journalpb.ReplayPass, 1)
+	if len(r.workers) > 1 {
+		if passes, err = issuePasses(len(r.workers)); err != nil {
+			return err
+		}
+	}
 	// A machine that has its assignment may send crossings at once, which must not overtake another's.
 	r.assigning.Lock()
 	defer r.assigning.Unlock()
 	setup.KeptBytes = maxAheadBytes
-	for w, end := 0, 0; w < len(r.workers); w++ {
-		first := end
-		for r.deal.workerOfSlice(end) == w {
-			end++
-		}
-		r.workers[w](&journalpb.ReplayOrder{Assignment: &journalpb.ReplayAssignment{
-			Origin: r.options.Origin, Setup: setup, Through: uint64(r.reader.through), FirstShard: uint32(first), EndShard: uint32(end),
+	for w, send := range r.workers {
+		send(&journalpb.ReplayOrder{Assignment: &journalpb.ReplayAssignment{
+			Origin: r.options.Origin, Setup: setup, Through: uint64(r.reader.through), Machine: uint32(w), Machines: uint32(len(r.workers)),
 			Seamed: r.stretch.opening != nil, Topology: r.reader.head.Topology, Divergences: r.reader.head.Divergences,
+			Patient: r.reader.patient, Pass: passes[w],
 		}})
 	}
+	return nil
 }
 
 // startWorkers fills in r.workers. Where they are elsewhere, worker w is at the end of link w modulo their number.
@@ -240,7 +261,7 @@ func (r *gridRun) play(ctx context.Context) error {
 		}
 		first := epochs[0].seal
 		s.firstTime, s.lastTime = cmp.Or(s.firstTime, first.Time), epochs[len(epochs)-1].seal.Time
-		r.controller.station.post(func() { r.controller.queue = append(r.controller.queue, epochs...) })
+		r.begin(epochs)
 		needed := ahead.add(first.Epoch, r.reader.chunkBytes, s.aheadBytes)
 		reached := func() bool { return r.verifier.next() >= needed }
 		if err := r.scheduler.wait(reached); err != nil {
@@ -258,14 +279,71 @@ func (r *gridRun) play(ctx context.Context) error {
 	if stopped > s.through {
 		return nil
 	}
-	for _, order := range r.workers {
-		order(&journalpb.ReplayOrder{Explain: uint64(stopped)})
-	}
+	r.tellAll(func() *journalpb.ReplayOrder { return &journalpb.ReplayOrder{Explain: uint64(stopped)} })
 	err := r.scheduler.rest()
 	if err == nil {
 		s.divergence, err = r.verifier.explain(ctx, r.controller.matcher.stalls(stopped))
 	}
 	return err
+}
+
+// begin gives out epochs that have been read.
+func (r *gridRun) begin(epochs []epochInputs) {
+	r.verifier.expect(epochs)
+	sealed, markers := make([]epochInputs, len(epochs)), make([][]byte, len(epochs))
+	for i, e := range epochs {
+		marker := e.seal.Input(model.KindMarker)
+		sealed[i], markers[i] = epochInputs{seal: e.seal, control: e.control}, marker.Append(nil)
+	}
+	if d := r.dealer; d != nil {
+		d.station.post(func() { d.inputs = append(d.inputs, epochs...) })
+	} else {
+		r.tellAll(func() *journalpb.ReplayOrder { return &journalpb.ReplayOrder{Inputs: markers} })
+	}
+	r.controller.station.post(func() { r.controller.queue = append(r.controller.queue, sealed...) })
+}
+
+// tellAll sends each worker an order of its own.
+func (r *gridRun) tellAll(order func() *journalpb.ReplayOrder) {
+	for _, send := range r.workers {
+		send(order())
+	}
+}
+
+// decided passes on what the grid has made of some epochs.
+func (r *gridRun) decided(batch []decidedEpoch) {
+	r.verifier.station.post(func() { r.verifier.takeGrid(batch) })
+	dealers := r.deal
+	if r.dealer != nil {
+		dealers = dealToMachines(r.deal.end, 1)
+	}
+	byDealer := make([][]byte, dealers.workers)
+	for _, e := range batch {
+		for i := range e.decisions {
+			dealers.addDecision(byDealer, &e.decisions[i])
+			r.carry(&e.decisions[i])
+		}
+	}
+	for i, decisions := range byDealer {
+		r.tellDealer(i, &journalpb.ReplayOrder{Decisions: decisions, Decided: uint64(batch[len(batch)-1].epoch)})
+	}
+}
+
+func (r *gridRun) tellDealer(machine int, order *journalpb.ReplayOrder) {
+	if d := r.dealer; d != nil {
+		d.station.post(func() { d.take(order) })
+	} else {
+		r.workers[machine](order)
+	}
+}
+
+// matched takes the word of this process's dealer.
+func (r *gridRun) matched(epoch model.Epoch, misled bool) {
+	r.verifier.station.post(func() {
+		if r.verifier.matched = epoch; misled {
+			r.verifier.noteMisled(epoch + 1)
+		}
+	})
 }
 
 // receive passes on a worker's result. It runs on that worker's goroutine, so
@@ -282,8 +360,16 @@ func (r *gridRun) receive(worker int, result *journalpb.ReplayResult) {
 	if result.Closing != nil {
 		r.verifier.station.post(func() { r.addSeams(result) })
 	}
-	if result.Complete != 0 || len(result.Digests) > 0 || len(result.Blocks) > 0 || len(result.Stalls) > 0 {
+	if result.Complete != 0 || result.Misled != 0 || len(result.Digests) > 0 || len(result.Blocks) > 0 || len(result.Stalls) > 0 {
 		r.verifier.station.post(func() { r.verifier.take(worker, result) })
+	}
+	if result.Address != nil {
+		if all := r.traffic.introduce(worker, *result.Address); all != nil {
+			r.tellAll(func() *journalpb.ReplayOrder { return &journalpb.ReplayOrder{Peers: all} })
+		}
+	}
+	if len(result.Sent) > 0 {
+		r.traffic.count(worker, result.Sent, result.Received)
 	}
 }
 
@@ -314,7 +400,14 @@ func (r *gridRun) carry(in *model.Input) {
 
 // advance lets everyone know that an epoch is verified.
 func (r *gridRun) advance(verified model.Epoch) {
-	r.controller.station.post(func() { r.controller.verified = verified })
+	if verified >= r.told+verifiedStep {
+		r.told = verified
+		for machine := range r.workers {
+			if r.dealer == nil || machine == 0 {
+				r.tellDealer(machine, &journalpb.ReplayOrder{Verified: uint64(verified)})
+			}
+		}
+	}
 	signal(r.scheduler.changed)
 	r.stretch.progress(verified)
 }

@@ -29,7 +29,7 @@ func verify(t testing.TB, j *journaltest.Journal, options replay.Options) *repla
 	if report.Divergence != nil {
 		t.Fatalf("from %d on %d workers: %v", options.From, options.Workers, report.Divergence)
 	}
-	if report.EpochsVerified != uint64(report.Through-options.From) || report.Hash != j.EpochHashes[report.Through] {
+	if report.EpochsVerified != uint64(report.Through-options.From) || report.Hash != j.EpochHashes[report.Through] || report.Misled {
 		t.Fatalf("from %d on %d workers: %+v", options.From, options.Workers, report)
 	}
 	return report
@@ -233,6 +233,13 @@ var plants = map[string]func(*testing.T, *journaltest.Journal) *reprisev1.Diverg
 		in.Body = nil
 		return expect(epoch, model.Grid, "b/0", "")
 	},
+	"lost submission whose decisions the lanes still name": func(t *testing.T, j *journaltest.Journal) *reprisev1.Divergence {
+		epoch, in := findInput(t, j, 0, 100, func(in *model.Input) bool {
+			return in.Kind == model.KindControl && model.SourceNode(in.Source).Role() != model.Agent
+		})
+		in.Body = nil
+		return expect(epoch, model.Grid, "", "")
+	},
 	"altered hash": func(_ *testing.T, j *journaltest.Journal) *reprisev1.Divergence {
 		j.EpochHashes[150][0]++
 		return expect(150, model.Grid, "epoch hash", "from the same digests")
@@ -272,11 +279,16 @@ func TestPlantedDivergencesAreNamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			j := eventful(t, 6)
 			want := plant(t, j)
-			for _, options := range []replay.Options{{}, {Workers: 3}, sideBySide, {Workers: 2, Command: workerCommand}} {
+			for _, options := range []replay.Options{
+				{}, {Workers: 3}, sideBySide, {Workers: 2, Command: workerCommand}, {WithoutCarried: true}, {Workers: 7, WithoutCarried: true},
+			} {
 				report, err := replay.Grid(t.Context(), j, options)
 				must(t, err)
-				checkDivergence(t, report, want)
+				if checkDivergence(t, report, want); report.Misled {
+					t.Error("the stretch was run again, which would hide a difference that does not repeat")
+				}
 			}
+			checkDivergence(t, onConnectedMachines(t, j, 3), want)
 		})
 	}
 }

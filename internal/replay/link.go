@@ -114,7 +114,12 @@ func ServeWorker(in io.Reader, out io.Writer, open Opener) error {
 // startLocal runs a worker on a station, and returns the way to send it orders.
 func startLocal(s *scheduler, w *worker) func(*journalpb.ReplayOrder) {
 	st := s.add(w.step)
-	return func(order *journalpb.ReplayOrder) { st.enqueue(func() { w.take(order) }, len(order.Crossings) > 0) }
+	return func(order *journalpb.ReplayOrder) { st.enqueue(func() { w.take(order) }, awaited(order)) }
+}
+
+// awaited reports whether a cell is likely to be waiting for an order.
+func awaited(order *journalpb.ReplayOrder) bool {
+	return len(order.Crossings) > 0 || len(order.Decisions) > 0 || order.Decided > 0
 }
 
 // link leads to the workers of another process. It ends with the scheduler.
@@ -151,6 +156,6 @@ func (l *link) to(worker int) func(*journalpb.ReplayOrder) {
 	return func(order *journalpb.ReplayOrder) {
 		l.scheduler.begin(1)
 		order.Worker = uint32(worker)
-		l.orders.put(order, len(order.Crossings) > 0 || order.Setup != nil || order.Assignment != nil)
+		l.orders.put(order, awaited(order) || order.Setup != nil || order.Assignment != nil)
 	}
 }

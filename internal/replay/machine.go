@@ -13,7 +13,7 @@ import (
 const endsWithin = time.Second
 
 // Machine connects to a process that calls ServeWorker. The replay closes the connection
-// when it is over, which must end any read or write.
+// when it is over, which must end any read or write. A replay that has to begin again connects again.
 type Machine func(ctx context.Context) (io.ReadWriteCloser, error)
 
 // Process is a Machine that is reached through a command's standard input and output. The

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,32 +22,33 @@ import (
 // Opener returns the history that Options.Origin describes. It may release it when the context ends.
 type Opener func(ctx context.Context, origin []byte) (history.Source, error)
 
-// outpost is a machine that reads its own lanes. To the replay it is one worker, which is sent
-// only markers, decisions and other machines' crossings. It deals its shards to workers of its own.
+// outpost is a machine that reads its own lanes. To the replay it is one worker, which is sent only markers,
+// decisions, and the crossings of machines that cannot reach it. It deals its shards to workers of its own.
 type outpost struct {
 	scheduler *scheduler
-	station   *station
-	deal      deal
-	workers   []func(*journalpb.ReplayOrder)
-	locals    []*worker
-	opening   *seam
+	reader    *reader
+	// dealer's station is the outpost's too.
+	dealer *dealer
+	// machines deals the shards to all the machines of the stretch.
+	machines deal
+	peers    *peers
+	locals   []*worker
+	opening  *seam
 
-	// read has the chunks that the reader has ready, and inputs is the rest of the last one taken.
-	read   chan []epochInputs
-	inputs []epochInputs
-	reader *reader
-	// queue holds the epochs that are ordered and not yet dealt. next is the first of them.
-	queue                []*journalpb.ReplayEpoch
-	next, verified, told model.Epoch
-	// ahead is what has been dealt, and needed the epoch that must be verified before more is.
-	ahead  lead
-	needed model.Epoch
-	limit  int
+	// read holds the epochs whose markers the replay has yet to send, and markers those that have yet to be read.
+	read    []epochInputs
+	markers [][]byte
+	// ahead is what has been read, and needed the epoch that must be verified before more is.
+	ahead   lead
+	needed  model.Epoch
+	limit   int
+	reading bool
 
 	mutex sync.Mutex
 	// unsent gathers the results while the connection is busy.
-	unsent   *journalpb.ReplayResult
-	news     chan struct{}
+	unsent *journalpb.ReplayResult
+	news   chan struct{}
+	// complete is by worker, and its last is how far the dealer has matched.
 	complete []model.Epoch
 	// taken counts the orders that are not yet settled.
 	taken uint32
@@ -54,7 +56,8 @@ type outpost struct {
 
 // serveOutpost runs the assignment in the first order until next fails, which is how a replay hangs up.
 func serveOutpost(s *scheduler, first *journalpb.ReplayOrder, open Opener, next func() (*journalpb.ReplayOrder, error), out io.Writer) {
-	o := &outpost{scheduler: s, read: make(chan []epochInputs, 1), unsent: new(journalpb.ReplayResult), news: make(chan struct{}, 1), taken: 1}
+	o := &outpost{scheduler: s, unsent: new(journalpb.ReplayResult), news: make(chan struct{}, 1), taken: 1}
+	o.peers = newPeers(s, int(first.Assignment.Machines), func(crossings []byte) { o.deliver(crossings) }, o.fail)
 	s.begin(1)
 	s.running.Go(func() { s.fail(o.answer(out, first.Worker)) })
 	if err := o.start(first.Assignment, open); err != nil {
@@ -73,7 +76,7 @@ func serveOutpost(s *scheduler, first *journalpb.ReplayOrder, open Opener, next 
 		o.taken++
 		o.mutex.Unlock()
 		if o.deliver(order.Crossings); len(order.Crossings) == 0 {
-			o.station.post(func() { o.take(order) })
+			o.dealer.station.post(func() { o.take(order) })
 		}
 		s.settle(1)
 	}
@@ -87,51 +90,39 @@ func (o *outpost) start(a *journalpb.ReplayAssignment, open Opener) error {
 	}
 	from := model.Epoch(a.Setup.GetFrom())
 	head := history.Head{Topology: a.Topology, Divergences: a.Divergences}
-	o.reader = (&reader{src: src, head: head}).span(from, model.Epoch(a.Through))
-	o.deal = dealRound(int(a.FirstShard), int(a.EndShard), sharesFor(Options{Workers: runtime.GOMAXPROCS(0)}))
-	o.reader.only(o.deal, false)
-	o.next, o.verified, o.told, o.limit = from+1, from, from, int(a.Setup.GetKeptBytes())
+	o.reader = (&reader{src: src, head: head, patient: a.Patient}).span(from, model.Epoch(a.Through))
+	o.machines, o.limit = dealToMachines(o.reader.dataLanes()*model.ShardsPerLane, int(a.Machines)), int(a.Setup.GetKeptBytes())
+	first, end := o.machines.runOf(int(a.Machine))
+	own := dealRound(first, end, sharesFor(Options{Workers: runtime.GOMAXPROCS(0)}))
+	o.reader.only(own, false)
 	// A replica may trail the one that listed the checkpoint, which this makes the source see too.
 	if _, err := src.Checkpoints(ctx); err != nil {
 		return err
 	}
-	setups, outboxes, err := o.deal.load(ctx, o.reader, a.Setup)
+	setups, outboxes, err := own.load(ctx, o.reader, a.Setup)
 	if err != nil {
 		return err
 	}
-	o.station, o.complete = o.scheduler.add(o.step), make([]model.Epoch, len(setups))
+	o.dealer, o.complete = newDealer(o.reader, make([]func(*journalpb.ReplayOrder), len(setups)), o.matched), make([]model.Epoch, len(setups)+1)
+	o.dealer.station = o.scheduler.add(o.step)
 	programs := new(cell.Programs)
 	for w, setup := range setups {
 		local := newWorker(programs, func(result *journalpb.ReplayResult) { o.receive(w, result) })
 		local.seamed = a.Seamed
-		o.locals, o.workers = append(o.locals, local), append(o.workers, startLocal(o.scheduler, local))
-		o.workers[w](&journalpb.ReplayOrder{Setup: setup})
+		o.locals, o.dealer.workers[w] = append(o.locals, local), startLocal(o.scheduler, local)
+		o.dealer.workers[w](&journalpb.ReplayOrder{Setup: setup})
 	}
 	o.opening = newSeam()
 	for _, outbox := range outboxes {
 		o.opening.addOutbox(outbox)
 		o.route(outbox)
 	}
-	o.scheduler.running.Go(o.readAhead)
-	return nil
-}
-
-func (o *outpost) readAhead() {
-	defer close(o.read)
-	for ctx := o.scheduler.ctx; ; {
-		epochs, err := o.reader.read(ctx)
-		if err != nil {
-			o.fail(err)
-		}
-		if len(epochs) == 0 {
-			return
-		}
-		select {
-		case o.read <- epochs:
-		case <-ctx.Done():
-			return
-		}
+	if a.Pass == nil {
+		return nil
 	}
+	address, err := o.peers.listen(a.Pass, a.Topology)
+	o.report(func(unsent *journalpb.ReplayResult) { unsent.Address = &address })
+	return err
 }
 
 func (o *outpost) fail(err error) {
@@ -162,7 +153,7 @@ func (o *outpost) answer(out io.Writer, number uint32) error {
 		}
 		o.mutex.Lock()
 		result := o.unsent
-		if o.unsent = new(journalpb.ReplayResult); s.underWay.Load() == 0 {
+		if o.unsent = new(journalpb.ReplayResult); o.peers.atRest(result) {
 			result.Settled, o.taken = o.taken, 0
 		}
 		o.mutex.Unlock()
@@ -181,8 +172,10 @@ func (o *outpost) answer(out io.Writer, number uint32) error {
 
 // take runs on the station, like step.
 func (o *outpost) take(order *journalpb.ReplayOrder) {
-	o.verified, o.queue = max(o.verified, model.Epoch(order.Verified)), append(o.queue, order.Epochs...)
-	for _, send := range o.workers {
+	o.dealer.take(order)
+	o.peers.dial(order.Peers)
+	o.markers = append(o.markers, order.Inputs...)
+	for _, send := range o.dealer.workers {
 		if order.Explain != 0 {
 			send(&journalpb.ReplayOrder{Explain: order.Explain})
 		}
@@ -197,80 +190,90 @@ func (o *outpost) take(order *journalpb.ReplayOrder) {
 	}
 }
 
-// step deals the next epochs, with their lanes' inputs.
+// step deals the epochs that are both read and sealed, and reads on.
 func (o *outpost) step() (more bool) {
-	var batch []dispatch
-	for len(batch) < epochsPerOrder && len(o.queue) > 0 && (o.verified+1 >= o.needed || o.next <= o.verified+epochsAhead) {
-		d, err := o.join(o.queue[0])
+	for ; len(o.read) > 0 && len(o.markers) > 0; o.read, o.markers = o.read[1:], o.markers[1:] {
+		e := o.read[0]
+		var marker model.Input
+		_, err := marker.Read(o.markers[0])
+		if err == nil {
+			e.seal, err = marker.Seal()
+		}
+		if err == nil {
+			err = o.reader.check(&e)
+		}
 		if err != nil {
 			o.fail(err)
-			o.queue = nil
 			return false
 		}
-		batch, o.queue[0], o.queue = append(batch, d), nil, o.queue[1:]
+		o.read[0], o.dealer.inputs = epochInputs{}, append(o.dealer.inputs, e)
 	}
-	if len(batch) > 0 || o.verified > o.told {
-		o.told = o.verified
-		order(o.workers, batch, o.told)
+	if verified := o.dealer.verified; !o.reading && (verified+1 >= o.needed || o.reader.next <= verified+epochsAhead) {
+		o.reading = true
+		o.scheduler.begin(1)
+		o.scheduler.running.Go(o.readChunk)
 	}
-	return len(batch) == epochsPerOrder
+	return o.dealer.step()
 }
 
-// join adds what has been read of an epoch to its marker and decisions.
-func (o *outpost) join(ordered *journalpb.ReplayEpoch) (dispatch, error) {
-	if len(o.inputs) == 0 {
-		if o.inputs = <-o.read; len(o.inputs) == 0 {
-			return dispatch{}, fmt.Errorf("epoch %d could not be read", o.next)
-		}
+// readChunk runs beside the station. After the last chunk or a failure, reading stays set.
+func (o *outpost) readChunk() {
+	defer o.scheduler.settle(1)
+	first := o.reader.next
+	epochs, err := o.reader.read(o.scheduler.ctx)
+	if err != nil {
+		o.fail(err)
+	} else if len(epochs) > 0 {
+		o.dealer.station.post(func() {
+			o.read, o.needed, o.reading = append(o.read, epochs...), o.ahead.add(first, o.reader.chunkBytes, o.limit), false
+		})
 	}
-	e, d := o.inputs[0], dispatch{marker: ordered.Inputs[0], decisions: make([][]byte, len(o.workers))}
-	o.needed = o.ahead.add(o.next, e.size(), o.limit)
-	o.inputs[0], o.inputs, o.next = epochInputs{}, o.inputs[1:], o.next+1
-	var marker model.Input
-	_, err := marker.Read(d.marker)
-	if err == nil {
-		e.seal, err = marker.Seal()
+}
+
+func (o *outpost) matched(epoch model.Epoch, misled bool) {
+	result := &journalpb.ReplayResult{Complete: uint64(epoch)}
+	if misled {
+		result.Misled = uint64(epoch + 1)
 	}
-	if err == nil {
-		err = o.reader.check(&e)
-	}
-	for in := range model.Inputs(ordered.Inputs[1]) {
-		o.deal.addDecision(d.decisions, in)
-	}
-	d.lanes = e.lanes
-	return d, err
+	o.receive(len(o.locals), result)
 }
 
 // receive runs on a worker's goroutine.
 func (o *outpost) receive(worker int, result *journalpb.ReplayResult) {
 	o.route(result.Crossings)
-	if result.Complete == 0 && result.Error == "" && len(result.Blocks) == 0 && len(result.Stalls) == 0 {
+	if result.Complete == 0 && result.Misled == 0 && result.Error == "" && len(result.Blocks) == 0 && len(result.Stalls) == 0 {
 		return
 	}
-	o.report(func(unsent *journalpb.ReplayResult) {
-		o.complete[worker] = max(o.complete[worker], model.Epoch(result.Complete))
-		unsent.Complete, unsent.Digests = uint64(slices.Min(o.complete)), append(unsent.Digests, result.Digests...)
-		unsent.Blocks, unsent.Stalls = append(unsent.Blocks, result.Blocks...), append(unsent.Stalls, result.Stalls...)
-		if unsent.Error == "" {
-			unsent.Error = result.Error
-		}
-	})
+	o.mutex.Lock()
+	before, unsent := slices.Min(o.complete), o.unsent
+	o.complete[worker] = max(o.complete[worker], model.Epoch(result.Complete))
+	complete := slices.Min(o.complete)
+	unsent.Complete, unsent.Digests = uint64(complete), append(unsent.Digests, result.Digests...)
+	unsent.Blocks, unsent.Stalls = append(unsent.Blocks, result.Blocks...), append(unsent.Stalls, result.Stalls...)
+	unsent.Misled, unsent.Error = cmp.Or(unsent.Misled, result.Misled), cmp.Or(unsent.Error, result.Error)
+	o.mutex.Unlock()
+	// The rest goes along with that, or when the machine comes to rest.
+	if complete > before || result.Error != "" {
+		signal(o.news)
+	}
 }
 
 // route passes on the crossings of this machine's cells.
 func (o *outpost) route(crossings []byte) {
-	if others := o.deliver(crossings); len(others) > 0 {
-		o.report(func(unsent *journalpb.ReplayResult) { unsent.Crossings = append(unsent.Crossings, others...) })
+	for _, p := range o.machines.sort(o.deliver(crossings)) {
+		if p.to == nobody || !o.peers.send(p.to, p.packed) {
+			o.report(func(unsent *journalpb.ReplayResult) { unsent.Crossings = append(unsent.Crossings, p.packed...) })
+		}
 	}
 }
 
 // deliver hands crossings to this machine's workers, and returns those that are for none of them.
 func (o *outpost) deliver(crossings []byte) (others []byte) {
-	for _, p := range o.deal.sort(crossings) {
+	for _, p := range o.dealer.deal.sort(crossings) {
 		if p.to == nobody {
 			others = p.packed
 		} else {
-			o.workers[p.to](&journalpb.ReplayOrder{Crossings: p.packed})
+			o.dealer.workers[p.to](&journalpb.ReplayOrder{Crossings: p.packed})
 		}
 	}
 	return others

@@ -33,7 +33,7 @@ func newPool(threads int) *pool {
 // threadsFor leaves a few cores for reading, as Go polls the network mostly from idle ones.
 func threadsFor(workers int) int {
 	cores := runtime.GOMAXPROCS(0)
-	return min(workers, cores-cores/16)
+	return min(workers, cores-(cores+12)/16)
 }
 
 func (p *pool) put(st *station, urgent bool) {

@@ -121,9 +121,7 @@ func (r *gridRun) noteSeams() error {
 	}
 	s.closing.addMatcher(r.controller.matcher)
 	if s.closing.addWorkers(r.locals, s.opening); r.options.Origin != nil {
-		for _, order := range r.workers {
-			order(&journalpb.ReplayOrder{Seams: true})
-		}
+		r.tellAll(func() *journalpb.ReplayOrder { return &journalpb.ReplayOrder{Seams: true} })
 	}
 	return r.scheduler.rest()
 }

@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/starts"
@@ -67,6 +68,17 @@ func dealRound(first, end, workers int) deal {
 	return deal{slicing: slicing(split), first: first, end: end, workers: workers}
 }
 
+// dealToMachines gives each machine neighbouring shards.
+func dealToMachines(shards, machines int) deal {
+	return deal{slicing: 1, end: shards, workers: machines, inRuns: true}
+}
+
+// runOf returns a machine's first shard, and the one after its last.
+func (d deal) runOf(machine int) (first, end int) {
+	before := func(machine int) int { return (machine*d.end + d.workers - 1) / d.workers }
+	return before(machine), before(machine + 1)
+}
+
 func (d deal) workerOfSlice(slice int) int {
 	place, count := slice-d.first*int(d.slicing), (d.end-d.first)*int(d.slicing)
 	switch {
@@ -99,17 +111,58 @@ type parcel struct {
 	packed []byte
 }
 
+// bins gathers packed inputs by worker, in buffers that it uses again.
+type bins struct {
+	// buffers begins with nobody's.
+	buffers [][]byte
+	used    []int
+	size    int
+}
+
+var spareBins = sync.Pool{New: func() any { return new(bins) }}
+
+func (b *bins) add(to int, packed []byte) {
+	for len(b.buffers) <= to+1 {
+		b.buffers = append(b.buffers, nil)
+	}
+	if len(b.buffers[to+1]) == 0 {
+		b.used = append(b.used, to)
+	}
+	b.buffers[to+1], b.size = append(b.buffers[to+1], packed...), b.size+len(packed)
+}
+
+// take empties the bins into parcels that share one allocation.
+func (b *bins) take() []parcel {
+	parcels, all := make([]parcel, len(b.used)), make([]byte, 0, b.size)
+	for i, to := range b.used {
+		start := len(all)
+		all = append(all, b.buffers[to+1]...)
+		parcels[i] = parcel{to, slices.Clip(all[start:])}
+	}
+	b.empty()
+	return parcels
+}
+
+func (b *bins) empty() {
+	for _, to := range b.used {
+		b.buffers[to+1] = b.buffers[to+1][:0]
+	}
+	b.used, b.size = b.used[:0], 0
+}
+
 // sort divides packed crossings by who runs their destinations, keeping their order.
 func (d deal) sort(crossings []byte) (parcels []parcel) {
+	b := spareBins.Get().(*bins)
+	defer spareBins.Put(b)
 	for in, packed := range model.Inputs(crossings) {
-		to := d.workerOf(in.Cell)
-		if at := slices.IndexFunc(parcels, func(p parcel) bool { return p.to == to }); at >= 0 {
-			parcels[at].packed = append(parcels[at].packed, packed...)
-		} else {
-			parcels = append(parcels, parcel{to, packed})
-		}
+		b.add(d.workerOf(in.Cell), packed)
 	}
-	return parcels
+	if len(b.used) == 1 {
+		parcels = []parcel{{b.used[0], crossings}}
+		b.empty()
+		return parcels
+	}
+	return b.take()
 }
 
 // load reads the checkpoints of the dealt shards. It returns each worker's setup, like

@@ -3,8 +3,8 @@ package replay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +36,8 @@ type stretch struct {
 	hash                model.Hash
 	divergence          *reprisev1.Divergence
 	firstTime, lastTime model.Time
+	direct              uint64
+	misled              bool
 }
 
 // chooseCuts returns the checkpoints that cut a replay into the most even stretches.
@@ -54,6 +56,17 @@ func chooseCuts(ctx context.Context, whole *reader, options Options) ([]model.Ep
 		return nil, fmt.Errorf("list the checkpoints: %w", err)
 	}
 	checkpoints = slices.DeleteFunc(slices.Clone(checkpoints), func(e model.Epoch) bool { return e <= whole.from || e >= whole.through })
+	if options.Origin != nil {
+		// A stretch takes a whole machine, so none may be much shorter than a machine's share.
+		least, previous := (whole.through-whole.from)/model.Epoch(3*len(options.Machines)), whole.from
+		checkpoints = slices.DeleteFunc(checkpoints, func(e model.Epoch) bool {
+			if e-previous < least || whole.through-e < least {
+				return true
+			}
+			previous = e
+			return false
+		})
+	}
 	if len(checkpoints) < wanted {
 		return checkpoints, nil
 	}
@@ -96,11 +109,15 @@ func (r *relay) run(ctx context.Context, cuts []model.Epoch) (*Report, error) {
 	if last.err != nil {
 		return nil, last.err
 	}
-	return &Report{
+	report := &Report{
 		From: r.whole.from, Through: r.whole.through, EpochsVerified: uint64(last.verified - r.whole.from),
 		LogicalTime: time.Duration(last.lastTime - joined[0].firstTime),
 		Hash:        last.hash, Stretches: len(joined), Divergence: last.divergence,
-	}, nil
+	}
+	for _, s := range joined {
+		report.DirectBytes, report.Misled = report.DirectBytes+s.direct, report.Misled || s.misled
+	}
+	return report, nil
 }
 
 // sideBySide replays the stretches between some epochs. It returns those that count,
@@ -125,13 +142,18 @@ func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []
 		options.Machines = machinesFor(options.Machines, bounds, i)
 		replay := func() {
 			defer close(s.done)
-			s.err = replayStretch(ctx, r.whole.span(s.from, s.through), options, r.threads, s)
-		}
-		if i < len(stretches)-1 {
-			s.closing = newSeam()
-		}
-		if i > 0 {
-			s.opening = newSeam()
+			for reader := r.whole.span(s.from, s.through); ; reader = reader.span(s.from, s.through) {
+				if i < len(stretches)-1 {
+					s.closing = newSeam()
+				}
+				if i > 0 {
+					s.opening = newSeam()
+				}
+				if s.err = replayStretch(ctx, reader, options, r.threads, s); !errors.Is(s.err, errMisled) || reader.patient {
+					return
+				}
+				s.misled, reader.patient = true, true
+			}
 		}
 		if len(stretches) == 1 {
 			replay()
@@ -153,15 +175,24 @@ func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []
 
 // machinesFor deals machines to the stretches between some epochs by their lengths, at least one to each.
 func machinesFor(machines []Machine, bounds []model.Epoch, stretch int) []Machine {
-	last := len(bounds) - 1
-	if len(machines) == 0 || last == 1 {
-		return machines
+	if len(machines) == 0 {
+		return nil
 	}
-	before := func(i int) int {
-		share := float64(bounds[i]-bounds[0]) / float64(bounds[last]-bounds[0])
-		return i + int(math.Round(share*float64(len(machines)-last)))
+	counts := slices.Repeat([]int{1}, len(bounds)-1)
+	each := func(i int) float64 { return float64(bounds[i+1]-bounds[i]) / float64(counts[i]) }
+	for range len(machines) - len(counts) {
+		slowest := 0
+		for i := range counts {
+			if each(i) > each(slowest) {
+				slowest = i
+			}
+		}
+		counts[slowest]++
 	}
-	return machines[before(stretch):before(stretch+1)]
+	for _, count := range counts[:stretch] {
+		machines = machines[count:]
+	}
+	return machines[:counts[stretch]]
 }
 
 func (r *relay) tell(from, verified model.Epoch) {

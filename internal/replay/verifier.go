@@ -23,11 +23,14 @@ type verifier struct {
 	// verified is the last epoch that matched, and hash is its hash.
 	verified atomic.Uint64
 	hash     model.Hash
-	// open holds the epochs after it that the grid has sealed.
+	// open holds the epochs after it that have been read.
 	open     []openEpoch
 	complete []model.Epoch // by worker
 	// confirmed is the epoch through which every request that the grid took has been derived.
 	confirmed model.Epoch
+	// matched is the epoch through which this process's dealer has passed on the decisions. A machine's count towards its complete.
+	// misled is the first epoch at which any dealer stopped.
+	matched, misled model.Epoch
 	// differing is the derived hash of the first open epoch, once that is known to be wrong.
 	differing *model.Hash
 
@@ -53,15 +56,28 @@ func newVerifier(run *gridRun, hash model.Hash, workers int) *verifier {
 
 func (v *verifier) next() model.Epoch { return model.Epoch(v.verified.Load()) + 1 }
 
-// expect opens an epoch. It must be called before any worker hears of that epoch.
-func (v *verifier) expect(seal model.Seal, saved model.Hash, gridRecords []byte) {
-	v.station.post(func() {
-		e := openEpoch{saved: saved, rules: rules.Of(seal), gridRecords: gridRecords, lanes: make([][]model.CellDigest, 1+seal.Lanes)}
-		if len(gridRecords) > 0 {
-			e.lanes[model.ControlLane] = []model.CellDigest{gridBlock(seal.Epoch, gridRecords).digest}
+// expect opens some epochs. It must be called before the grid or any worker hears of them.
+func (v *verifier) expect(epochs []epochInputs) {
+	opened := make([]openEpoch, len(epochs))
+	for i, e := range epochs {
+		opened[i] = openEpoch{saved: e.hash, rules: rules.Of(e.seal), lanes: make([][]model.CellDigest, 1+e.seal.Lanes)}
+	}
+	v.station.post(func() { v.open = append(v.open, opened...) })
+}
+
+func (v *verifier) takeGrid(batch []decidedEpoch) {
+	for _, d := range batch {
+		if e := &v.open[d.epoch-v.next()]; len(d.records) > 0 {
+			e.gridRecords, e.lanes[model.ControlLane] = d.records, []model.CellDigest{gridBlock(d.epoch, d.records).digest}
 		}
-		v.open = append(v.open, e)
-	})
+	}
+}
+
+// noteMisled takes an epoch whose cells were not the ones that the grid decided for, or 0.
+func (v *verifier) noteMisled(epoch model.Epoch) {
+	if epoch != 0 {
+		v.misled = min(cmp.Or(v.misled, epoch), epoch)
+	}
 }
 
 func (v *verifier) take(worker int, result *journalpb.ReplayResult) {
@@ -70,6 +86,7 @@ func (v *verifier) take(worker int, result *journalpb.ReplayResult) {
 		v.run.scheduler.fail(fmt.Errorf("the digests of worker %d: %w", worker, err))
 	}
 	first := v.next()
+	v.noteMisled(model.Epoch(result.Misled))
 	for _, d := range digests {
 		lanes := v.open[d.Epoch-first].lanes
 		lanes[d.Cell.Lane()] = append(lanes[d.Cell.Lane()], d)
@@ -83,7 +100,7 @@ func (v *verifier) take(worker int, result *journalpb.ReplayResult) {
 }
 
 func (v *verifier) step() (more bool) {
-	first, complete := v.next(), min(slices.Min(v.complete), v.confirmed)
+	first, complete := v.next(), min(slices.Min(v.complete), v.confirmed, v.matched)
 	for v.differing == nil && v.next() <= complete {
 		e := v.open[0]
 		lanes := make([]model.Hash, len(e.lanes))
@@ -129,8 +146,15 @@ func (v *verifier) explain(ctx context.Context, gridStalls []*journalpb.ReplaySt
 	}
 	slices.SortFunc(saved, model.CompareDigests)
 	slices.SortFunc(derived, func(a, b block) int { return model.CompareDigests(a.digest, b.digest) })
-	if m := firstMismatch(saved, derived, v.differing != nil); m != nil {
+	if v.misled == epoch {
+		// Only the grid's block says anything then, since cells may have gone on without their decisions.
+		saved = slices.DeleteFunc(saved, func(d model.CellDigest) bool { return d.Cell != model.Grid })
+		derived = slices.DeleteFunc(derived, func(b block) bool { return b.digest.Cell != model.Grid })
+	}
+	if m := firstMismatch(saved, derived, v.differing != nil || v.misled == epoch); m != nil {
 		return m.explain(ctx, src), nil
+	} else if v.misled == epoch {
+		return nil, errMisled
 	}
 	if v.differing == nil {
 		return explainStalls(epoch, v.stalls)

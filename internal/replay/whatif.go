@@ -189,14 +189,12 @@ func (w *whatIf) open(shards []*imaginedShard, e *epochInputs, atMarker []model.
 			return err
 		}
 		s.busy = true
-		if bins := e.lanes[i/model.ShardsPerLane].bins; bins != nil {
-			for in := range model.Inputs(bins[i%model.ShardsPerLane]) {
-				if err := checkCarried(in); err != nil {
-					return err
-				}
-				w.judge.noteArrival(in)
-				s.todo = append(s.todo, *in)
+		for in := range model.Inputs(e.lanes[i/model.ShardsPerLane].inputsOf(i % model.ShardsPerLane)) {
+			if err := checkCarried(in); err != nil {
+				return err
 			}
+			w.judge.noteArrival(in)
+			s.todo = append(s.todo, *in)
 		}
 	}
 	for i := range atMarker {

@@ -14,7 +14,9 @@ const (
 	// and looks for new ones. Other workers may be waiting for them.
 	stepFuel = 100_000
 	// epochsAhead is how far beyond the last verified epoch a worker goes, however much it keeps.
-	epochsAhead = 2 * epochsPerOrder
+	epochsAhead = 3 * verifiedStep
+	// verifiedStep spares workers a wake-up for each verified epoch.
+	verifiedStep = 32
 	// epochsAtOnce are given to the cells together. Each cell then finds its state in the cache for all but the first.
 	epochsAtOnce = 8
 )
@@ -28,8 +30,10 @@ type worker struct {
 	slices  []*workerSlice
 	byIndex map[int]*workerSlice
 	matcher *matcher
-	// queue holds the epochs that are ordered and not yet begun.
-	queue []*journalpb.ReplayEpoch
+	// queue holds the inputs of the epochs that are ordered and not yet begun.
+	queue [][]byte
+	// decisions are packed, and of epochs that are not yet begun.
+	decisions []byte
 	// epoch is the latest that has been begun, and complete the latest that has been reported.
 	epoch, complete, verified model.Epoch
 	orders                    uint32
@@ -39,10 +43,8 @@ type worker struct {
 	opening, closing cellPrints
 
 	crossings, digests []byte
-	// kept are the blocks of unverified epochs, oldest first, in case one turns out to differ.
-	kept                 []keptEpoch
-	free                 []keptEpoch
-	keptBytes, keptLimit int
+	kept               keptBlocks
+	keptLimit          int
 }
 
 type workerSlice struct {
@@ -51,13 +53,6 @@ type workerSlice struct {
 	busy bool
 	// started says that the slice's lane has had a marker.
 	started bool
-}
-
-type keptEpoch struct {
-	epoch model.Epoch
-	cells []model.CellID
-	ends  []int
-	bytes []byte
 }
 
 func newWorker(programs *cell.Programs, send func(*journalpb.ReplayResult)) *worker {
@@ -91,41 +86,62 @@ func (w *worker) obey(order *journalpb.ReplayOrder) error {
 	if order.Setup != nil {
 		return w.setUp(order.Setup)
 	}
-	if order.Explain != 0 {
-		w.explain(model.Epoch(order.Explain))
+	if epoch := model.Epoch(order.Explain); epoch != 0 {
+		w.send(&journalpb.ReplayResult{Stalls: w.matcher.stalls(epoch), Blocks: w.kept.of(epoch)})
 	}
-	w.verified = max(w.verified, model.Epoch(order.Verified))
-	for len(w.kept) > 0 && w.kept[0].epoch <= w.verified {
-		if w.keptBytes -= len(w.kept[0].bytes); len(w.free) < epochsAhead {
-			w.free = append(w.free, w.kept[0])
-		}
-		w.kept[0], w.kept = keptEpoch{}, w.kept[1:]
+	if verified := model.Epoch(order.Verified); verified > w.verified {
+		w.verified = verified
+		w.kept.release(verified)
 	}
 	w.matcher.addDerived(order.Crossings)
-	w.queue = append(w.queue, order.Epochs...)
+	w.queue, w.decisions = append(w.queue, order.Inputs...), append(w.decisions, order.Decisions...)
+	return w.decide()
+}
+
+// decide gives the cells the decisions of the epochs that are begun.
+func (w *worker) decide() error {
+	for in, packed := range model.Inputs(w.decisions) {
+		if in.Epoch > w.epoch {
+			break
+		}
+		w.decisions = w.decisions[len(packed):]
+		own, first := w.sliceOf(in.Cell), w.slicing.firstOfShard(in.Cell)
+		for index := first; index < first+int(w.slicing); index++ {
+			if s := w.byIndex[index]; s != nil && s != own {
+				s.set.Overhear(in)
+			}
+		}
+		if own == nil {
+			continue
+		}
+		if err := own.set.Decide(in); err != nil {
+			return err
+		}
+		own.busy = true
+	}
 	return nil
 }
 
 func (w *worker) mayBegin() bool {
-	return len(w.queue) > 0 && (w.epoch < w.verified+epochsAhead || w.keptBytes < w.keptLimit)
+	return len(w.queue) > 0 && (w.epoch < w.verified+epochsAhead || w.kept.bytes < w.keptLimit)
 }
 
 // begin gives the cells their next epochs.
 func (w *worker) begin() error {
 	push := eachInput(w.push)
 	for begun := 0; begun < epochsAtOnce && w.mayBegin(); begun++ {
-		for _, inputs := range w.queue[0].Inputs {
-			if err := push(inputs); err != nil {
+		for first := true; len(w.queue) > 0 && (first || model.Kind(w.queue[0][0]) != model.KindMarker); first = false {
+			if err := push(w.queue[0]); err != nil {
 				return err
 			}
+			w.queue[0], w.queue = nil, w.queue[1:]
 		}
-		w.queue[0], w.queue = nil, w.queue[1:]
 	}
 	for _, s := range w.slices {
 		s.set.End()
 		s.busy = true
 	}
-	return nil
+	return w.decide()
 }
 
 func (w *worker) setUp(setup *journalpb.ReplaySetup) error {
@@ -161,19 +177,10 @@ func (w *worker) push(in *model.Input, _ []byte) error {
 		// Under a number that no crossing has, it holds up its cell and leaves the first stamp its body.
 		in.Seq = ^uint64(len(w.matcher.repeats))
 	}
-	own := w.sliceOf(in.Cell)
 	if in.Kind == model.KindDecision {
-		first := w.slicing.firstOfShard(in.Cell)
-		for index := first; index < first+int(w.slicing); index++ {
-			if s := w.byIndex[index]; s != nil && s != own {
-				s.set.Overhear(in)
-			}
-		}
-		if own == nil {
-			return nil
-		}
+		return w.sliceOf(in.Cell).set.Expect(in.Cell)
 	}
-	return own.set.Push(in)
+	return w.sliceOf(in.Cell).set.Push(in)
 }
 
 func (w *worker) pushMarker(marker *model.Input) error {
@@ -182,12 +189,6 @@ func (w *worker) pushMarker(marker *model.Input) error {
 		return err
 	}
 	w.epoch = seal.Epoch
-	kept := keptEpoch{epoch: seal.Epoch}
-	if last := len(w.free) - 1; last >= 0 {
-		old := w.free[last]
-		w.free, kept.cells, kept.ends, kept.bytes = w.free[:last], old.cells[:0], old.ends[:0], old.bytes[:0]
-	}
-	w.kept = append(w.kept, kept)
 	for _, s := range w.slices {
 		if s.lane > seal.Lanes {
 			continue
@@ -202,24 +203,7 @@ func (w *worker) pushMarker(marker *model.Input) error {
 
 func (w *worker) keep(digest model.CellDigest, records []byte) {
 	w.digests = model.AppendDigests(w.digests, digest)
-	kept := &w.kept[digest.Epoch-w.kept[0].epoch]
-	kept.bytes, w.keptBytes = append(kept.bytes, records...), w.keptBytes+len(records)
-	kept.cells, kept.ends = append(kept.cells, digest.Cell), append(kept.ends, len(kept.bytes))
-}
-
-func (w *worker) explain(epoch model.Epoch) {
-	result := &journalpb.ReplayResult{Stalls: w.matcher.stalls(epoch)}
-	for _, kept := range w.kept {
-		if kept.epoch != epoch {
-			continue
-		}
-		start := 0
-		for i, id := range kept.cells {
-			result.Blocks = append(result.Blocks, &journalpb.ReplayBlock{Cell: uint64(id), Records: slices.Clone(kept.bytes[start:kept.ends[i]])})
-			start = kept.ends[i]
-		}
-	}
-	w.send(result)
+	w.kept.add(digest, records)
 }
 
 func (w *worker) busy() bool {
@@ -232,7 +216,7 @@ func (w *worker) step() (more bool) {
 		return false
 	}
 	// A busy cell must not keep the others from epochs that some other worker waits for.
-	if w.mayBegin() && (!w.busy() || w.epoch < w.complete+epochsAhead) {
+	if w.mayBegin() && (!w.busy() || w.epoch < w.complete+verifiedStep) {
 		if err := w.begin(); err != nil {
 			w.fail(err)
 			return false
@@ -245,8 +229,8 @@ func (w *worker) step() (more bool) {
 			more = more || s.busy
 		}
 		if len(w.crossings) > 0 {
-			w.send(&journalpb.ReplayResult{Crossings: w.crossings})
-			w.crossings = nil
+			w.send(&journalpb.ReplayResult{Crossings: slices.Clone(w.crossings)})
+			w.crossings = w.crossings[:0]
 		}
 		if s.started {
 			complete = min(complete, s.set.Complete())
@@ -255,8 +239,8 @@ func (w *worker) step() (more bool) {
 	more = more || w.mayBegin()
 	var result journalpb.ReplayResult
 	if complete > w.complete {
-		result.Complete, result.Digests = uint64(complete), w.digests
-		w.complete, w.digests = complete, make([]byte, 0, len(w.digests))
+		result.Complete, result.Digests = uint64(complete), slices.Clone(w.digests)
+		w.complete, w.digests = complete, w.digests[:0]
 	}
 	if !more {
 		result.Settled, w.orders = w.orders, 0

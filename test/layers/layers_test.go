@@ -17,7 +17,7 @@ var mayImport = map[string][]string{
 	"core":     {},
 	"platform": {"core"},
 	"history":  {"core", "platform", "journal", "replay"},
-	"replay":   {"core", "history", "cli/format", "cli/operator"},
+	"replay":   {"core", "platform/pki", "history", "cli/format", "cli/operator"},
 	"journal":  {"core", "platform", "history", "exec"},
 	"exec":     {"core", "platform", "history", "journal"},
 	"device":   {"core", "platform", "journal/producer", "journal/replies"},

@@ -142,7 +142,7 @@ func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src histor
 	}
 	subject := fmt.Sprintf("The grid, from epoch %d through %d on %d workers", report.From, report.Through, options.Workers)
 	return out.showVerdict(object("from_epoch", report.From, "through_epoch", report.Through, "workers", options.Workers,
-		"logical_seconds", report.LogicalTime.Seconds()), "", verdictOf(subject, report, began))
+		"logical_seconds", report.LogicalTime.Seconds(), "stretches", report.Stretches, "direct_bytes", report.DirectBytes), "", verdictOf(subject, report, began))
 }
 
 // placement says where the cells run. Threads are the default, since they need about half the processor time.

@@ -8,6 +8,8 @@ type stamp struct{ source, seq uint64 }
 type body struct {
 	bytes  []byte
 	waiter *slot
+	// decision takes the place of bytes for an input that came by Expect.
+	decision *lateDecision
 }
 
 // Supply gives a crossing the body that it was pushed without. It may come

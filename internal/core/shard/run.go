@@ -47,7 +47,7 @@ func (sl *slot) spend(fuel int64) {
 type pending struct {
 	input   model.Input
 	at      *marker
-	late    *body         // for a crossing that came without its body
+	late    *body         // for a crossing or decision that came without its body
 	program *cell.Program // for a start that came without it
 }
 
@@ -132,6 +132,9 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 			if sl.mayLeave(s.current) && s.governed != nil && s.governed.spill(sl) {
 				return false
 			}
+			if s.expected.len() > 0 && sl.undecided() {
+				return false
+			}
 			if s.save(sl, sl.at.epoch, limit) {
 				s.enter(sl)
 			}
@@ -173,8 +176,10 @@ func (s *Set) apply(sl *slot) {
 	if s.backlog -= next.size(); next.input.Kind != model.KindDecision {
 		sl.taken++
 	}
-	if next.late != nil {
-		next.input.Body = next.late.bytes
+	if late := next.late; late != nil && late.decision != nil {
+		next.input, next.program = late.decision.input, late.decision.program
+	} else if late != nil {
+		next.input.Body = late.bytes
 	}
 	if next.program != nil {
 		sl.cell.Provide(next.program)

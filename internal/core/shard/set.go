@@ -39,6 +39,7 @@ type Set struct {
 	thread
 	kept        keptPrograms
 	bodies      bodies
+	expected    queue[*body]
 	checkpoints checkpoints
 	governed    *Governed // nil without Govern
 }
@@ -47,7 +48,7 @@ type Set struct {
 func New(programs *cell.Programs, sink Sink) *Set {
 	return &Set{
 		sink: sink, table: table{byID: map[model.CellID]*slot{}}, thread: thread{env: &cell.Env{Programs: programs, Sink: sink}},
-		kept: keptPrograms{programs, map[string]string{}}, bodies: bodies{},
+		kept: keptPrograms{programs: programs, bytecode: map[string]string{}}, bodies: bodies{},
 	}
 }
 
@@ -91,20 +92,26 @@ func (s *Set) Push(in *model.Input) error {
 	if err != nil {
 		return err
 	}
-	sl := s.byID[in.Cell]
-	if sl == nil {
-		sl = s.add(cell.New(in.Cell, s.env))
-	}
 	next := pending{input: *in, at: s.current, program: program}
 	if in.Kind == model.KindCrossing && len(in.Body) == 0 {
 		next.late = s.bodies.meet(stamp{in.Source, in.Seq})
+	}
+	if sl := s.queueInput(next); next.late != nil {
 		next.late.waiter = sl
 	}
-	sl.decided = sl.decided || in.Kind == model.KindDecision
+	return nil
+}
+
+func (s *Set) queueInput(next pending) *slot {
+	sl := s.byID[next.input.Cell]
+	if sl == nil {
+		sl = s.add(cell.New(next.input.Cell, s.env))
+	}
+	sl.decided = sl.decided || next.input.Kind == model.KindDecision
 	sl.inputs.push(next)
 	s.backlog += next.size()
 	s.rouse(sl)
-	return nil
+	return sl
 }
 
 func (s *Set) pushMarker(in *model.Input) error {
@@ -135,7 +142,7 @@ func (s *Set) End() {
 		return
 	}
 	if s.current.checkpoint {
-		s.kept.forget()
+		s.kept.forget(s.current.epoch, s.expected.len() > 0)
 		if !s.checkpoints.skip || s.current.epoch == s.checkpoints.exceptAt {
 			s.startCut()
 		}

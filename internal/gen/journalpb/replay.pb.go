@@ -26,8 +26,9 @@ type ReplayOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only in the first order.
 	Setup *ReplaySetup `protobuf:"bytes,1,opt,name=setup,proto3" json:"setup,omitempty"`
-	// The next epochs.
-	Epochs []*ReplayEpoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// The next epochs, as runs of packed inputs. Each epoch is a run with its marker, one with
+	// a decision without a body for each that is to follow, and one for each lane's inputs. No run is empty.
+	Inputs [][]byte `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	// Packed crossings that were derived for this worker's cells.
 	Crossings []byte `protobuf:"bytes,3,opt,name=crossings,proto3" json:"crossings,omitempty"`
 	// The blocks through this epoch are no longer needed.
@@ -36,11 +37,17 @@ type ReplayOrder struct {
 	Explain uint64 `protobuf:"varint,5,opt,name=explain,proto3" json:"explain,omitempty"`
 	// Which worker it is for, where several share a connection.
 	Worker uint32 `protobuf:"varint,6,opt,name=worker,proto3" json:"worker,omitempty"`
-	// In the first order, in place of a setup, for a machine that reads its own lanes. Its epochs
-	// then hold only the marker and the decisions.
+	// In the first order, in place of a setup, for a machine that reads its own lanes. Its inputs
+	// are then only the markers.
 	Assignment *ReplayAssignment `protobuf:"bytes,7,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Asks such a machine for its part of the stretch's seams.
-	Seams         bool `protobuf:"varint,8,opt,name=seams,proto3" json:"seams,omitempty"`
+	Seams bool `protobuf:"varint,8,opt,name=seams,proto3" json:"seams,omitempty"`
+	// Packed decisions that the grid derived, in order.
+	Decisions []byte `protobuf:"bytes,9,opt,name=decisions,proto3" json:"decisions,omitempty"`
+	// For such a machine: it has been sent all its decisions through this epoch.
+	Decided uint64 `protobuf:"varint,10,opt,name=decided,proto3" json:"decided,omitempty"`
+	// Where each machine of the stretch takes crossings. It is empty for one that does not.
+	Peers         []string `protobuf:"bytes,11,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,9 +89,9 @@ func (x *ReplayOrder) GetSetup() *ReplaySetup {
 	return nil
 }
 
-func (x *ReplayOrder) GetEpochs() []*ReplayEpoch {
+func (x *ReplayOrder) GetInputs() [][]byte {
 	if x != nil {
-		return x.Epochs
+		return x.Inputs
 	}
 	return nil
 }
@@ -131,6 +138,27 @@ func (x *ReplayOrder) GetSeams() bool {
 	return false
 }
 
+func (x *ReplayOrder) GetDecisions() []byte {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *ReplayOrder) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
+func (x *ReplayOrder) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 type ReplayAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the history is, and what it takes to read it.
@@ -138,13 +166,17 @@ type ReplayAssignment struct {
 	// It has no slices, and its kept_bytes are for the whole machine.
 	Setup   *ReplaySetup `protobuf:"bytes,2,opt,name=setup,proto3" json:"setup,omitempty"`
 	Through uint64       `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	// The shards from the first up to the end, numbered lane by lane.
-	FirstShard uint32 `protobuf:"varint,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
-	EndShard   uint32 `protobuf:"varint,5,opt,name=end_shard,json=endShard,proto3" json:"end_shard,omitempty"`
+	// Which of the stretch's machines this is, and how many share its shards.
+	Machine  uint32 `protobuf:"varint,4,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machines uint32 `protobuf:"varint,5,opt,name=machines,proto3" json:"machines,omitempty"`
 	// The stretch begins at a cut.
-	Seamed        bool          `protobuf:"varint,6,opt,name=seamed,proto3" json:"seamed,omitempty"`
-	Topology      *Topology     `protobuf:"bytes,7,opt,name=topology,proto3" json:"topology,omitempty"`
-	Divergences   []*Divergence `protobuf:"bytes,8,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	Seamed      bool          `protobuf:"varint,6,opt,name=seamed,proto3" json:"seamed,omitempty"`
+	Topology    *Topology     `protobuf:"bytes,7,opt,name=topology,proto3" json:"topology,omitempty"`
+	Divergences []*Divergence `protobuf:"bytes,8,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	// No cell may run ahead of the grid.
+	Patient bool `protobuf:"varint,9,opt,name=patient,proto3" json:"patient,omitempty"`
+	// Set if there are other machines.
+	Pass          *ReplayPass `protobuf:"bytes,10,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,16 +232,16 @@ func (x *ReplayAssignment) GetThrough() uint64 {
 	return 0
 }
 
-func (x *ReplayAssignment) GetFirstShard() uint32 {
+func (x *ReplayAssignment) GetMachine() uint32 {
 	if x != nil {
-		return x.FirstShard
+		return x.Machine
 	}
 	return 0
 }
 
-func (x *ReplayAssignment) GetEndShard() uint32 {
+func (x *ReplayAssignment) GetMachines() uint32 {
 	if x != nil {
-		return x.EndShard
+		return x.Machines
 	}
 	return 0
 }
@@ -235,6 +267,81 @@ func (x *ReplayAssignment) GetDivergences() []*Divergence {
 	return nil
 }
 
+func (x *ReplayAssignment) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
+}
+
+func (x *ReplayAssignment) GetPass() *ReplayPass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+// What the machines of one stretch know each other by, in PEM.
+type ReplayPass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Authority     []byte                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	Cert          []byte                 `protobuf:"bytes,2,opt,name=cert,proto3" json:"cert,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayPass) Reset() {
+	*x = ReplayPass{}
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayPass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayPass) ProtoMessage() {}
+
+func (x *ReplayPass) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayPass.ProtoReflect.Descriptor instead.
+func (*ReplayPass) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplayPass) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+func (x *ReplayPass) GetCert() []byte {
+	if x != nil {
+		return x.Cert
+	}
+	return nil
+}
+
+func (x *ReplayPass) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // All that some workers hold between two epochs.
 type ReplaySeam struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -248,7 +355,7 @@ type ReplaySeam struct {
 
 func (x *ReplaySeam) Reset() {
 	*x = ReplaySeam{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +367,7 @@ func (x *ReplaySeam) String() string {
 func (*ReplaySeam) ProtoMessage() {}
 
 func (x *ReplaySeam) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +380,7 @@ func (x *ReplaySeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaySeam.ProtoReflect.Descriptor instead.
 func (*ReplaySeam) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplaySeam) GetCells() []*ReplayPrint {
@@ -317,7 +424,7 @@ type ReplayPrint struct {
 
 func (x *ReplayPrint) Reset() {
 	*x = ReplayPrint{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +436,7 @@ func (x *ReplayPrint) String() string {
 func (*ReplayPrint) ProtoMessage() {}
 
 func (x *ReplayPrint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +449,7 @@ func (x *ReplayPrint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayPrint.ProtoReflect.Descriptor instead.
 func (*ReplayPrint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplayPrint) GetCell() uint64 {
@@ -369,51 +476,6 @@ func (x *ReplayPrint) GetSeq() uint64 {
 func (x *ReplayPrint) GetHashes() []byte {
 	if x != nil {
 		return x.Hashes
-	}
-	return nil
-}
-
-type ReplayEpoch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Runs of packed inputs: the marker, the decisions, and then each lane's inputs.
-	Inputs        [][]byte `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplayEpoch) Reset() {
-	*x = ReplayEpoch{}
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplayEpoch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplayEpoch) ProtoMessage() {}
-
-func (x *ReplayEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_replay_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplayEpoch.ProtoReflect.Descriptor instead.
-func (*ReplayEpoch) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_replay_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReplayEpoch) GetInputs() [][]byte {
-	if x != nil {
-		return x.Inputs
 	}
 	return nil
 }
@@ -570,8 +632,15 @@ type ReplayResult struct {
 	Error  string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
 	Worker uint32 `protobuf:"varint,8,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The answer to seams.
-	Opening       *ReplaySeam `protobuf:"bytes,9,opt,name=opening,proto3" json:"opening,omitempty"`
-	Closing       *ReplaySeam `protobuf:"bytes,10,opt,name=closing,proto3" json:"closing,omitempty"`
+	Opening *ReplaySeam `protobuf:"bytes,9,opt,name=opening,proto3" json:"opening,omitempty"`
+	Closing *ReplaySeam `protobuf:"bytes,10,opt,name=closing,proto3" json:"closing,omitempty"`
+	// The epoch in which a machine's lanes name other cells than the grid has decisions for.
+	Misled uint64 `protobuf:"varint,11,opt,name=misled,proto3" json:"misled,omitempty"`
+	// Where it takes crossings from the other machines, or empty.
+	Address *string `protobuf:"bytes,12,opt,name=address,proto3,oneof" json:"address,omitempty"`
+	// The bytes that it had sent to each of those, and had from each, when it last came to rest.
+	Sent          []uint64 `protobuf:"varint,13,rep,packed,name=sent,proto3" json:"sent,omitempty"`
+	Received      []uint64 `protobuf:"varint,14,rep,packed,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +741,34 @@ func (x *ReplayResult) GetOpening() *ReplaySeam {
 func (x *ReplayResult) GetClosing() *ReplaySeam {
 	if x != nil {
 		return x.Closing
+	}
+	return nil
+}
+
+func (x *ReplayResult) GetMisled() uint64 {
+	if x != nil {
+		return x.Misled
+	}
+	return 0
+}
+
+func (x *ReplayResult) GetAddress() string {
+	if x != nil && x.Address != nil {
+		return *x.Address
+	}
+	return ""
+}
+
+func (x *ReplayResult) GetSent() []uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
+}
+
+func (x *ReplayResult) GetReceived() []uint64 {
+	if x != nil {
+		return x.Received
 	}
 	return nil
 }
@@ -834,10 +931,10 @@ var File_reprise_journal_v1_replay_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/journal/v1/replay.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xc5\x02\n" +
+	"\x1freprise/journal/v1/replay.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xf2\x02\n" +
 	"\vReplayOrder\x125\n" +
-	"\x05setup\x18\x01 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x127\n" +
-	"\x06epochs\x18\x02 \x03(\v2\x1f.reprise.journal.v1.ReplayEpochR\x06epochs\x12\x1c\n" +
+	"\x05setup\x18\x01 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x12\x16\n" +
+	"\x06inputs\x18\x02 \x03(\fR\x06inputs\x12\x1c\n" +
 	"\tcrossings\x18\x03 \x01(\fR\tcrossings\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\x04R\bverified\x12\x18\n" +
 	"\aexplain\x18\x05 \x01(\x04R\aexplain\x12\x16\n" +
@@ -845,17 +942,28 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\a \x01(\v2$.reprise.journal.v1.ReplayAssignmentR\n" +
 	"assignment\x12\x14\n" +
-	"\x05seams\x18\b \x01(\bR\x05seams\"\xcd\x02\n" +
+	"\x05seams\x18\b \x01(\bR\x05seams\x12\x1c\n" +
+	"\tdecisions\x18\t \x01(\fR\tdecisions\x12\x18\n" +
+	"\adecided\x18\n" +
+	" \x01(\x04R\adecided\x12\x14\n" +
+	"\x05peers\x18\v \x03(\tR\x05peers\"\x93\x03\n" +
 	"\x10ReplayAssignment\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x125\n" +
 	"\x05setup\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
-	"\vfirst_shard\x18\x04 \x01(\rR\n" +
-	"firstShard\x12\x1b\n" +
-	"\tend_shard\x18\x05 \x01(\rR\bendShard\x12\x16\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
+	"\amachine\x18\x04 \x01(\rR\amachine\x12\x1a\n" +
+	"\bmachines\x18\x05 \x01(\rR\bmachines\x12\x16\n" +
 	"\x06seamed\x18\x06 \x01(\bR\x06seamed\x128\n" +
 	"\btopology\x18\a \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12@\n" +
-	"\vdivergences\x18\b \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\"\xda\x01\n" +
+	"\vdivergences\x18\b \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12\x18\n" +
+	"\apatient\x18\t \x01(\bR\apatient\x122\n" +
+	"\x04pass\x18\n" +
+	" \x01(\v2\x1e.reprise.journal.v1.ReplayPassR\x04pass\"P\n" +
+	"\n" +
+	"ReplayPass\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\fR\tauthority\x12\x12\n" +
+	"\x04cert\x18\x02 \x01(\fR\x04cert\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xda\x01\n" +
 	"\n" +
 	"ReplaySeam\x125\n" +
 	"\x05cells\x18\x01 \x03(\v2\x1f.reprise.journal.v1.ReplayPrintR\x05cells\x12<\n" +
@@ -866,9 +974,7 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x16\n" +
-	"\x06hashes\x18\x04 \x01(\fR\x06hashes\"%\n" +
-	"\vReplayEpoch\x12\x16\n" +
-	"\x06inputs\x18\x01 \x03(\fR\x06inputs\"\xa8\x01\n" +
+	"\x06hashes\x18\x04 \x01(\fR\x06hashes\"\xa8\x01\n" +
 	"\vReplaySetup\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05split\x18\x02 \x01(\rR\x05split\x127\n" +
@@ -878,7 +984,7 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\"9\n" +
 	"\vReplaySlice\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x90\x03\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x83\x04\n" +
 	"\fReplayResult\x12\x1c\n" +
 	"\tcrossings\x18\x01 \x01(\fR\tcrossings\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\x12\x1a\n" +
@@ -890,7 +996,13 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\x06worker\x18\b \x01(\rR\x06worker\x128\n" +
 	"\aopening\x18\t \x01(\v2\x1e.reprise.journal.v1.ReplaySeamR\aopening\x128\n" +
 	"\aclosing\x18\n" +
-	" \x01(\v2\x1e.reprise.journal.v1.ReplaySeamR\aclosing\";\n" +
+	" \x01(\v2\x1e.reprise.journal.v1.ReplaySeamR\aclosing\x12\x16\n" +
+	"\x06misled\x18\v \x01(\x04R\x06misled\x12\x1d\n" +
+	"\aaddress\x18\f \x01(\tH\x00R\aaddress\x88\x01\x01\x12\x12\n" +
+	"\x04sent\x18\r \x03(\x04R\x04sent\x12\x1a\n" +
+	"\breceived\x18\x0e \x03(\x04R\breceivedB\n" +
+	"\n" +
+	"\b_address\";\n" +
 	"\vReplayBlock\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\"\xde\x01\n" +
@@ -921,9 +1033,9 @@ var file_reprise_journal_v1_replay_proto_msgTypes = make([]protoimpl.MessageInfo
 var file_reprise_journal_v1_replay_proto_goTypes = []any{
 	(*ReplayOrder)(nil),      // 0: reprise.journal.v1.ReplayOrder
 	(*ReplayAssignment)(nil), // 1: reprise.journal.v1.ReplayAssignment
-	(*ReplaySeam)(nil),       // 2: reprise.journal.v1.ReplaySeam
-	(*ReplayPrint)(nil),      // 3: reprise.journal.v1.ReplayPrint
-	(*ReplayEpoch)(nil),      // 4: reprise.journal.v1.ReplayEpoch
+	(*ReplayPass)(nil),       // 2: reprise.journal.v1.ReplayPass
+	(*ReplaySeam)(nil),       // 3: reprise.journal.v1.ReplaySeam
+	(*ReplayPrint)(nil),      // 4: reprise.journal.v1.ReplayPrint
 	(*ReplaySetup)(nil),      // 5: reprise.journal.v1.ReplaySetup
 	(*ReplaySlice)(nil),      // 6: reprise.journal.v1.ReplaySlice
 	(*ReplayResult)(nil),     // 7: reprise.journal.v1.ReplayResult
@@ -934,19 +1046,19 @@ var file_reprise_journal_v1_replay_proto_goTypes = []any{
 }
 var file_reprise_journal_v1_replay_proto_depIdxs = []int32{
 	5,  // 0: reprise.journal.v1.ReplayOrder.setup:type_name -> reprise.journal.v1.ReplaySetup
-	4,  // 1: reprise.journal.v1.ReplayOrder.epochs:type_name -> reprise.journal.v1.ReplayEpoch
-	1,  // 2: reprise.journal.v1.ReplayOrder.assignment:type_name -> reprise.journal.v1.ReplayAssignment
-	5,  // 3: reprise.journal.v1.ReplayAssignment.setup:type_name -> reprise.journal.v1.ReplaySetup
-	10, // 4: reprise.journal.v1.ReplayAssignment.topology:type_name -> reprise.journal.v1.Topology
-	11, // 5: reprise.journal.v1.ReplayAssignment.divergences:type_name -> reprise.journal.v1.Divergence
-	3,  // 6: reprise.journal.v1.ReplaySeam.cells:type_name -> reprise.journal.v1.ReplayPrint
-	3,  // 7: reprise.journal.v1.ReplaySeam.in_flight:type_name -> reprise.journal.v1.ReplayPrint
-	3,  // 8: reprise.journal.v1.ReplaySeam.awaited:type_name -> reprise.journal.v1.ReplayPrint
+	1,  // 1: reprise.journal.v1.ReplayOrder.assignment:type_name -> reprise.journal.v1.ReplayAssignment
+	5,  // 2: reprise.journal.v1.ReplayAssignment.setup:type_name -> reprise.journal.v1.ReplaySetup
+	10, // 3: reprise.journal.v1.ReplayAssignment.topology:type_name -> reprise.journal.v1.Topology
+	11, // 4: reprise.journal.v1.ReplayAssignment.divergences:type_name -> reprise.journal.v1.Divergence
+	2,  // 5: reprise.journal.v1.ReplayAssignment.pass:type_name -> reprise.journal.v1.ReplayPass
+	4,  // 6: reprise.journal.v1.ReplaySeam.cells:type_name -> reprise.journal.v1.ReplayPrint
+	4,  // 7: reprise.journal.v1.ReplaySeam.in_flight:type_name -> reprise.journal.v1.ReplayPrint
+	4,  // 8: reprise.journal.v1.ReplaySeam.awaited:type_name -> reprise.journal.v1.ReplayPrint
 	6,  // 9: reprise.journal.v1.ReplaySetup.slices:type_name -> reprise.journal.v1.ReplaySlice
 	8,  // 10: reprise.journal.v1.ReplayResult.blocks:type_name -> reprise.journal.v1.ReplayBlock
 	9,  // 11: reprise.journal.v1.ReplayResult.stalls:type_name -> reprise.journal.v1.ReplayStall
-	2,  // 12: reprise.journal.v1.ReplayResult.opening:type_name -> reprise.journal.v1.ReplaySeam
-	2,  // 13: reprise.journal.v1.ReplayResult.closing:type_name -> reprise.journal.v1.ReplaySeam
+	3,  // 12: reprise.journal.v1.ReplayResult.opening:type_name -> reprise.journal.v1.ReplaySeam
+	3,  // 13: reprise.journal.v1.ReplayResult.closing:type_name -> reprise.journal.v1.ReplaySeam
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -961,6 +1073,7 @@ func file_reprise_journal_v1_replay_proto_init() {
 	}
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_lane_proto_init()
+	file_reprise_journal_v1_replay_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -63,10 +63,10 @@ func (s *Script) Check(t testing.TB, index Streamer, from, through model.Epoch, 
 	}
 	check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE, Carried: true}, s.Packed(from, through, Everything))
 	check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE, Divergences: Divergences}, s.Packed(from, through, func(in *model.Input) bool {
-		if in.Kind == model.KindCrossing && !Diverged(in) {
+		if in.Kind == model.KindDecision || in.Kind == model.KindCrossing && !Diverged(in) {
 			in.Body = nil
 		}
-		return in.Kind != model.KindDecision
+		return true
 	}))
 	check(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Cell: uint64(cell)}, s.Packed(from, through, func(in *model.Input) bool {
 		return in.Cell == cell || in.Kind == model.KindMarker

@@ -38,7 +38,6 @@ func (f *filter) copy(ctx context.Context, inputs []byte, out *answer) error {
 		inputs = inputs[size:]
 		switch {
 		case (f.cell != model.Grid && in.Cell != f.cell) || !in.Kind.ForMachines() || isSeal(&in):
-		case !f.carried && in.Kind == model.KindDecision:
 		case !f.carried && history.Derivable(&in, f.divergences):
 			out.data = history.AppendWithBody(out.data, &in, nil)
 		case len(in.Body) == 0 && in.Kind.Carried() && f.carrier != nil:

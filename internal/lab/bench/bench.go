@@ -326,6 +326,7 @@ func (r *run) replayGrid(ctx context.Context, source history.Source) {
 		grid.EpochsVerified, grid.Divergence = result.EpochsVerified, result.Divergence
 		// The quiet time before and after the load would flatter the figure.
 		r.replaySpeedup = min(result.LogicalTime, r.Workload.Duration()).Seconds() / time.Since(began).Seconds()
-		r.say("replayed them in %.1f s, in %d stretches", time.Since(began).Seconds(), result.Stretches)
+		r.say("replayed them in %.1f s, in %d stretches, with %.0f MB sent between sites",
+			time.Since(began).Seconds(), result.Stretches, float64(result.DirectBytes)/1e6)
 	}
 }

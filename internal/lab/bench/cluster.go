@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,8 +52,9 @@ type cluster struct {
 	agents    []*live.Node
 	nextAgent int
 	sites     []io.ReadWriteCloser
-	// replayers are the same machines' connections for the replay.
-	replayers []io.ReadWriteCloser
+	// listener is where they join, and replayers has their idle connections for replays.
+	listener  net.Listener
+	replayers chan io.ReadWriteCloser
 }
 
 // lanesFor sizes a local cluster as an operator would, by docs/operations.md. On one machine, more than a few lanes only add commits.
@@ -189,7 +191,13 @@ func (c *cluster) close() (err error) {
 	for _, running := range c.agents {
 		running.Close()
 	}
-	for _, site := range slices.Concat(c.sites, c.replayers) {
+	if c.listener != nil {
+		c.listener.Close()
+	}
+	for len(c.replayers) > 0 {
+		c.sites = append(c.sites, <-c.replayers)
+	}
+	for _, site := range c.sites {
 		site.Close()
 	}
 	for _, reader := range c.readers {

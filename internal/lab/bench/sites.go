@@ -8,14 +8,15 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/history"
-	remote "github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -24,7 +25,7 @@ import (
 // handshakeWait keeps a stray connection from holding up the sites.
 const handshakeWait = 5 * time.Second
 
-// A site makes two connections, and begins each with a byte that says what it is for.
+// A site makes a connection for its providers, and a new one for each replay. It begins each with a byte that says what it is for.
 const (
 	forProviders byte = iota
 	forReplay
@@ -48,31 +49,48 @@ func (c *cluster) awaitSites(ctx context.Context, address string, count int) err
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, clusterWait)
-	defer cancel()
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil {
+	if c.listener, err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { listener.Close() })
-	for len(c.sites) < count || len(c.replayers) < count {
-		plain, err := listener.Accept()
+	providing := make(chan io.ReadWriteCloser, count)
+	c.replayers = make(chan io.ReadWriteCloser, count)
+	go func() {
+		for plain, err := c.listener.Accept(); err == nil; plain, err = c.listener.Accept() {
+			var purpose [1]byte
+			conn, joining := tls.Server(plain, credentials.MeshServer()), providing
+			if !isSite(ctx, conn) {
+				joining = nil
+			} else if _, err := io.ReadFull(conn, purpose[:]); err != nil {
+				joining = nil
+			} else if purpose[0] == forReplay {
+				joining = c.replayers
+			}
+			select {
+			case joining <- conn:
+			default:
+				plain.Close()
+			}
+		}
+	}()
+	for len(c.sites) < count {
+		site, err := awaitSite(ctx, providing)
 		if err != nil {
-			return fmt.Errorf("%d of %d sites joined; run `reprise bench-site` on each: %w", len(c.sites), count, errors.Join(ctx.Err(), err))
+			return fmt.Errorf("%d of %d sites joined; run `reprise bench-site` on each: %w", len(c.sites), count, err)
 		}
-		var purpose [1]byte
-		conn := tls.Server(plain, credentials.MeshServer())
-		if !isSite(ctx, conn) {
-			plain.Close()
-		} else if _, err := io.ReadFull(conn, purpose[:]); err != nil {
-			plain.Close()
-		} else if purpose[0] == forReplay {
-			c.replayers = append(c.replayers, conn)
-		} else {
-			c.sites = append(c.sites, conn)
-		}
+		c.sites = append(c.sites, site)
 	}
 	return nil
+}
+
+func awaitSite(ctx context.Context, joining <-chan io.ReadWriteCloser) (io.ReadWriteCloser, error) {
+	select {
+	case conn := <-joining:
+		return conn, nil
+	case <-time.After(clusterWait):
+		return nil, fmt.Errorf("no site came in %v", clusterWait)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func isSite(ctx context.Context, conn *tls.Conn) bool {
@@ -97,22 +115,32 @@ func ServeSite(ctx context.Context, dir, address string, progress io.Writer) (er
 	if err != nil {
 		return err
 	}
-	replaying, err := dialGenerator(ctx, credentials, address, forReplay)
-	if err != nil {
-		return err
-	}
-	defer replaying.Close()
 	providing, err := dialGenerator(ctx, credentials, address, forProviders)
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { providing.Close(); replaying.Close() })()
+	defer context.AfterFunc(ctx, func() { providing.Close() })()
+	running, end := context.WithCancel(ctx)
 	var serving errgroup.Group
 	serving.Go(func() error {
-		return replay.ServeWorker(replaying, replaying, func(context.Context, []byte) (history.Source, error) { return c.history(), nil })
+		for {
+			replaying, err := dialGenerator(running, credentials, address, forReplay)
+			if err == nil {
+				stop := context.AfterFunc(running, func() { replaying.Close() })
+				err = replay.ServeWorker(replaying, replaying, func(context.Context, []byte) (history.Source, error) { return c.history(), nil })
+				stop()
+				replaying.Close()
+			}
+			if sleep(running, statusPoll) != nil {
+				return nil //nolint:nilerr // The run is over, which is what ended the connection.
+			} else if err != nil {
+				return err
+			}
+		}
 	})
 	log := errorLog(progress)
 	err = load.Serve(providing, func(provider string, driver agent.Driver) error { return c.addAgent(provider, driver, log) })
+	end()
 	return errors.Join(err, serving.Wait())
 }
 
@@ -130,14 +158,11 @@ func dialGenerator(ctx context.Context, credentials *pki.Credentials, address st
 	return conn, nil
 }
 
-func (c *cluster) history() history.Source { return remote.Dial(c.api.HTTP(), c.api.Endpoints()) }
+func (c *cluster) history() history.Source { return operator.History(c.api) }
 
 // replayMachines returns the sites, as a replay uses them.
-func (c *cluster) replayMachines() (machines []replay.Machine) {
-	for _, conn := range c.replayers {
-		machines = append(machines, func(context.Context) (io.ReadWriteCloser, error) { return conn, nil })
-	}
-	return machines
+func (c *cluster) replayMachines() []replay.Machine {
+	return slices.Repeat([]replay.Machine{func(ctx context.Context) (io.ReadWriteCloser, error) { return awaitSite(ctx, c.replayers) }}, len(c.sites))
 }
 
 func errorLog(progress io.Writer) *slog.Logger {

@@ -62,7 +62,7 @@ func (s *source) Lane(_ context.Context, lane model.LaneID, from, through model.
 		case in.in < from || in.in > through:
 		case carried || !history.Derivable(&in.Input, s.past.head.Divergences):
 			packed = in.Append(packed)
-		case in.Kind == model.KindCrossing:
+		default:
 			packed = history.AppendWithBody(packed, &in.Input, nil)
 		}
 	}

@@ -68,7 +68,7 @@ func (j *Journal) Lane(ctx context.Context, lane model.LaneID, from, through mod
 		if !carried && history.Derivable(in, j.Divergences) {
 			in.Body = nil
 		}
-		return carried || in.Kind != model.KindDecision
+		return true
 	}, yield)
 }
 

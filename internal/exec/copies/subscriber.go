@@ -46,6 +46,7 @@ type Subscriber struct {
 	leader func(msg any)
 
 	replica model.NodeID
+	standby bool
 	session uint64
 	restore *restore // until the machine has its checkpoint
 
@@ -111,6 +112,15 @@ func (f *Subscriber) SetReplica(replica model.NodeID) {
 	}
 }
 
+// SetStandby says whether the feed may come in larger, later batches.
+func (f *Subscriber) SetStandby(standby bool) {
+	if standby != f.standby {
+		if f.standby = standby; f.Restored() {
+			f.subscribe()
+		}
+	}
+}
+
 // Receive handles msg and returns true if it is the subscriber's.
 func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	if m, ok := msg.(packs.Uploaded); ok {
@@ -173,6 +183,7 @@ func (f *Subscriber) subscribe() {
 	f.limit, f.renewAt = max(f.limit, f.allowed()), f.env.Uptime()+renewEvery
 	f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)}, &meshpb.Subscribe{
 		Shard: uint32(f.shard), Session: f.session, Attempt: f.attempt, Next: f.next, Limit: f.limit, Received: f.received,
+		Standby: f.standby,
 	})
 }
 

@@ -27,9 +27,9 @@ const (
 
 // orders tell a copy its part, and are sent again when they change.
 type orders struct {
-	leader, replica model.NodeID
-	uploader        bool
-	quarantined     model.CellID
+	leader, replica   model.NodeID
+	uploader, standby bool
+	quarantined       model.CellID
 }
 
 type (
@@ -75,6 +75,7 @@ func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed 
 	c.subscriber = copies.New(env, lane, index, o.replica, c, func(msg any) {
 		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
 	})
+	c.subscriber.SetStandby(o.standby)
 	c.startGoverning(means)
 	actor.OnBeat(env, copies.TickEvery, copyTick{})
 	return c
@@ -113,6 +114,7 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		}
 		c.orders = msg
 		c.setReplica(msg.replica)
+		c.subscriber.SetStandby(msg.standby)
 	case dismiss:
 		c.leaving = true
 		c.closeCells()

@@ -150,9 +150,6 @@ func (m *Manager) Flush() {
 			if c == nil {
 				continue
 			}
-			if c.sent.held > 0 {
-				c.sent.settle()
-			}
 			if cells, changed := c.sent.recount(now); changed {
 				m.env.Send(actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}, cells)
 			}
@@ -280,7 +277,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		return
 	}
 	next := orders{
-		leader: leader, replica: model.NodeID(a.Replica), uploader: a.Keeper, quarantined: model.CellID(a.Quarantined),
+		leader: leader, replica: model.NodeID(a.Replica), uploader: a.Keeper, standby: a.Standby, quarantined: model.CellID(a.Quarantined),
 	}
 	switch {
 	case slices.Contains(m.closing, addr.Port):

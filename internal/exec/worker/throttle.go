@@ -18,9 +18,10 @@ const (
 	// A byte for the grid counts as gridWeight, since one goroutine answers the requests of all jobs.
 	gridWeight = 64
 
-	// More than manyUnstamped crossings are gone through only every recountEvery.
-	manyUnstamped = 2048
-	recountEvery  = 20 * time.Millisecond
+	// Going through the unstamped crossings takes longest when the lane is behind, and the cores can least be spared.
+	// So each one past the first fewUnstamped puts the next count off by recountGap, some hundred times what it costs.
+	fewUnstamped = 64
+	recountGap   = 4 * time.Microsecond
 )
 
 // throttle goes from the manager to a copy, and lists the cells that must wait.
@@ -30,7 +31,7 @@ type throttle []model.CellID
 type inFlight struct {
 	weight    int // of its unstamped crossings
 	throttled throttle
-	countedAt time.Duration
+	countAt   time.Duration
 }
 
 func weightOf(in *model.Input) int {
@@ -40,13 +41,13 @@ func weightOf(in *model.Input) int {
 	return crossingWeight + len(in.Body)
 }
 
-// recount returns the cells that must wait, and whether they have changed.
+// recount releases held crossings. It returns the cells that must wait, and whether they have changed.
 func (s *sentCrossings) recount(now time.Duration) (cells throttle, changed bool) {
-	if s.weight <= cellInFlight && len(s.throttled) == 0 || len(s.unstamped) > manyUnstamped && now < s.countedAt+recountEvery {
+	if s.weight <= cellInFlight && len(s.throttled) == 0 && s.held == 0 || now < s.countAt {
 		return nil, false
 	}
-	s.countedAt = now
 	s.settle()
+	s.countAt = now + time.Duration(len(s.unstamped)-fewUnstamped)*recountGap
 	limit := cellInFlight
 	if s.weight > copyInFlight {
 		limit = 0

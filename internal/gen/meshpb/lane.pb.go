@@ -268,7 +268,9 @@ type Subscribe struct {
 	// Stop after this many bytes in this attempt.
 	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The bytes of this attempt that have come so far.
-	Received      uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
+	Received uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
+	// As in the copy's Assignment.
+	Standby       bool `protobuf:"varint,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,13 @@ func (x *Subscribe) GetReceived() uint64 {
 		return x.Received
 	}
 	return 0
+}
+
+func (x *Subscribe) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 // The inputs of one shard in the entries from..next-1. There may be none.
@@ -1070,7 +1079,9 @@ type Assignment struct {
 	// This copy stores the shard's telemetry and uploads its checkpoints.
 	Keeper bool `protobuf:"varint,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// Hold back what this cell sends: the copies disagree about it. 0 is none.
-	Quarantined   uint64 `protobuf:"varint,4,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Quarantined uint64 `protobuf:"varint,4,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// The other copy runs ahead and keeps up, so this one is fed in larger, later batches.
+	Standby       bool `protobuf:"varint,5,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1142,13 @@ func (x *Assignment) GetQuarantined() uint64 {
 		return x.Quarantined
 	}
 	return 0
+}
+
+func (x *Assignment) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 // From a data lane's leader to grid hosts: push the markers after this epoch.
@@ -1462,14 +1480,15 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bGotChunk\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa1\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb5\x01\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
-	"\breceived\x18\x06 \x01(\x04R\breceivedJ\x04\b\a\x10\b\"\xe2\x03\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceived\x12\x18\n" +
+	"\astandby\x18\a \x01(\bR\astandby\"\xe2\x03\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -1530,13 +1549,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05stamp\x18\b \x01(\x03R\x05stamp\"|\n" +
+	"\x05stamp\x18\b \x01(\x03R\x05stamp\"\x90\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12 \n" +
-	"\vquarantined\x18\x04 \x01(\x04R\vquarantinedJ\x04\b\x05\x10\x06\"P\n" +
+	"\vquarantined\x18\x04 \x01(\x04R\vquarantined\x12\x18\n" +
+	"\astandby\x18\x05 \x01(\bR\astandby\"P\n" +
 	"\fWatchMarkers\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +

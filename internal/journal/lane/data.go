@@ -181,6 +181,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		}
 		d.chooseFirst(shard)
 		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
+		a.Standby = d.feeds.aheadOn[shard] != 0 && from.Node != d.first[shard]
 		if from.Node != d.first[shard] && len(followers) > 0 {
 			a.Replica = uint32(followers[from.Node.Number()%len(followers)])
 		}

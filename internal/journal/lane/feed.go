@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type feeds struct {
 	aheadOn [model.ShardsPerLane]model.NodeID
 	// unsent says that some subscriber may need attention.
 	unsent bool
+	// dueAt is the earliest turn of a standby that has inputs waiting, or 0.
+	dueAt time.Duration
 }
 
 type subscriber struct {
@@ -49,6 +52,7 @@ type subscriber struct {
 	unconfirmed []uint64
 	// owed says that a renewal awaits its answer.
 	reading, owed bool
+	standby
 }
 
 // fanout splits entries among the shards' feeds.
@@ -164,7 +168,7 @@ func (l *Lane) subscribe(from actor.Addr, m *meshpb.Subscribe) {
 	}
 	if s := f.subscribers[at]; s.attempt == m.Attempt {
 		s.limit, s.expires, s.owed = max(s.limit, m.Limit), l.env.Uptime()+feedLease, true
-		f.unsent = true
+		s.standsBy, f.unsent = m.Standby, true
 	}
 }
 
@@ -187,15 +191,21 @@ func (l *Lane) feedEntry(live *fanout, index uint64, entry []byte) {
 
 func (l *Lane) sendFeeds() {
 	f := &l.feeds
-	if !f.unsent {
+	now := l.env.Uptime()
+	if !f.unsent && (f.dueAt == 0 || now < f.dueAt) {
+		if f.dueAt != 0 {
+			l.wakeBy(f.dueAt)
+		}
 		return
 	}
-	f.unsent = false
+	f.unsent, f.dueAt = false, 0
 	for _, s := range f.subscribers {
 		if s.live == nil && !s.reading && s.sent < s.limit {
 			l.catchUp(s)
 		}
 		switch {
+		case s.waitsForTurn(now):
+			f.dueAt = min(cmp.Or(f.dueAt, s.turnAt), s.turnAt)
 		// The grid host must see every index, to know when a read barrier is behind it.
 		case s.owed, len(s.out.Inputs) > 0, l.ID == model.ControlLane && s.out.Next > s.out.From:
 			l.sendFeed(s)
@@ -203,6 +213,9 @@ func (l *Lane) sendFeeds() {
 		case len(s.unconfirmed) > 0 && s.unconfirmed[0] <= l.ledger.Index && (l.leader == nil || len(l.leader.entry) == 0):
 			l.sendFeed(s)
 		}
+	}
+	if f.dueAt != 0 {
+		l.wakeBy(f.dueAt)
 	}
 }
 
@@ -259,6 +272,7 @@ func (l *Lane) sendFeed(s *subscriber) {
 		out.States, s.stateEpoch = states, states[len(states)-1].Epoch
 	}
 	s.usual = (s.usual + min(2*len(out.Inputs), feedBytes/16)) / 2
+	s.takeTurn(l.env.Uptime())
 	s.out, s.owed = &meshpb.Feed{From: out.Next, Next: out.Next}, false
 	if s.sent += uint64(len(out.Inputs)); s.sent >= s.limit {
 		s.setLive(nil)

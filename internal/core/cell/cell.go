@@ -41,6 +41,7 @@ type Env struct {
 	messages []*message
 	rares    []*rareEffect
 	blocks   [][]byte
+	warmed   uint64 // keeps the compiler from dropping reads that only fill the cache
 }
 
 const (

@@ -67,6 +67,9 @@ type process struct {
 	atExit     vm.Value
 }
 
+// touch reads both of the cache lines that a delivery needs.
+func (p *process) touch() uint64 { return p.pid + uint64(p.answer.Kind()) }
+
 func (p *process) count(census *vm.Census) {
 	census.Bytes(processBytes + int64(len(p.name)))
 	census.Thread(p.thread)

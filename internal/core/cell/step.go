@@ -58,13 +58,26 @@ func (c *Cell) advance(slice int64) {
 
 // warmReady brings the next few processes into the cache together.
 func (c *Cell) warmReady() {
-	var threads [8]*vm.Thread
+	var threads [16]*vm.Thread
 	n := 0
 	for p := c.ready.head; p != nil && n < len(threads); p = p.nextReady {
 		threads[n], p.warm = p.thread, true
 		n++
 	}
 	c.m.Warm(threads[:n])
+}
+
+// warmReceivers does the same for those that a step has sent to.
+func (c *Cell) warmReceivers() {
+	var sum uint64
+	for i := range min(len(c.step.effects), keptEffects) {
+		if e := &c.step.effects[i]; e.kind == effectSend {
+			if p := c.processes.get(e.target); p != nil {
+				sum += p.touch()
+			}
+		}
+	}
+	c.env.warmed = sum
 }
 
 func endlessStep(p *process) *vm.Error {

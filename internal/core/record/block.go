@@ -75,6 +75,9 @@ func All(block []byte) iter.Seq[Packed] {
 
 // Kind returns what the record is, or 0 if it is empty.
 func (p Packed) Kind() Kind {
+	if len(p) > 0 && p[0] >= 1<<3 && p[0] < 0x80 {
+		return Kind(p[0] >> 3)
+	}
 	number, _, _ := protowire.ConsumeTag(p)
 	return Kind(number)
 }

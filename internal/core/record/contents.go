@@ -1,7 +1,7 @@
 package record
 
 import (
-	"bytes"
+	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,8 +13,8 @@ import (
 // A block's contents are 63 bits. Bit 0 is set, bit K says that it has a record of kind K, and
 // each name of its telemetry sets up to three of the bits from firstNameBit. 0 says nothing.
 const (
-	firstNameBit, nameBits = 16, 47
-	nameField              = 2 // of Telemetry
+	firstNameBit, nameBits  = 16, 47
+	processField, nameField = 1, 2 // of Telemetry
 )
 
 // Describe returns the digest of a cell's block under the rules of its epoch.
@@ -30,16 +30,32 @@ func Describe(epoch model.Epoch, cell model.CellID, block []byte, inForce rules.
 func Contents(block []byte) uint64 {
 	contents := uint64(1)
 	var last []byte
-	for packed := range All(block) {
+	for rest := block; len(rest) > 0; {
+		var packed Packed
+		if packed, rest = cutBytes(rest); len(packed) == 0 {
+			continue
+		}
 		kind := packed.Kind()
 		if contents |= 1 << kind; kind != KindTelemetry {
 			continue
 		}
-		if name := packed.name(); last == nil || !bytes.Equal(name, last) {
+		if name := packed.name(); last == nil || string(name) != string(last) {
 			contents, last = contents|bitsOf(name), name
 		}
 	}
 	return contents
+}
+
+// cutBytes splits off bytes that follow their length. Both results are nil if b is malformed.
+func cutBytes(b []byte) (value, rest []byte) {
+	if len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
+		return b[1 : 1+b[0]], b[1+b[0]:]
+	}
+	value, n := protowire.ConsumeBytes(b)
+	if n < 0 {
+		return nil, nil
+	}
+	return value, b[n:]
 }
 
 func bitsOf(name []byte) (bits uint64) {
@@ -51,19 +67,16 @@ func bitsOf(name []byte) (bits uint64) {
 
 // name returns that of a telemetry record.
 func (p Packed) name() []byte {
-	fields, _ := protowire.ConsumeBytes(p[1:])
-	for len(fields) > 0 {
-		number, _, size := protowire.ConsumeField(fields)
-		if size < 0 || number > nameField {
-			break
-		}
-		if number == nameField {
-			name, _ := protowire.ConsumeBytes(fields[1:])
-			return name
-		}
-		fields = fields[size:]
+	fields, _ := cutBytes(p[1:])
+	if len(fields) > 0 && fields[0] == tag(processField, protowire.VarintType) {
+		_, size := binary.Uvarint(fields[1:])
+		fields = fields[1+max(size, 0):]
 	}
-	return nil
+	if len(fields) == 0 || fields[0] != tag(nameField, protowire.BytesType) {
+		return nil
+	}
+	name, _ := cutBytes(fields[1:])
+	return name
 }
 
 // Filter describes wanted records. The zero value wants all.

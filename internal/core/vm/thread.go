@@ -20,12 +20,12 @@ type Thread struct {
 	// Its spare capacity is always zero, so that it need not be saved.
 	stack  []Value
 	frames []frame
-	first  [1]frame // holds frames while it can, which spares a cache miss
 	random uint64
 	peak   int32 // the longest that stack has been: the memory paid for
 	status Status
-	top    bool     // it runs the top level
-	_      [48]byte // fills a size class that is aligned to cache lines, so that all above random share one
+	top    bool // it runs the top level
+	// first holds frames while it can, which spares a cache miss. It fills the second of two aligned cache lines.
+	first [4]frame
 }
 
 type frame struct {
@@ -150,17 +150,27 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 }
 
 // warmRegisters is the most that Warm looks at in one thread.
-const warmRegisters = 48
+const warmRegisters = 64
 
-// Warm reads the start of what the threads will use when they next run, and changes
-// nothing. Running them would wait for one cache miss after another; these overlap.
+// Warm reads the start of what the threads will use when they next run, and changes nothing. Running them
+// would wait for one cache miss after another. Here the threads, then their registers, and then the
+// objects in those, each take one wait for all.
 func (m *Machine) Warm(threads []*Thread) {
 	var sum uint64
 	for _, t := range threads {
-		sum += uint64(t.status) // on its second cache line
+		sum += uint64(t.status) + uint64(t.first[0].pc)
+	}
+	for _, t := range threads {
 		regs := t.stack[max(0, len(t.stack)-warmRegisters):]
-		for i := 0; i < len(regs); i += 4 {
+		for i := len(regs) - 1; i >= 0; i -= 4 {
 			sum += regs[i].n
+		}
+	}
+	for _, t := range threads {
+		for _, v := range t.stack[max(0, len(t.stack)-warmRegisters):] {
+			if h := v.header(); h != nil {
+				sum += uint64(*h)
+			}
 		}
 	}
 	m.warmed = sum

@@ -41,7 +41,7 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 	i := slices.IndexFunc(c.parcels, func(p parcel) bool { return p.to == to })
 	if i < 0 {
 		i = len(c.parcels)
-		c.parcels = append(c.parcels, parcel{to: to, body: make([]byte, 0, len(e.content)+32)})
+		c.parcels = append(c.parcels, parcel{to: to, body: make([]byte, 0, len(e.content)+envelopeBytes)})
 	}
 	p := &c.parcels[i]
 	before := len(p.body)

@@ -106,7 +106,7 @@ func (s *Set) compute(sl *slot, limit int64) {
 
 // computeAway takes the cell's next inputs along, so that many small ones are worth a trip too.
 func (g *Governed) computeAway(sl *slot) (used int64) {
-	var inputs []model.Input
+	inputs := make([]model.Input, 0, min(sl.inputs.len(), awayInputs))
 	for _, next := range sl.inputs.all() {
 		if next.at != sl.at || next.late != nil || next.program != nil || len(inputs) == awayInputs {
 			break

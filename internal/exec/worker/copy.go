@@ -21,6 +21,8 @@ const (
 	sliceFuel = 500_000
 	// resendCommandsEvery covers a command that neither copy's relay delivered.
 	resendCommandsEvery = 500 * time.Millisecond
+	// keptCrossings is the most room that a copy makes for its next batch, by the size of the last.
+	keptCrossings = 1024
 	// loadPeriod is the time over which a copy's share of a core is measured.
 	loadPeriod = 2 * time.Second
 )
@@ -187,7 +189,7 @@ func (c *shardCopy) handOver(complete model.Epoch) {
 			of: c.placed, lane: c.lane, session: c.subscriber.Session(), basis: c.subscriber.Basis(),
 			batch: c.ready.crossings, complete: complete, bytes: c.governor.bytes,
 		})
-	c.ready.crossings = nil
+	c.ready.crossings = make([]crossing, 0, min(len(c.ready.crossings)*5/4, keptCrossings))
 }
 
 func (c *shardCopy) tick() {

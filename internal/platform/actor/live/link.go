@@ -67,7 +67,7 @@ func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Co
 		l.stop(err)
 		return err
 	}
-	l.socket.in, l.socket.gathering = bufio.NewReaderSize(conn, readBuffer), true
+	l.socket.in, l.socket.gathering = bufio.NewReaderSize(readerOf(conn), readBuffer), true
 	l.peer, l.began = n.peer(l.identity.Node), time.Now()
 	if !l.peer.adopt(l) {
 		// The peer may have written here before it saw the better link, so read until it closes.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -67,16 +66,12 @@ func (s *socket) flush() error {
 func (s *socket) offer() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	conn, ok := s.Conn.(syscall.Conn)
-	if !ok {
+	raw := rawOf(s.Conn)
+	if raw == nil {
 		return nil
 	}
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return err
-	}
 	return raw.Write(func(fd uintptr) bool {
-		if n, err := syscall.Write(int(fd), s.out); err == nil {
+		if n, err := writeSocket(fd, s.out); err == nil {
 			s.out = s.out[:copy(s.out, s.out[n:])]
 		}
 		return true

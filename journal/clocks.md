@@ -43,7 +43,20 @@ jumped in the first 200 ms, between an agent's first schedule and that answer. T
 One run of `reprise audit`, on a machine with a load average of 25 to 45. The longest route was 15 ms with all clocks a year ahead, 65 ms with all an hour
 behind, and 125 ms with one behind and one killed. With one wrong clock on a leader, follower, worker or agent, it was 15 to 26 ms.
 
+## A start with wrong clocks
+
+Control replicas that all start afresh cannot tell wrong clocks from a long stop. They took the clocks' word, and a year's error would then have taken a century to go.
+
+| Option | Verdict |
+|---|---|
+| Never believe a stop; wait a hundredth of it | Every morning, a laptop's dates are wrong for ten minutes, and then its first windows are jumped over |
+| Refuse to start | The main job stops for a doubt about the date |
+| Count the stop by the kernel's time since boot | Exact, but a reboot is when clocks go wrong |
+| Believe up to 30 days; past that, go on from the last seal and say so (chosen) | Wrong years, the usual error of a dead battery, do no harm. A true stop that long takes one command. |
+
+The command journals the operator's own time, so it survives a change of leader, and does nothing for clocks that are further ahead than that.
+
 ## What remains
 
-A cluster whose control replicas all start afresh cannot tell a wrong clock from a long outage, and takes the clocks' word. Logical time that is ahead
-comes back at only 1%, so after such a start, or a jump under the first release, a year's error stays. The wait for a jump begins again with each leader.
+Clocks that are up to 30 days ahead at a start, or any amount at the founding, are believed. Logical time that is ahead comes back at only 1%,
+though timers go on and the cluster names it. The wait for a jump begins again with each leader.

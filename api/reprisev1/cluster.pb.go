@@ -56,8 +56,10 @@ type NodeStatus struct {
 	IssuingAuthorities []string `protobuf:"bytes,21,rep,name=issuing_authorities,json=issuingAuthorities,proto3" json:"issuing_authorities,omitempty"`
 	// When the first of its certificates, or their authority, expires.
 	CredentialsExpireAt *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=credentials_expire_at,json=credentialsExpireAt,proto3" json:"credentials_expire_at,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// When the certificate that it shows to other nodes expires. A renewed one always ends later.
+	CertificateEndsAt *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=certificate_ends_at,json=certificateEndsAt,proto3" json:"certificate_ends_at,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -230,6 +232,13 @@ func (x *NodeStatus) GetCredentialsExpireAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *NodeStatus) GetCertificateEndsAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CertificateEndsAt
+	}
+	return nil
+}
+
 // One replica of a lane, as its own node sees it.
 type LocalReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -340,6 +349,8 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_Remove
 	//	*ChangeTopologyRequest_Balance
 	//	*ChangeTopologyRequest_Semantics
+	//	*ChangeTopologyRequest_Revoke
+	//	*ChangeTopologyRequest_TrueTime
 	Change        isChangeTopologyRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -454,6 +465,24 @@ func (x *ChangeTopologyRequest) GetSemantics() uint32 {
 	return 0
 }
 
+func (x *ChangeTopologyRequest) GetRevoke() *RevokeCertificates {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *ChangeTopologyRequest) GetTrueTime() *timestamppb.Timestamp {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_TrueTime); ok {
+			return x.TrueTime
+		}
+	}
+	return nil
+}
+
 type isChangeTopologyRequest_Change interface {
 	isChangeTopologyRequest_Change()
 }
@@ -495,6 +524,15 @@ type ChangeTopologyRequest_Semantics struct {
 	Semantics uint32 `protobuf:"varint,8,opt,name=semantics,proto3,oneof"`
 }
 
+type ChangeTopologyRequest_Revoke struct {
+	Revoke *RevokeCertificates `protobuf:"bytes,20,opt,name=revoke,proto3,oneof"`
+}
+
+type ChangeTopologyRequest_TrueTime struct {
+	// The true time. Logical time jumps at once to journal nodes' clocks that are no more than a minute past it.
+	TrueTime *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=true_time,json=trueTime,proto3,oneof"`
+}
+
 func (*ChangeTopologyRequest_Lanes) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Replicas) isChangeTopologyRequest_Change() {}
@@ -511,6 +549,63 @@ func (*ChangeTopologyRequest_Balance) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Semantics) isChangeTopologyRequest_Change() {}
 
+func (*ChangeTopologyRequest_Revoke) isChangeTopologyRequest_Change() {}
+
+func (*ChangeTopologyRequest_TrueTime) isChangeTopologyRequest_Change() {}
+
+// Refuses a node's certificates that end before a time, which is the end of the one that it is to keep.
+type RevokeCertificates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	EndingBefore  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=ending_before,json=endingBefore,proto3" json:"ending_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCertificates) Reset() {
+	*x = RevokeCertificates{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCertificates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCertificates) ProtoMessage() {}
+
+func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCertificates.ProtoReflect.Descriptor instead.
+func (*RevokeCertificates) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RevokeCertificates) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RevokeCertificates) GetEndingBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndingBefore
+	}
+	return nil
+}
+
 type SetReplicas struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -522,7 +617,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +629,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +642,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetReplicas) GetLane() uint32 {
@@ -575,7 +670,7 @@ type AddJournal struct {
 
 func (x *AddJournal) Reset() {
 	*x = AddJournal{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +682,7 @@ func (x *AddJournal) String() string {
 func (*AddJournal) ProtoMessage() {}
 
 func (x *AddJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +695,7 @@ func (x *AddJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddJournal.ProtoReflect.Descriptor instead.
 func (*AddJournal) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AddJournal) GetNode() string {
@@ -636,7 +731,7 @@ type DrainNode struct {
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +743,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +756,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainNode) GetNode() string {
@@ -686,7 +781,7 @@ type BalanceReplicas struct {
 
 func (x *BalanceReplicas) Reset() {
 	*x = BalanceReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +793,7 @@ func (x *BalanceReplicas) String() string {
 func (*BalanceReplicas) ProtoMessage() {}
 
 func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +806,7 @@ func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceReplicas.ProtoReflect.Descriptor instead.
 func (*BalanceReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type ChangeTopologyResponse struct {
@@ -726,7 +821,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +833,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +846,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeTopologyResponse) GetTopologyVersion() uint64 {
@@ -778,7 +873,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +885,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +898,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeclareLostRequest) GetNodes() []string {
@@ -823,7 +918,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +930,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +943,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeclareLostResponse) GetPending() string {
@@ -863,7 +958,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xef\x05\n" +
+	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -888,7 +983,8 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x03run\x18\x1e \x01(\x06R\x03run\x12/\n" +
 	"\x13trusted_authorities\x18\x14 \x03(\tR\x12trustedAuthorities\x12/\n" +
 	"\x13issuing_authorities\x18\x15 \x03(\tR\x12issuingAuthorities\x12N\n" +
-	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\"\xd5\x01\n" +
+	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\x12J\n" +
+	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\xd5\x01\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -897,7 +993,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"firstIndex\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\awaiting\x18\x06 \x01(\tR\awaiting\x12%\n" +
-	"\x0earchived_epoch\x18\a \x01(\x04R\rarchivedEpoch\"\xe7\x02\n" +
+	"\x0earchived_epoch\x18\a \x01(\x04R\rarchivedEpoch\"\xdc\x03\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -907,8 +1003,13 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x06resume\x18\x05 \x01(\tH\x00R\x06resume\x12\x18\n" +
 	"\x06remove\x18\x06 \x01(\tH\x00R\x06remove\x127\n" +
 	"\abalance\x18\a \x01(\v2\x1b.reprise.v1.BalanceReplicasH\x00R\abalance\x12\x1e\n" +
-	"\tsemantics\x18\b \x01(\rH\x00R\tsemanticsB\b\n" +
-	"\x06change\"7\n" +
+	"\tsemantics\x18\b \x01(\rH\x00R\tsemantics\x128\n" +
+	"\x06revoke\x18\x14 \x01(\v2\x1e.reprise.v1.RevokeCertificatesH\x00R\x06revoke\x129\n" +
+	"\ttrue_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\btrueTimeB\b\n" +
+	"\x06change\"i\n" +
+	"\x12RevokeCertificates\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12?\n" +
+	"\rending_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fendingBefore\"7\n" +
 	"\vSetReplicas\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"d\n" +
@@ -942,33 +1043,38 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
 	(*ChangeTopologyRequest)(nil),  // 2: reprise.v1.ChangeTopologyRequest
-	(*SetReplicas)(nil),            // 3: reprise.v1.SetReplicas
-	(*AddJournal)(nil),             // 4: reprise.v1.AddJournal
-	(*DrainNode)(nil),              // 5: reprise.v1.DrainNode
-	(*BalanceReplicas)(nil),        // 6: reprise.v1.BalanceReplicas
-	(*ChangeTopologyResponse)(nil), // 7: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostRequest)(nil),     // 8: reprise.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),    // 9: reprise.v1.DeclareLostResponse
-	(*timestamppb.Timestamp)(nil),  // 10: google.protobuf.Timestamp
+	(*RevokeCertificates)(nil),     // 3: reprise.v1.RevokeCertificates
+	(*SetReplicas)(nil),            // 4: reprise.v1.SetReplicas
+	(*AddJournal)(nil),             // 5: reprise.v1.AddJournal
+	(*DrainNode)(nil),              // 6: reprise.v1.DrainNode
+	(*BalanceReplicas)(nil),        // 7: reprise.v1.BalanceReplicas
+	(*ChangeTopologyResponse)(nil), // 8: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),     // 9: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 10: reprise.v1.DeclareLostResponse
+	(*timestamppb.Timestamp)(nil),  // 11: google.protobuf.Timestamp
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	10, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	11, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	10, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	3,  // 3: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	4,  // 4: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	5,  // 5: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	6,  // 6: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	11, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	4,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	5,  // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	6,  // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	7,  // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	3,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
+	11, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	11, // 10: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -985,6 +1091,8 @@ func file_reprise_v1_cluster_proto_init() {
 		(*ChangeTopologyRequest_Remove)(nil),
 		(*ChangeTopologyRequest_Balance)(nil),
 		(*ChangeTopologyRequest_Semantics)(nil),
+		(*ChangeTopologyRequest_Revoke)(nil),
+		(*ChangeTopologyRequest_TrueTime)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -992,7 +1100,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

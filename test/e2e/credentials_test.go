@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 func TestEveryCredentialIsReplacedUnderLoad(t *testing.T) {
@@ -45,6 +47,10 @@ func TestEveryCredentialIsReplacedUnderLoad(t *testing.T) {
 	u.change("renew")
 	u.change("wait")
 
+	for _, node := range []string{"journal-1", "worker-2", "agent-2"} {
+		u.revoke(node)
+	}
+
 	u.change("replace-signing-key")
 	u.eventually("evidence is signed with the new key", func() bool {
 		ada.ok("export", job, "--out", "new.evidence", "--force")
@@ -76,4 +82,28 @@ def main(args):
 	u.change("wait")
 	u.json("submit", "alpha.star", "--wait").is("result", true)
 	l.verify()
+}
+
+// revoke demands that a journal node then refuses the old certificate, and takes the new one.
+func (u user) revoke(node string) {
+	cluster, id := u.cluster(), config.ID(node)
+	old, err := cluster.NodeCredentials(id)
+	u.must(err)
+	ask := func(credentials *pki.Credentials) error {
+		asker := &http.Client{Transport: credentials.APITransport()}
+		defer asker.CloseIdleConnections()
+		response, err := asker.Get("https://" + cluster.Journals[1].API + "/")
+		if err == nil {
+			response.Body.Close()
+		}
+		return err
+	}
+	u.must(ask(old))
+	u.contains(u.change("revoke", node), "are refused")
+	renewed, err := cluster.NodeCredentials(id)
+	u.must(err)
+	if u.must(ask(renewed)); ask(old) == nil {
+		u.Errorf("the old certificate of %s is still taken", node)
+	}
+	u.change("wait")
 }

@@ -2,8 +2,10 @@ package access
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,6 +55,11 @@ func (m *Members) Topology() *journalpb.Topology { return m.latest.Load().topolo
 
 // Removed reports whether a node has been removed from the cluster.
 func (m *Members) Removed(node model.NodeID) bool { return m.latest.Load().removed[node] }
+
+// Revoked reports whether a node's certificate that ends at that time has been revoked.
+func (m *Members) Revoked(node model.NodeID, ends time.Time) bool {
+	return slices.ContainsFunc(m.Topology().Revoked, func(r *journalpb.Revocation) bool { return r.Node == uint32(node) && ends.Unix() < r.EndingBefore })
+}
 
 // Allow is MeshPolicy for members. A removed node may only send its status, which is how it learns to stop.
 func (m *Members) Allow(from pki.Identity, to actor.Port, msg proto.Message) error {

@@ -21,8 +21,7 @@ func newCredentialCommands() []*cobra.Command {
 		Use:   "renew [NODE]...",
 		Short: "Give nodes new keys and certificates",
 		Long: "Give these nodes, or all, new keys and certificates, those of API ports included. A running node takes up its files\n" +
-			"within seconds, and the cluster need not be up. The old certificates stay valid: if one has leaked, remove its node\n" +
-			"or replace the authority.",
+			"within seconds, and the cluster need not be up. The old certificates stay valid: if one has leaked, use revoke.",
 	}, renewNodes)
 	signingKey := withFolder(&cobra.Command{
 		Use:   "replace-signing-key",
@@ -37,7 +36,7 @@ func newCredentialCommands() []*cobra.Command {
 		Long:  "Copy ca, cluster_key and former_cluster_keys from the folder's client.json into these. Each keeps its token and endpoints.",
 		Args:  cobra.MinimumNArgs(1),
 	}, updateClientFiles)
-	return []*cobra.Command{renew, newReplaceAuthorityCommand(), signingKey, update}
+	return []*cobra.Command{renew, newRevokeCommand(), newReplaceAuthorityCommand(), signingKey, update}
 }
 
 // handOut adds what to copy, unless the nodes read this very folder.
@@ -58,6 +57,33 @@ func renewNodes(_ context.Context, f folder, args []string) (string, error) {
 	}
 	nodes, err := f.Renew(nodes...)
 	return f.handOut(fmt.Sprintf("Renewed the credentials of %d nodes.", len(nodes)), "each one's .crt and .key files to it"), err
+}
+
+func newRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke NODE",
+		Short: "Give a node a new key, and refuse all its earlier certificates",
+		Long: "Give a node a new key and certificate, wait until it shows them, and have the cluster refuse its earlier ones.\n" +
+			"The node keeps its name and its work. Clients know nothing of this: if the key of an API port has leaked, replace the authority.",
+		Example: "  reprise cluster revoke agent-2",
+		Args:    cobra.ExactArgs(1),
+	}
+	noWait := command.Flags().Bool("no-wait", false, "refuse them at once, which cuts the node off until it has its new files")
+	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
+		id, err := f.member(args[0])
+		if err == nil {
+			_, err = f.Renew(id)
+		}
+		if err != nil {
+			return "", err
+		}
+		renewed, err := f.NodeCredentials(id)
+		if err != nil {
+			return "", err
+		}
+		f.note("%s", f.handOut(id.String()+" has a new key.", "its .crt and .key files to it"))
+		return fmt.Sprintf("The earlier certificates of %s are refused.", id), f.live.Revoke(ctx, id.String(), renewed.Summary().Ends, !*noWait)
+	})
 }
 
 func newReplaceAuthorityCommand() *cobra.Command {

@@ -86,6 +86,9 @@ func up(command *cobra.Command, cluster *local.Cluster) error {
 	} else if switched {
 		fmt.Fprintf(command.ErrOrStderr(), "The cluster now follows semantics %d, so earlier releases can no longer run it.\n", model.Semantics)
 	}
+	for _, problem := range cluster.ClocksAhead(ctx) {
+		fmt.Fprintf(command.ErrOrStderr(), "Check the date: %s.\n", problem)
+	}
 	fmt.Fprintf(command.ErrOrStderr(), "%d nodes are running. To use them:\n", len(cluster.Nodes()))
 	fmt.Fprintf(command.OutOrStdout(), "export %s=%q\n", client.ConfigEnv, cluster.ClientPath())
 	if cluster.Detach {

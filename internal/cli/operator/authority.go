@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -33,4 +36,22 @@ func lacking(node *reprisev1.NodeStatus, authority string, issued bool) string {
 		return "still shows a certificate of the old authority; copy its new files to it"
 	}
 	return ""
+}
+
+// Revoke refuses a node's certificates that end before its new one. With patience, it first waits until the node shows that one, or is down.
+func (c Cluster) Revoke(ctx context.Context, node string, ends time.Time, patient bool) error {
+	err := c.until(ctx, func() (string, error) {
+		status, err := c.Status(ctx)
+		if patient && slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool {
+			return n.Node == node && n.Up && n.CertificateEndsAt.AsTime().Before(ends)
+		}) {
+			return node + " still shows its old certificate; copy its new files to it", err
+		}
+		return "", err
+	})
+	if err != nil {
+		return err
+	}
+	revoke := &reprisev1.RevokeCertificates{Node: node, EndingBefore: timestamppb.New(ends)}
+	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Revoke{Revoke: revoke}})
 }

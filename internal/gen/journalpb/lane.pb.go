@@ -34,7 +34,10 @@ type Topology struct {
 	// Nodes whose certificates are refused.
 	Removed []uint32 `protobuf:"varint,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// The version of this message's layout, where version counts its changes. 0 means 1.
-	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	Format  uint32        `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	Revoked []*Revocation `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The latest time that an operator has vouched for, in nanoseconds.
+	TrueTime      int64 `protobuf:"varint,21,opt,name=true_time,json=trueTime,proto3" json:"true_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +121,73 @@ func (x *Topology) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Topology) GetRevoked() []*Revocation {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Topology) GetTrueTime() int64 {
+	if x != nil {
+		return x.TrueTime
+	}
+	return 0
+}
+
+// A node's certificates are refused if they end before this time, in seconds.
+type Revocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	EndingBefore  int64                  `protobuf:"varint,2,opt,name=ending_before,json=endingBefore,proto3" json:"ending_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Revocation) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Revocation) GetEndingBefore() int64 {
+	if x != nil {
+		return x.EndingBefore
+	}
+	return 0
+}
+
 type JournalNode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -129,7 +199,7 @@ type JournalNode struct {
 
 func (x *JournalNode) Reset() {
 	*x = JournalNode{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +211,7 @@ func (x *JournalNode) String() string {
 func (*JournalNode) ProtoMessage() {}
 
 func (x *JournalNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +224,7 @@ func (x *JournalNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalNode.ProtoReflect.Descriptor instead.
 func (*JournalNode) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JournalNode) GetId() uint32 {
@@ -198,7 +268,7 @@ type LaneConfig struct {
 
 func (x *LaneConfig) Reset() {
 	*x = LaneConfig{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +280,7 @@ func (x *LaneConfig) String() string {
 func (*LaneConfig) ProtoMessage() {}
 
 func (x *LaneConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +293,7 @@ func (x *LaneConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneConfig.ProtoReflect.Descriptor instead.
 func (*LaneConfig) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LaneConfig) GetReplicas() []uint32 {
@@ -285,7 +355,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +367,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +380,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Digests) GetFromEpoch() uint64 {
@@ -360,7 +430,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +442,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +455,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StateDigest) GetShard() uint32 {
@@ -420,7 +490,7 @@ type Hashes struct {
 
 func (x *Hashes) Reset() {
 	*x = Hashes{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +502,7 @@ func (x *Hashes) String() string {
 func (*Hashes) ProtoMessage() {}
 
 func (x *Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +515,7 @@ func (x *Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hashes.ProtoReflect.Descriptor instead.
 func (*Hashes) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hashes) GetFromEpoch() uint64 {
@@ -480,7 +550,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +562,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +575,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetShard() uint32 {
@@ -566,7 +636,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +648,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +661,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Layout) GetPacks() []*Pack {
@@ -637,7 +707,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +719,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +732,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pack) GetShard() uint32 {
@@ -705,7 +775,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +787,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +800,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -764,7 +834,7 @@ type CheckpointRef struct {
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +846,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +859,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -878,7 +948,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +960,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +973,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -1067,7 +1137,7 @@ type CellAgents struct {
 
 func (x *CellAgents) Reset() {
 	*x = CellAgents{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1149,7 @@ func (x *CellAgents) String() string {
 func (*CellAgents) ProtoMessage() {}
 
 func (x *CellAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1162,7 @@ func (x *CellAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
 func (*CellAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellAgents) GetSteps() []int64 {
@@ -1134,7 +1204,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1216,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1229,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1208,7 +1278,7 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xfb\x01\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xd2\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
@@ -1216,7 +1286,13 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\adrained\x18\x04 \x03(\rR\adrained\x12\x1c\n" +
 	"\tsemantics\x18\x05 \x01(\rR\tsemantics\x12\x18\n" +
 	"\aremoved\x18\x06 \x03(\rR\aremoved\x12\x16\n" +
-	"\x06format\x18\a \x01(\rR\x06format\"a\n" +
+	"\x06format\x18\a \x01(\rR\x06format\x128\n" +
+	"\arevoked\x18\x14 \x03(\v2\x1e.reprise.journal.v1.RevocationR\arevoked\x12\x1b\n" +
+	"\ttrue_time\x18\x15 \x01(\x03R\btrueTime\"E\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12#\n" +
+	"\rending_before\x18\x02 \x01(\x03R\fendingBefore\"a\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
@@ -1324,44 +1400,46 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
-	(*JournalNode)(nil),     // 1: reprise.journal.v1.JournalNode
-	(*LaneConfig)(nil),      // 2: reprise.journal.v1.LaneConfig
-	(*Digests)(nil),         // 3: reprise.journal.v1.Digests
-	(*StateDigest)(nil),     // 4: reprise.journal.v1.StateDigest
-	(*Hashes)(nil),          // 5: reprise.journal.v1.Hashes
-	(*Chunk)(nil),           // 6: reprise.journal.v1.Chunk
-	(*Layout)(nil),          // 7: reprise.journal.v1.Layout
-	(*Pack)(nil),            // 8: reprise.journal.v1.Pack
-	(*ShardCheckpoint)(nil), // 9: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 10: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 11: reprise.journal.v1.LaneState
-	(*CellAgents)(nil),      // 12: reprise.journal.v1.CellAgents
-	(*Stream)(nil),          // 13: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 14: reprise.journal.v1.Divergence
+	(*Revocation)(nil),      // 1: reprise.journal.v1.Revocation
+	(*JournalNode)(nil),     // 2: reprise.journal.v1.JournalNode
+	(*LaneConfig)(nil),      // 3: reprise.journal.v1.LaneConfig
+	(*Digests)(nil),         // 4: reprise.journal.v1.Digests
+	(*StateDigest)(nil),     // 5: reprise.journal.v1.StateDigest
+	(*Hashes)(nil),          // 6: reprise.journal.v1.Hashes
+	(*Chunk)(nil),           // 7: reprise.journal.v1.Chunk
+	(*Layout)(nil),          // 8: reprise.journal.v1.Layout
+	(*Pack)(nil),            // 9: reprise.journal.v1.Pack
+	(*ShardCheckpoint)(nil), // 10: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 11: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 12: reprise.journal.v1.LaneState
+	(*CellAgents)(nil),      // 13: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 14: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 15: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
-	1,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
-	2,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
-	4,  // 2: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
-	7,  // 3: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
-	8,  // 4: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
-	7,  // 5: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	13, // 6: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	10, // 7: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	10, // 8: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	14, // 9: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 10: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	4,  // 11: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
-	10, // 12: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	12, // 13: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
+	3,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
+	1,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
+	5,  // 3: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
+	8,  // 4: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
+	9,  // 5: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
+	8,  // 6: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
+	14, // 7: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	11, // 8: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	11, // 9: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	15, // 10: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 11: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	5,  // 12: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	11, // 13: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
+	13, // 14: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1376,7 +1454,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,10 @@ const (
 	// clock moves it by at most steerOneIn times as long as it was wrong.
 	steerOneIn  = 100
 	minJumpWait = 30 * time.Second
+	// A cluster that starts cannot tell wrong clocks from a long stop. It believes one of up to likelyStop, and otherwise goes on from its last seal.
+	likelyStop = 30 * 24 * time.Hour
+	// vouchedFor is how far past an operator's word clocks are still believed.
+	vouchedFor = time.Minute
 )
 
 // logicalClock is a control replica's idea of logical time. The leader's is exact, and the others' are never ahead of that.
@@ -53,6 +57,8 @@ type wallTime struct {
 	// If known, a majority reads least or later, and a majority reads most or earlier.
 	known       bool
 	least, most model.Time
+	// vouched is the latest time that an operator has called true.
+	vouched model.Time
 }
 
 // nearest returns the time that a majority bears out and that is nearest to t, or the leader's own if that agrees with it.
@@ -84,8 +90,12 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	case h.known:
 		h.leeway, h.at = handoverLeeway, uptime
 	case wall.known:
-		h.leeway = math.MaxInt64
-		h.set(wall.nearest(wall.least), uptime)
+		h.leeway = likelyStop
+		if h.set(wall.nearest(wall.least), uptime); last == 0 {
+			h.leeway = math.MaxInt64
+		} else if time.Duration(h.now(uptime)-last) > likelyStop {
+			h.set(last, uptime)
+		}
 	default:
 		return 0, false
 	}
@@ -97,10 +107,12 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	switch {
 	case gap < 0:
 		now += model.Time(max(gap, -(uptime-h.at)/steerOneIn))
-	case gap <= h.leeway || h.jumpsIn(gap, uptime) <= 0:
+	case gap <= h.leeway || h.jumpsIn(gap, uptime) <= 0 || now+model.Time(gap) <= wall.vouched+model.Time(vouchedFor):
 		now += model.Time(gap)
 	}
-	if wall.known && time.Duration(wall.most-wall.least) <= clockTolerance {
+	// Clocks that were disbelieved at a start are followed as soon as they are set right.
+	disbelieved := h.leeway == likelyStop && wall.nearest(now) > now+model.Time(likelyStop)
+	if wall.known && time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {
 		h.leeway = clockTolerance
 	}
 	h.steered = true

@@ -17,10 +17,10 @@ const (
 // timeRig is a leader, the first of three replicas, that seals twice a second.
 type timeRig struct {
 	*testing.T
-	clocks wallClocks
-	helm   helm
-	uptime time.Duration
-	last   model.Time
+	clocks        wallClocks
+	helm          helm
+	uptime        time.Duration
+	last, vouched model.Time
 }
 
 func newTimeRig(t *testing.T) *timeRig {
@@ -40,7 +40,9 @@ func (r *timeRig) run(d time.Duration, skews ...time.Duration) time.Duration {
 		}
 		r.clocks.expire(r.uptime)
 		first := !r.helm.steered
-		sealed, ok := r.helm.steer(r.clocks.read([]uint32{1, 2, 3}, 1, now+model.Time(skews[0]), r.uptime), r.last, r.uptime)
+		wall := r.clocks.read([]uint32{1, 2, 3}, 1, now+model.Time(skews[0]), r.uptime)
+		wall.vouched = r.vouched
+		sealed, ok := r.helm.steer(wall, r.last, r.uptime)
 		if !ok || !first && time.Duration(sealed-r.last) < idleEpoch*99/100 {
 			r.Fatalf("at %v, logical time went from %d to %d", r.uptime, r.last, sealed)
 		}
@@ -112,5 +114,37 @@ func TestANewLeaderKeepsItsPredecessorsTime(t *testing.T) {
 		if got := r.run(time.Second, skew, skew, skew); got != want {
 			t.Errorf("with all clocks %v ahead, logical time is %v ahead, not %v", skew, got, want)
 		}
+	}
+}
+
+func TestAClusterThatStartsBelievesOnlyALikelyStop(t *testing.T) {
+	const stopped = 10 * time.Minute
+	start := func(stopped time.Duration, skews ...time.Duration) (*timeRig, time.Duration) {
+		r := newTimeRig(t)
+		r.last = trueStart - model.Time(stopped)
+		return r, r.run(time.Second, skews...).Round(time.Minute)
+	}
+	if _, got := start(likelyStop-time.Hour, 0, 0, 0); got != 0 {
+		t.Errorf("after a likely stop, logical time is %v ahead", got)
+	}
+
+	r, got := start(stopped, year, year, year)
+	r.vouched = trueStart
+	if later := r.run(72*time.Hour, year, year, year).Round(time.Minute); got != -stopped || later != -stopped {
+		t.Errorf("started with clocks a year ahead, it is %v and then %v ahead", got, later)
+	}
+	r.vouched = 0
+	if got := r.run(2*time.Second, 0, 0, 0); got != 0 {
+		t.Errorf("once they are right, it is %v ahead", got)
+	}
+	r, _ = start(stopped, year, 0, unheard)
+	if got := r.run(time.Hour, year, 0, year); got > 0 {
+		t.Errorf("once a second wrong clock has started, it is %v ahead", got)
+	}
+
+	r, got = start(year, 0, 0, 0)
+	r.vouched = trueStart
+	if accepted := r.run(time.Second, 0, 0, 0); got != -year || accepted != 0 {
+		t.Errorf("after a year's stop it is %v ahead, and %v at an operator's word", got, accepted)
 	}
 }

@@ -80,7 +80,9 @@ func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
 
 func (c *controlDuties) wallTime() (wallTime, time.Duration) {
 	own, uptime := c.env.Now(), c.env.Uptime()
-	return c.clocks.read(c.topology.Lanes[model.ControlLane].Replicas, c.env.Self().Node, own, uptime), uptime
+	wall := c.clocks.read(c.topology.Lanes[model.ControlLane].Replicas, c.env.Self().Node, own, uptime)
+	wall.vouched = model.Time(c.topology.TrueTime)
+	return wall, uptime
 }
 
 // wrongClocks lists the clocks that differ from logical time, in order of node.
@@ -104,7 +106,8 @@ func (c *controlDuties) clockProblems() (problems []string) {
 	common := time.Duration(wall.nearest(now) - now)
 	switch {
 	case common > wrongBy && c.helm.behind:
-		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; set them right, or it jumps to them in %v",
+		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; set them right, or it jumps to them in %v; "+
+			"if they are right, run `reprise cluster accept-clocks`",
 			aheadOrBehind(common), max(0, c.helm.jumpsIn(common, uptime)).Round(time.Second)))
 	case common < -wrongBy:
 		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; it runs %d%% slow until they are set right or catch up",

@@ -198,7 +198,7 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 
 // successor returns the voter that should lead in this one's place, if any. A leader never removes itself: its successor does.
 func (g *Group) successor(keepingUp map[model.NodeID]bool) model.NodeID {
-	heeded := g.now >= g.lead.contentAt+g.wary(slowFor)-slowFor // at once, unless the lead moves often
+	heeded := g.now >= g.lead.contentAt+g.advicePatience()
 	if node := g.lead.better; heeded && keepingUp[node] && isVoter(g.members, node) && g.isWanted(node) {
 		return node
 	}

@@ -13,7 +13,8 @@ const (
 )
 
 type moves struct {
-	recent backoff
+	// recent counts all moves, and handed those that a leader chose to make, away from the preferred replica.
+	recent, handed backoff
 	// term is the latest that has had a leader. Its reign is short until shortUntil.
 	term       uint64
 	shortUntil time.Duration
@@ -29,13 +30,16 @@ func (g *Group) noteLeader() {
 		return
 	}
 	count := 1
-	if g.leader == g.config.Preferred && g.vote.deliberate == g.term && g.speed.takeoverTerm != g.term {
+	handed := g.vote.deliberate == g.term && g.speed.takeoverTerm != g.term
+	if g.leader == g.config.Preferred && handed {
 		count = 0
 	} else if g.now < m.shortUntil {
 		count = futileMoves
 	}
 	for range count {
-		m.recent.note(g.now, moveMemory)
+		if m.recent.note(g.now, moveMemory); handed {
+			m.handed.note(g.now, moveMemory)
+		}
 	}
 	m.shortUntil = g.now + shortReign
 }
@@ -43,4 +47,9 @@ func (g *Group) noteLeader() {
 // wary lengthens a wait by as much as the lead has lately moved.
 func (g *Group) wary(wait time.Duration) time.Duration {
 	return g.moves.recent.stretch(wait, g.now, moveMemory)
+}
+
+// advicePatience is how long a leader that strands workers or agents stays. Failures of nodes do not lengthen it, as they say nothing of whether advice is good.
+func (g *Group) advicePatience() time.Duration {
+	return g.moves.handed.stretch(slowFor, g.now, moveMemory) - slowFor
 }

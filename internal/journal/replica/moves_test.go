@@ -50,7 +50,7 @@ func TestMovesThatDoNotHelpDieDown(t *testing.T) {
 					c.everyMoment(func(*simnet.Node) {
 						for _, hosts := range c.hosts {
 							if planted {
-								hosts[0].moves.recent, hosts[0].speed.passingUntil = backoff{}, 0
+								hosts[0].moves.recent, hosts[0].moves.handed, hosts[0].speed.passingUntil = backoff{}, backoff{}, 0
 							}
 						}
 					})
@@ -64,4 +64,22 @@ func TestMovesThatDoNotHelpDieDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailuresDoNotDelayAdvice(t *testing.T) {
+	c := warm(t, 1, 3)
+	for range 4 {
+		old := c.leader(0).self
+		c.sim.Node(old).Pause()
+		c.await(10*time.Second, "another leader", func() bool { return c.leader(0) != nil && !c.ledBy(old) })
+		c.sim.Node(old).Resume()
+		c.sim.Run(2 * time.Second)
+	}
+	leader := c.leader(0)
+	if leader.wary(slowFor) < 8*slowFor {
+		t.Fatalf("the failures have lengthened other waits only to %v", leader.wary(slowFor))
+	}
+	better := c.others(leader.self)[0]
+	c.on(leader.self, 0, func(h *host) { h.Advise(better, 0) })
+	c.await(slowFor, "the advised leader", func() bool { return c.ledBy(better) })
 }

@@ -45,6 +45,10 @@ func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, req
 		p.balance()
 	case *reprisev1.ChangeTopologyRequest_Semantics:
 		err = p.setSemantics(change.Semantics)
+	case *reprisev1.ChangeTopologyRequest_Revoke:
+		err = p.revoke(change.Revoke)
+	case *reprisev1.ChangeTopologyRequest_TrueTime:
+		p.next.TrueTime, err = change.TrueTime.AsTime().UnixNano(), change.TrueTime.CheckValid()
 	default:
 		err = errors.New("the request names no change")
 	}

@@ -105,7 +105,10 @@ func issue(parent *tls.Certificate, template *x509.Certificate) (Pair, error) {
 	}
 	template.BasicConstraintsValid = true
 	// It is valid from 1970, so that a host whose clock is behind, however far, can still connect.
-	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().AddDate(lifetimeYears, 0, 0)
+	template.NotBefore = time.Unix(0, 0)
+	if end := time.Now().AddDate(lifetimeYears, 0, 0); end.After(template.NotAfter) {
+		template.NotAfter = end
+	}
 	cert, certErr := x509.CreateCertificate(rand.Reader, template, parent.Leaf, key.Public(), parent.PrivateKey)
 	keyPEM, keyErr := encodeKey(key)
 	return Pair{Cert: encodeCertificate(cert), Key: keyPEM}, errors.Join(certErr, keyErr)

@@ -62,7 +62,7 @@ func (a *Authority) Renew(old []byte) (Pair, error) {
 	}
 	return issue(&a.parsed, &x509.Certificate{
 		Subject: cert.Subject, URIs: cert.URIs, DNSNames: cert.DNSNames, IPAddresses: cert.IPAddresses,
-		KeyUsage: cert.KeyUsage, ExtKeyUsage: cert.ExtKeyUsage,
+		KeyUsage: cert.KeyUsage, ExtKeyUsage: cert.ExtKeyUsage, NotAfter: cert.NotAfter.Add(time.Second),
 	})
 }
 
@@ -78,9 +78,9 @@ func (c *Credentials) Replace(next *Credentials) error {
 	return nil
 }
 
-// Trusts reports whether the authority that vouched for a connection's peer is still trusted.
+// Trusts reports whether a connection's peer still has a valid certificate, of an authority that is still trusted.
 func (c *Credentials) Trusts(state *tls.ConnectionState) bool {
-	return slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool {
+	return c.checkRevoked(state) == nil && slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool {
 		return slices.ContainsFunc(c.node.Load().authorities, func(a *x509.Certificate) bool { return bytes.Equal(a.Raw, chain[len(chain)-1].Raw) })
 	})
 }
@@ -91,6 +91,8 @@ type Summary struct {
 	Trusted, Issuers []string
 	// Expires is the earliest end of the node's certificates, and AuthorityExpires that of their issuers.
 	Expires, AuthorityExpires time.Time
+	// Ends is that of the certificate which it shows to other nodes.
+	Ends time.Time
 }
 
 // Summary describes the credentials in use.
@@ -109,7 +111,7 @@ func (c *Credentials) Summary() (s Summary) {
 		earliest(&s.Expires, cert)
 		s.Issuers = append(s.Issuers, cert.Issuer.CommonName)
 	}
-	s.Issuers = slices.Compact(s.Issuers)
+	s.Issuers, s.Ends = slices.Compact(s.Issuers), own[0].NotAfter
 	for _, authority := range node.authorities {
 		s.Trusted = append(s.Trusted, authority.Subject.CommonName)
 		if slices.Contains(s.Issuers, authority.Subject.CommonName) {

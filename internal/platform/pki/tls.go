@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync/atomic"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -88,6 +89,8 @@ type Credentials struct {
 	Identity
 	node atomic.Pointer[nodeKeys]
 	api  atomic.Pointer[tls.Certificate]
+	// revoked is as given to Refuse.
+	revoked atomic.Pointer[func(model.NodeID, time.Time) bool]
 }
 
 type nodeKeys struct {
@@ -95,7 +98,11 @@ type nodeKeys struct {
 	authorities []*x509.Certificate
 }
 
-func (c *Credentials) config() *tls.Config { return c.node.Load().base.Clone() }
+func (c *Credentials) config() *tls.Config {
+	config := c.node.Load().base.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.checkRevoked(&state) }
+	return config
+}
 
 // following returns a server's configuration that is made anew for each connection.
 func following(current func() *tls.Config) *tls.Config {

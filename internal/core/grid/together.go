@@ -48,6 +48,7 @@ func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
 			g.withhold(r, books[i])
 		default:
 			r.fault = group[stopped].fault
+			g.recordReservation(reprisev1.ReservationEvent_KIND_WAITING, r, accepted) // It holds its time, so others must be able to see why.
 		}
 	}
 }

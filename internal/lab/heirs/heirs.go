@@ -83,5 +83,5 @@ func (w *Watch) follow(now model.Time, e *reprisev1.ReservationEvent) (err error
 }
 
 // Unexplained returns the heirs on a device that were given none of their fault's time. Where
-// there are quotas or joint bookings, they may have had its refund, or time that no record shows.
+// there are quotas, they may have had its refund.
 func (w *Watch) Unexplained() []Member { return slices.Collect(maps.Keys(w.unexplained)) }

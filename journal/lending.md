@@ -66,3 +66,9 @@ a window. The label on voided time is overlay, and it has to be as independent a
   now kept as long as a job that it terminated.
 
 Both lanes stay in the test. After the fixes, 4,000 lanes gave 29 million comparisons and no difference.
+
+## Time held without a record
+
+A joint booking that a fault stops holds all its windows until its cell answers, and only the stopped one was logged. A simulator seed found a job that booked another
+of those devices in that epoch, and was delayed by a path that the second containment test could not see. We could have excused whoever asks for a device that a reached job
+has asked for, but that would also excuse real leaks. Every held window is now logged as waiting.

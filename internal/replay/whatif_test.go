@@ -236,18 +236,18 @@ func TestWhatIfNeedsItsFault(t *testing.T) {
 // A joint booking that a fault stops holds time on its other devices until its part answers. That delays a job which books one just then.
 func TestAStoppedJointBookingIsAnExposurePath(t *testing.T) {
 	exposed := false
-	for _, pause := range []string{"0.10", "0.11", "0.12", "0.13", "0.14", "0.15", "0.16"} {
-		j := journaltest.New(34, 1)
+	for seed := range uint64(12) {
+		j := journaltest.New(seed, 1)
 		j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
 		submitMain(t, j, "book('p/0', 1.0)\n  recv(kind='fault')\n  book(['p/0', 'p/1'], 5.0)", &reprisev1.JobSpec{})
-		neighbour := submitMain(t, j, "sleep("+pause+")\n  book('p/1', 5.0)", &reprisev1.JobSpec{})
+		neighbour := submitMain(t, j, "sleep(0.11)\n  book('p/1', 5.0)", &reprisev1.JobSpec{})
 		submitMain(t, j, "sleep(1)", &reprisev1.JobSpec{}) // a bystander, so that something is compared
 		j.Run(10)
 		j.Fail("p/0")
 		j.Run(30)
 		c := whatIf(t, j, firstFault(j), replay.DeriveCrossings)
 		if exposed = exposed || excuseOf(c, neighbour) == "exposed"; !c.Contained() {
-			t.Errorf("after %s s: %+v", pause, c.Changed)
+			t.Errorf("seed %d: %+v", seed, c.Changed)
 		}
 	}
 	if !exposed {

@@ -96,7 +96,7 @@ func (c *compiler) parse(source []byte, isHost, isLibrary func(string) bool) *sy
 	file, err := dialect.Parse(c.program.filename, string(scanned), 0)
 	if err != nil {
 		problem, _ := errors.AsType[syntax.Error](err)
-		c.errorf(problem.Pos, "%s", problem.Msg)
+		c.errorf(problem.Pos, "%s", advised(problem.Msg))
 		return nil
 	}
 	if c.checkTree(file); c.err != nil {

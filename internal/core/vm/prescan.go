@@ -109,8 +109,12 @@ func (s *prescanner) checkIndent() {
 
 // tokensUntil passes tokens until, outside all brackets, the text is at an end.
 func (s *prescanner) tokensUntil(atEnd func() bool) {
+	afterString := false
 	for depth := 0; s.rest != "" && s.err == nil && (depth > 0 || !atEnd()); {
-		operand := false
+		operand, isString := false, s.startsWithAny(`bfrFR"'`) && startsString.MatchString(s.rest[:min(3, len(s.rest))])
+		if isString && afterString {
+			s.errorf(s.at.position(), "strings that stand side by side are not joined; write + between them")
+		}
 		switch b := s.rest[0]; {
 		case isSpace(b) || b == '#' || b == '\\':
 			s.filler()
@@ -136,7 +140,8 @@ func (s *prescanner) tokensUntil(atEnd func() bool) {
 			depth += count(s.startsWithAny("([{")) - count(operand)
 			s.keep(1)
 		}
-		s.afterOperand = operand
+		// The prefix of a raw string, or of bytes, is passed as a word of its own.
+		s.afterOperand, afterString = operand, isString && !isLetter(s.out[len(s.out)-1])
 	}
 }
 

@@ -79,6 +79,11 @@ func (s *prescanner) field() string {
 	case label != "" && how == "":
 		how = "!r"
 	}
+	for _, foreign := range foreignFormats {
+		if foreign.field.MatchString(how) {
+			s.errorf(start.position(), "%s", foreign.advice)
+		}
+	}
 	s.replace(",")
 	return label + "{" + how + "}"
 }

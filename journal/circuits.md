@@ -86,7 +86,8 @@ call after `&&` would run when it should not, and is refused. One that emits not
 
 17,000 gates on 22 qubits were refused only after 61 s of simulating the first 16,384. Refusing by the length of the list would
 also refuse circuits whose long branches are never taken. So each operation knows the least work that remains after it, and a run
-stops when what it has spent plus that passes the limit. An endless `while` loop still runs until the limit.
+stops when what it has spent plus that passes the limit. A `while` loop hid its length from that, so a circuit with one is first followed without
+any qubits, until it reads a measured bit. Only a loop that a measurement steers still runs until the limit.
 
 Limiting the operations emitted is not enough: 60 gates that each call the last one twice, around an empty body,
 emit nothing for ever. So expansion is charged by the step. Our first prices were wrong: nested empty `for` loops

@@ -59,6 +59,9 @@ type Register struct {
 // Memory is the classical state of a run: one byte, 0 or 1, for each bit.
 type Memory []byte
 
+// Unknown marks a bit in a rehearsal, which measures nothing. An operation that reads it fails.
+const Unknown = 2
+
 // Outcome prints the registers in Qiskit's order: last declared first, one
 // space between them, and bit 0 of each rightmost.
 func (c *Circuit) Outcome(memory Memory) string {

@@ -448,6 +448,8 @@ func (p *parser) forLoop() any {
 	if p.accept("[") {
 		loop.over = p.selection()
 		p.expect("]")
+	} else if p.token.kind == tokenName {
+		p.fail("a for loop over a register or an array is not supported: loop over a range such as [0:3], and index it")
 	} else {
 		loop.over = p.set()
 	}

@@ -20,7 +20,7 @@ func (p *parser) include() {
 	case p.token.kind == tokenString && file == quantinuumInclude:
 		p.program.quantinuum = true
 	case p.token.kind != tokenString || file != "stdgates.inc" && file != "qelib1.inc":
-		p.fail("cannot include %v: only stdgates.inc, qelib1.inc and hqslib1.inc are built in, so paste the definitions into the circuit", p.token)
+		p.fail("cannot include %v: only stdgates.inc, qelib1.inc and hqslib1.inc are built in, so paste the definitions into the circuit", token{kind: p.token.kind, text: file})
 	}
 	p.advance()
 	p.expect(";")

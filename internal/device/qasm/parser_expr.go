@@ -143,6 +143,11 @@ func (p *parser) literal(parse func(string) (value, bool)) *expr {
 		p.fail("%v is not a valid number", p.token)
 	}
 	p.advance()
+	if p.at("dt", "ns", "us", "µs", "ms") && !p.version2 {
+		p.fail("a duration is supported only in durations and delays, and not in arithmetic with other numbers")
+	} else if p.at("im") {
+		p.fail("complex numbers are not supported")
+	}
 	// Qiskit passes the amplitudes of a prepared state, such as 0.5j, to a gate
 	// that ignores them. NaN makes any real use of one an error.
 	if p.accept("j") {

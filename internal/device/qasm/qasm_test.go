@@ -25,7 +25,10 @@ func checkRefused(t *testing.T, source string, line int, want string) {
 func TestMistakesAreRefusedWithTheirLine(t *testing.T) {
 	for statement, want := range map[string]string{
 		`include "mine.inc";`:                    "only stdgates.inc, qelib1.inc and hqslib1.inc",
-		`include "../stdgates.inc";`:             "cannot include",
+		`include "../stdgates.inc";`:             `cannot include "../stdgates.inc"`,
+		"for bit b in c { }":                     "over a register or an array is not supported",
+		"float f = 2ns / 1ns;":                   "a duration is supported only",
+		"float f = 2im;":                         "complex numbers are not supported",
 		"defcal x $0 { }":                        `"defcal" is not supported`,
 		"array[int, 2] a;":                       `"array" is not supported`,
 		"input complex z;":                       `type "complex" is not supported`,

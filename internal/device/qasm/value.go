@@ -24,6 +24,7 @@ var (
 	falseValue = value{integer: new(big.Int), width: 1}
 	trueValue  = value{integer: one, width: 1}
 
+	errUnknown        = errors.New("the value depends on a measurement")
 	errDivisionByZero = errors.New("division by zero")
 	errTooLarge       = fmt.Errorf("integer is over the limit of %d bits", MaxBits)
 )
@@ -102,6 +103,9 @@ func finite(f float64) bool { return !math.IsNaN(f) && !math.IsInf(f, 0) }
 func load(memory Memory, cells []int, kind typeKind) (value, error) {
 	n := new(big.Int)
 	for i := len(cells) - 1; i >= 0; i-- {
+		if memory[cells[i]] == Unknown {
+			return value{}, errUnknown
+		}
 		n.SetBit(n, i, uint(memory[cells[i]]))
 	}
 	if kind == typeFloat {

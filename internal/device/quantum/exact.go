@@ -38,6 +38,9 @@ type branch struct {
 // by [qasm.Circuit.Outcome].
 func Exact(ctx context.Context, circuit *qasm.Circuit) (map[string]float64, error) {
 	p := newPlan(circuit)
+	if err := p.rehearse(ctx); err != nil {
+		return nil, err
+	}
 	e := explorer{
 		plan:    p,
 		meter:   meter{ctx: ctx},

@@ -80,6 +80,36 @@ func (p *plan) measureAhead() {
 	}
 }
 
+// rehearse follows loops and branches without any qubits, until a measurement decides something.
+// So it refuses in moments a run that would take a minute to reach the limit.
+func (p *plan) rehearse(ctx context.Context) error {
+	var most int64
+	for i := range p.body {
+		most += p.work(p.body[i].Cost)
+	}
+	if !p.loops && most <= MaxWork {
+		return nil
+	}
+	m, memory := meter{ctx: ctx}, make(qasm.Memory, p.Bits)
+	for pc := 0; pc < len(p.body); {
+		if err := m.charge(p, pc); err != nil {
+			return err
+		}
+		op, next := &p.body[pc], pc+1
+		switch {
+		case op.Kind == qasm.OpMeasure && op.Cell != qasm.None:
+			memory[op.Cell] = qasm.Unknown
+		case op.Kind == qasm.OpClassical:
+			var undecided error // The run itself reports any other cause.
+			if next, undecided = op.Execute(pc, memory); undecided != nil {
+				next = len(p.body)
+			}
+		}
+		pc = next
+	}
+	return nil
+}
+
 // work is the price of an operation with that classical cost.
 func (p *plan) work(cost int) int64 {
 	// A node of a classical expression takes about as long as this many amplitudes.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/device/quantum"
 )
@@ -114,6 +115,8 @@ func TestRunsEnd(t *testing.T) {
 	random, ignore := rand.New(rand.NewPCG(1, 2)), func(string) error { return nil }
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
+	soon, stop := context.WithTimeout(t.Context(), 30*time.Second) // simulating up to the limit takes minutes
+	defer stop()
 	for _, c := range []struct {
 		ctx          context.Context
 		source, want string
@@ -123,6 +126,7 @@ func TestRunsEnd(t *testing.T) {
 		{cancelled, "qubit[20] q; x q;\nfor int i in [1:70000] cz q[0], q[1];", "limit of 65536 operations for a circuit of 20 qubits: it needs at least 70020"},
 		{t.Context(), "qubit[20] q; bit c; x q; for int i in [1:40000] { if (c) h q[0]; h q[1]; }", "it needs at least 80020"},
 		{t.Context(), "qubit[20] q; bit c; c = 1;\nif (c) for int i in [1:4000] x q;", "line 2: the run is over the limit of 65536"},
+		{soon, "qubit[24] q; bit c; int n = 0; while (n < 900) { h q; c = measure q[0]; n += 1; }", "over the limit of 4096"},
 		{t.Context(), "bit c;\nint n = 1 / c;", "line 2: division by zero"},
 		{cancelled, "qubit q; while (true) h q;", "context canceled"},
 	} {

@@ -48,8 +48,12 @@ func Sample(ctx context.Context, circuit *qasm.Circuit, shots int, noise Noise, 
 	if err := noise.Validate(); err != nil {
 		return err
 	}
+	p := newPlan(circuit)
+	if err := p.rehearse(ctx); err != nil {
+		return err
+	}
 	s := sampler{
-		plan: newPlan(circuit), noise: noise, random: random,
+		plan: p, noise: noise, random: random,
 		state: newState(circuit.Qubits), memory: make(qasm.Memory, circuit.Bits),
 	}
 	if err := s.prepare(ctx); err != nil {

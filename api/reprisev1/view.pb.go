@@ -278,9 +278,9 @@ type DeviceCalendar struct {
 	// Milliseconds after now.
 	Starts []float64 `protobuf:"fixed64,2,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Ends   []float64 `protobuf:"fixed64,3,rep,packed,name=ends,proto3" json:"ends,omitempty"`
-	// 0 for maintenance, and for a job that the caller may not see.
+	// 0 for a span that no job holds, and for a job that the caller may not see.
 	Jobs []uint64 `protobuf:"varint,4,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
-	// A letter for each: granted, borrowed, waiting, revoked or maintenance.
+	// A letter for each: granted, borrowed, waiting, revoked, maintenance, down or freed.
 	States        string `protobuf:"bytes,5,opt,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

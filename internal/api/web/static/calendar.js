@@ -25,16 +25,29 @@ const PAGE = 100;
 const LISTED = 500;
 const REFRESH = 3000;
 const LEAST_SPAN = 10_000;
-const states = new Map(Object.entries({ g: "granted", b: "borrowed", w: "waiting", r: "revoked", m: "maintenance" }));
-const tones = new Map(Object.entries({ borrowed: "loan", waiting: "warn", revoked: "bad", maintenance: "text" }));
+const letters = { g: "granted", b: "borrowed", w: "waiting", r: "revoked", m: "maintenance", d: "down", f: "freed" };
+const states = new Map(Object.entries(letters));
+const tones = new Map(
+  Object.entries({
+    borrowed: "loan",
+    waiting: "warn",
+    revoked: "bad",
+    maintenance: "text",
+    down: "bad",
+    freed: "loan",
+  }),
+);
+/** These are spans that no job holds. */
+const unheld = new Set(["maintenance", "down", "freed"]);
+const pale = new Set(["down", "freed"]);
 
 /** @param {api.DeviceCalendar} calendar @param {number} now */
-function windowsOf({ starts = [], ends = [], jobs = [], states: letters = "" }, now) {
+function windowsOf({ starts = [], ends = [], jobs = [], states: spelt = "" }, now) {
   return starts.map((start, i) => ({
     from: now + start,
     to: now + ends[i],
     job: jobs[i] === "0" ? "" : jobs[i],
-    state: states.get(letters[i]) ?? "",
+    state: states.get(spelt[i]) ?? "",
   }));
 }
 
@@ -47,7 +60,7 @@ function listWindows(calendar, now) {
     .map(({ from, to, job, state }) => [
       h("time", { title: clock(from, "full") }, clock(from, "date")),
       duration(to - from),
-      job ? link(`jobs/${job}`, `job ${job}`) : state !== "maintenance" && muted("another's"),
+      job ? link(`jobs/${job}`, `job ${job}`) : !unheld.has(state) && muted("another's"),
       pill(state, state === "borrowed" ? "busy" : (tones.get(state) ?? "")),
     ]);
   return [
@@ -112,7 +125,7 @@ function deviceRow(calendar, now) {
         windows.find(({ from, to }) => from <= near.to && to >= near.from);
       if (!window) return undefined;
       const { from, to, job, state } = window;
-      const holder = job ? `Job ${job}, ` : state === "maintenance" ? "" : "Another's job, ";
+      const holder = job ? `Job ${job}, ` : unheld.has(state) ? "" : "Another's job, ";
       return {
         text: `${holder}${state}\n${duration(to - from)} from ${clock(from, "exact")}`,
         pick: job ? () => (location.hash = `#/jobs/${job}`) : undefined,
@@ -187,7 +200,10 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
     ["quantum", "quantum"],
     ["analog", "analog"],
     ["muted pale", "another's"],
-    ...Array.from(tones, ([state, tone]) => /** @type {[string, string]} */ ([tone, state])),
+    ...Array.from(
+      tones,
+      ([state, tone]) => /** @type {[string, string]} */ ([pale.has(state) ? `${tone} pale` : tone, state]),
+    ),
   ];
   fill(
     main,

@@ -239,3 +239,8 @@ def test_errors_are_qiskits_and_the_packages_too(backend, cluster, client, tmp_p
             call()
         assert isinstance(caught.value, ours) and str(caught.value)
         assert str(pickle.loads(pickle.dumps(caught.value))) == str(caught.value)
+
+
+def test_a_device_whose_agent_is_gone_can_still_be_transpiled_for(cluster, client):
+    with cluster.killed("agent-2"), pytest.warns(UserWarning, match="beta/q0 cannot be described"):
+        assert "ccx" in get_backend("beta/q0", client=client).target

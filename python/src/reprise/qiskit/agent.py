@@ -9,6 +9,7 @@ import math
 import os
 import pkgutil
 import random
+import signal
 import sys
 import time
 from collections import Counter
@@ -133,6 +134,7 @@ def main() -> None:
     parser.add_argument("devices", nargs="+", type=_load, metavar="NAME=MODULE:BACKEND", help="a backend, or its maker")
     parser.add_argument("--cluster", default="reprise.toml", help="the cluster's configuration file")
     given = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that running jobs are cancelled
     try:
         provider.serve([BackendDevice(*each) for each in given.devices], given.node, given.cluster)
     except (RepriseError, TypeError) as error:

@@ -241,6 +241,11 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		g.revokeToken(kind.RevokeToken)
 	case *journalpb.Control_RemovedAgents:
 		return g.removeAgents(kind.RemovedAgents)
+	case *journalpb.Control_Overload:
+		if !g.Rules().PacesCells() {
+			return reprisev1.Reason_REASON_DOMAIN_BREACH
+		}
+		g.pressOwners(kind.Overload.Owners)
 	case *journalpb.Control_Steer:
 		return g.steer(kind.Steer)
 	case *journalpb.Control_Quota:

@@ -15,7 +15,10 @@ const (
 	// pressureLife is how long word of load holds, unless it is renewed.
 	pressureLife = model.Time(3 * time.Second)
 	// A job that begins slowly does so at newcomerMillicores.
-	newcomerMillicores = 100
+	newcomerMillicores = 200
+	// Word of an owner also reaches those of the last recentJobs that began within recentSpan.
+	recentJobs = 256
+	recentSpan = model.Time(250 * time.Millisecond)
 )
 
 // pressure is what the grid has lately been told of the cluster's load. The grid works out none
@@ -73,14 +76,28 @@ func (g *Grid) overload(worker model.NodeID, o *journalpb.Overload) {
 			g.slow(worker, ceiling.Millicores, p)
 		}
 	}
+	g.pressOwners(o.Owners)
+}
+
+// pressOwners has the new jobs of those owners begin slowly.
+func (g *Grid) pressOwners(names []string) {
 	p := &g.pressure
 	p.slowed = slices.DeleteFunc(p.slowed, func(owner *journalpb.GridPressure_Owner) bool { return model.Time(owner.Until) <= g.now() })
-	for _, name := range o.Owners {
+	for _, name := range names {
 		at, found := p.findSlowed(name)
 		if !found {
 			p.slowed = slices.Insert(p.slowed, at, nil)
+			g.slowRecentJobs(name)
 		}
 		p.slowed[at] = &journalpb.GridPressure_Owner{Name: name, Until: int64(g.now() + pressureLife)}
+	}
+}
+
+func (g *Grid) slowRecentJobs(owner string) {
+	for id := g.lastJob; id > 0 && id+recentJobs > g.lastJob; id-- {
+		if j := g.job(id); j != nil && j.info.Owner == owner && j.live() && !j.stopped && g.now()-model.Time(j.info.SubmittedAt.AsTime().UnixNano()) < recentSpan {
+			g.slow(0, newcomerMillicores, j.parts...)
+		}
 	}
 }
 

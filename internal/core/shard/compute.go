@@ -79,7 +79,7 @@ func (sl *slot) rank() Rank {
 	switch {
 	case sl.stopping:
 		return Stopping
-	case sl.spent < shortFuel:
+	case sl.spent < shortFuel && !sl.strain.Hindered:
 		return Short
 	}
 	return Lengthy

@@ -154,7 +154,7 @@ func (g *Governed) weigh(sl *slot) {
 // Weigh has the next Run bring every account up to date. It returns what the cells weighed before.
 func (g *Governed) Weigh() (bytes int64) {
 	for _, sl := range g.slots {
-		bytes += max(sl.weight, sl.savedBytes)
+		bytes += sl.heft()
 		if sl.unwritable = false; sl.credit <= 0 && sl.resume == nil && sl.image == nil && !sl.away {
 			sl.weighDue = true
 			g.enqueue(sl)
@@ -163,12 +163,42 @@ func (g *Governed) Weigh() (bytes int64) {
 	return bytes
 }
 
+// heft is about what a cell takes when it is in memory.
+func (sl *slot) heft() int64 { return max(sl.weight, sl.savedBytes) }
+
 // Size is a guess at what the cells hold, which costs them no work.
 func (g *Governed) Size() (bytes int64) {
 	for _, sl := range g.slots {
 		bytes += sl.savedBytes
 	}
 	return bytes
+}
+
+// Len returns the number of cells.
+func (g *Governed) Len() int { return len(g.slots) }
+
+// Portion is some memory, and the cell that stands for it.
+type Portion struct {
+	Cell  model.CellID
+	Bytes int64
+}
+
+// Portions lays the cells' weights end to end, cuts that into n equal portions, and names the cell in the middle of each.
+// So a large cell is sure to be named, and a group of small ones about as often as its share of the whole.
+func (g *Governed) Portions(n int64) (portions []Portion) {
+	var total, passed int64
+	for _, sl := range g.slots {
+		total += sl.heft()
+	}
+	each := max(1, total/n)
+	for _, sl := range g.slots {
+		before := (passed + each/2) / each
+		passed += sl.heft()
+		if count := (passed+each/2)/each - before; count > 0 {
+			portions = append(portions, Portion{sl.id, count * each})
+		}
+	}
+	return portions
 }
 
 func (g *Governed) hold(sl *slot) {

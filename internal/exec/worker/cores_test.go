@@ -57,13 +57,18 @@ func TestALaggingCellThatIsToStopGoesFirst(t *testing.T) {
 }
 
 func TestPlacesGoByRankAndThenInOrder(t *testing.T) {
-	p, start, order := places{free: 1}, make(chan struct{}), make(chan int, 4)
+	p, start, order := places{count: 1}, make(chan struct{}), make(chan int, 8)
 	p.add(shard.Lengthy, func() { <-start })
-	for i, rank := range []shard.Rank{shard.Lengthy, shard.Short, shard.Lengthy, shard.Stopping} {
+	ranks := []shard.Rank{shard.Lengthy, shard.Short, shard.Lengthy, shard.Short, shard.Short, shard.Short, shard.Stopping, shard.Stopping}
+	for i, rank := range ranks {
 		p.add(rank, func() { order <- i })
 	}
+	got := []int{<-order, <-order} // those that are to stop do not wait for the place
 	close(start)
-	if got := []int{<-order, <-order, <-order, <-order}; !slices.Equal(got, []int{3, 1, 0, 2}) {
+	for len(got) < len(ranks) {
+		got = append(got, <-order)
+	}
+	if !slices.Equal(got, []int{6, 7, 1, 3, 4, 0, 5, 2}) {
 		t.Errorf("the tasks ran in the order %v", got)
 	}
 }

@@ -25,7 +25,7 @@ type errandDone struct {
 }
 
 func newErrands(post func(to actor.Addr, msg any), cores int) *errands {
-	return &errands{post: post, brief: places{free: cores}, long: places{free: cores}}
+	return &errands{post: post, brief: places{count: cores}, long: places{count: cores}}
 }
 
 // run does an errand's work, and then sends the actor an errandDone.
@@ -47,38 +47,63 @@ func (e *errands) run(env actor.Env, errand shard.Errand, then func(took time.Du
 	})
 }
 
+// Every lengthyTurn-th place that comes free goes to a lengthy task, or a stream of short ones would hold back the epochs' hashes for good.
+const lengthyTurn = 4
+
 // places run a limited number of tasks at once: by rank, and then in order.
+// A cell that is to stop waits only for others that are, and the rest then make way for it.
 type places struct {
-	mu      sync.Mutex
-	free    int
-	waiting [shard.Ranks][]func()
+	count int
+
+	mu                sync.Mutex
+	running, stopping int
+	turns             int
+	waiting           [shard.Ranks][]func()
 }
 
 func (p *places) add(rank shard.Rank, task func()) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.free == 0 {
-		p.waiting[rank] = append(p.waiting[rank], task)
-		return
+	p.waiting[rank] = append(p.waiting[rank], task)
+	task, rank = p.take()
+	p.mu.Unlock()
+	if task != nil {
+		go func() {
+			for ; task != nil; task, rank = p.after(rank) {
+				task()
+			}
+		}()
 	}
-	p.free--
-	go func() {
-		for ; task != nil; task = p.next() {
-			task()
-		}
-	}()
 }
 
-// next returns another task for a place, or frees it.
-func (p *places) next() (task func()) {
+// after gives up the place of a task that has ended, and takes the next.
+func (p *places) after(ended shard.Rank) (task func(), rank shard.Rank) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for rank, tasks := range p.waiting {
-		if len(tasks) > 0 {
-			task, tasks[0], p.waiting[rank] = tasks[0], nil, tasks[1:]
-			return task
-		}
+	if p.running--; ended == shard.Stopping {
+		p.stopping--
 	}
-	p.free++
-	return nil
+	return p.take()
+}
+
+// take returns the next task that may run, or nil.
+func (p *places) take() (task func(), rank shard.Rank) {
+	waits := func(rank shard.Rank) bool { return len(p.waiting[rank]) > 0 }
+	switch {
+	case waits(shard.Stopping) && p.stopping < p.count:
+		rank = shard.Stopping
+		p.stopping++
+	case p.running >= p.count:
+		return nil, 0
+	case waits(shard.Short) && (!waits(shard.Lengthy) || p.turns < lengthyTurn-1):
+		rank = shard.Short
+		p.turns++
+	case waits(shard.Lengthy):
+		rank, p.turns = shard.Lengthy, 0
+	default:
+		return nil, 0
+	}
+	p.running++
+	tasks := p.waiting[rank]
+	task, tasks[0], p.waiting[rank] = tasks[0], nil, tasks[1:]
+	return task, rank
 }

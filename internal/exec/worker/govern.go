@@ -44,6 +44,8 @@ type governor struct {
 	errands int
 	// bytes is about what the cells would take in memory, were all there.
 	bytes int64
+	// census is the last that the manager was sent.
+	census census
 	// lost says why a cell cannot be read back from the disk.
 	lost error
 	// These cells wait for their crossings to be stamped, or to be settled.
@@ -110,6 +112,7 @@ func (c *shardCopy) review() {
 	} else {
 		g.bytes = max(1, c.cells.Size())
 	}
+	c.sendCensus()
 	// Only later epochs wait, or the next one could never settle.
 	settled := c.subscriber.News.Settled
 	unsettled := slices.DeleteFunc(c.outbox.hoarders(settled), func(id model.CellID) bool {

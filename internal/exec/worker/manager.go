@@ -55,6 +55,7 @@ type Manager struct {
 	telemetry *cache.Store
 	means     means
 	overload  overload
+	holdings  holdings
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
@@ -84,6 +85,7 @@ type placedCopy struct {
 	orders orders
 	sent   sentCrossings
 	bytes  int64
+	census census
 }
 
 type helloTick struct{}
@@ -109,13 +111,22 @@ func New(env actor.Env, cfg Config) *Manager {
 
 // Receive implements actor.Actor.
 func (m *Manager) Receive(from actor.Addr, msg any) {
-	if m.producer.Receive(from, msg) || m.overload.receive(m.env, from, msg) {
+	if m.producer.Receive(from, msg) {
 		return
 	}
 	switch msg := msg.(type) {
 	case *crossings:
 		msg.of.sent.add(m.producer, msg)
 		msg.of.bytes, m.news = msg.bytes, true
+	case census:
+		msg.of.census = msg
+	case loads:
+		m.overload.note(m.env.Uptime(), msg)
+	case *meshpb.GridAnswer:
+		if from.Node.Role() == model.Journal {
+			m.overload.learn(msg)
+			m.holdings.learn(msg)
+		}
 	case helloTick:
 		m.tick()
 		if m.news {
@@ -190,14 +201,19 @@ func (m *Manager) tick() {
 			m.producer.Suspect(model.ControlLane)
 			m.producer.Refresh()
 		}
-		enlist := &meshpb.Enlist{ShareBytes: uint64(m.means.pool.Share()), Crowding: m.overload.planner.Crowding()}
+		enlist := &meshpb.Enlist{
+			ShareBytes: uint64(m.means.pool.Share()), Holdings: m.countHoldings(),
+			Cores: uint32(m.overload.planner.Cores()), Crowding: m.overload.planner.Crowding(),
+		}
 		for _, lane := range m.lanes {
 			if !lane.leaving {
 				enlist.Lanes = append(enlist.Lanes, uint32(lane.id))
 			}
 		}
 		m.producer.Send(model.ControlLane, enlist)
-		m.enlistAt, m.enlisted = now+enlistEvery, false
+		if m.enlistAt, m.enlisted = now+enlistEvery, false; len(enlist.Holdings) > 0 {
+			m.enlistAt = now + helloEvery
+		}
 	}
 	for _, lane := range m.lanes {
 		if !lane.answered {
@@ -219,7 +235,7 @@ func (m *Manager) hello(lane *servedLane) {
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{
-				Shard: uint32(shard), Settled: uint64(c.sent.settle()), Bytes: uint64(c.bytes),
+				Shard: uint32(shard), Settled: uint64(c.sent.settle()), Bytes: uint64(c.bytes), Cells: uint32(c.census.cells),
 			})
 		}
 	}

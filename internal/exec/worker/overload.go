@@ -47,24 +47,18 @@ type overload struct {
 	askedAt time.Duration
 }
 
-// receive handles msg and returns true if it is the overload's.
-func (o *overload) receive(env actor.Env, from actor.Addr, msg any) bool {
-	switch msg := msg.(type) {
-	case loads:
-		for _, load := range msg {
-			o.planner.Note(env.Uptime(), load)
-		}
-	case *meshpb.GridAnswer:
-		for _, job := range msg.Answer.GetJobs() {
-			if from.Node.Role() == model.Journal {
-				o.planner.Own(model.JobID(job.Id), job.Owner)
-			}
-		}
-	default:
-		return false
+func (o *overload) note(now time.Duration, busy loads) {
+	for _, load := range busy {
+		o.planner.Note(now, load)
 	}
 	o.due = true
-	return true
+}
+
+func (o *overload) learn(answer *meshpb.GridAnswer) {
+	for _, job := range answer.Answer.GetJobs() {
+		o.planner.Own(model.JobID(job.Id), job.Owner)
+	}
+	o.due = true
 }
 
 func (m *Manager) planShares() {
@@ -75,8 +69,9 @@ func (m *Manager) planShares() {
 	o.due, o.planAt = false, now+shares.Every/2
 	m.askOwners()
 	before := o.planner.Slowed()
-	var input journalpb.Overload
-	for _, c := range o.planner.Plan(now) {
+	ceilings := o.planner.Plan(now)
+	input := journalpb.Overload{Owners: o.planner.Pressed()}
+	for _, c := range ceilings {
 		input.Ceilings = append(input.Ceilings, &journalpb.Overload_Ceiling{Cell: uint64(c.Cell), Millicores: uint32(c.Millicores)})
 	}
 	if slowed := o.planner.Slowed(); before == 0 && slowed > 0 {

@@ -335,6 +335,7 @@ type Overload struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ceilings []*Overload_Ceiling    `protobuf:"bytes,1,rep,name=ceilings,proto3" json:"ceilings,omitempty"`
 	// These owners' busy cells want more than their shares, so their new jobs should begin slowly.
+	// The control lane's leader names one too, who is starting more cells than there are cores.
 	Owners        []string `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -691,7 +691,9 @@ type Enlist struct {
 	// The owners whose busy jobs already get too little of this worker's cores.
 	Crowding []string `protobuf:"bytes,3,rep,name=crowding,proto3" json:"crowding,omitempty"`
 	// About what each owner's cells hold here, once they fill a good part of the share. An owner that is not known yet has no name.
-	Holdings      []*Holding `protobuf:"bytes,4,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	Holdings []*Holding `protobuf:"bytes,4,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// How many busy cells it can run at once.
+	Cores         uint32 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +754,13 @@ func (x *Enlist) GetHoldings() []*Holding {
 		return x.Holdings
 	}
 	return nil
+}
+
+func (x *Enlist) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
 }
 
 type Holding struct {
@@ -1521,13 +1530,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
-	"\x03gap\x18\x03 \x01(\bR\x03gap\"\x91\x01\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\"\xa7\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
 	"shareBytes\x12\x1a\n" +
 	"\bcrowding\x18\x03 \x03(\tR\bcrowding\x124\n" +
-	"\bholdings\x18\x04 \x03(\v2\x18.reprise.mesh.v1.HoldingR\bholdings\"5\n" +
+	"\bholdings\x18\x04 \x03(\v2\x18.reprise.mesh.v1.HoldingR\bholdings\x12\x14\n" +
+	"\x05cores\x18\x05 \x01(\rR\x05cores\"5\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"I\n" +

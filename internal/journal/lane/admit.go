@@ -3,6 +3,7 @@ package lane
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -65,16 +66,25 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: shortage})
 	default:
 		l.announceCancel(offer.Inputs)
+		l.noteRushes(from.Node, offer.Inputs)
 		l.admitOrHold(heldOffer{from, offer, epoch, l.env.Uptime() + holdFor})
 	}
 }
 
-func submissionIn(inputs []byte) *journalpb.Submit {
-	for in := range model.Inputs(inputs) {
-		var control journalpb.Control
-		if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetSubmit() != nil {
-			return control.GetSubmit()
+func submissions(inputs []byte) iter.Seq[*journalpb.Submit] {
+	return func(yield func(*journalpb.Submit) bool) {
+		for in := range model.Inputs(inputs) {
+			var control journalpb.Control
+			if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetSubmit() != nil && !yield(control.GetSubmit()) {
+				return
+			}
 		}
+	}
+}
+
+func submissionIn(inputs []byte) *journalpb.Submit {
+	for first := range submissions(inputs) {
+		return first
 	}
 	return nil
 }

@@ -49,8 +49,10 @@ type controlDuties struct {
 	rosterWait int
 	unbalanced bool
 	// room is the roster's, as of the last tick; 0 before the first.
-	room     int64
-	crowding []string
+	room      int64
+	crowding  []string
+	spreading spreading
+	rushes    rushes
 }
 
 func newControlDuties(l *leader) *controlDuties {
@@ -170,6 +172,10 @@ func (c *controlDuties) enlist(node model.NodeID, m *meshpb.Enlist) {
 	}
 	w, isNew := c.roster.Enlist(node, m.Lanes)
 	c.unbalanced, w.Share, w.Crowding = c.unbalanced || isNew, int64(m.ShareBytes), m.Crowding
+	w.Cores, w.Holdings = int(m.Cores), make(map[string]int64, len(m.Holdings))
+	for _, holding := range m.Holdings {
+		w.Holdings[holding.Owner] = int64(holding.Bytes)
+	}
 	c.sendRoster(w)
 }
 
@@ -182,11 +188,15 @@ func (c *controlDuties) tick() {
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
 	c.room, c.crowding = c.roster.Room(c.topology.Drained), c.roster.Crowding()
 	if c.rosterWait > 0 {
-		c.rosterWait--
+		if c.rosterWait--; c.rosterWait == 0 {
+			c.adoptLoans()
+		}
 	} else if c.unbalanced {
 		c.unbalanced = false
 		for _, w := range c.roster.Balance(len(c.topology.Lanes)-1, c.topology.Drained) {
 			c.sendRoster(w)
 		}
 	}
+	c.spreadLoad()
+	c.rushes.tick(c.roster.Cores(), c.env.Uptime())
 }

@@ -45,6 +45,8 @@ type dataDuties struct {
 	reported progress
 	reportAt time.Duration
 	work     workCount
+	// millicores is what one copy of the cells used, as of the last tick.
+	millicores int
 }
 
 // progress is what the control lane waits to hear about.
@@ -83,10 +85,11 @@ func (d *dataDuties) tick() {
 	d.watchMarkers()
 	d.expireInquiries()
 	d.advise(d.markers.better, d.markers.cutOff)
-	d.wakeSoon = false
+	d.wakeSoon, d.millicores = false, 0
 	var shards [model.ShardsPerLane]placement.Shard
 	for i := range shards {
 		shards[i] = d.describe(i)
+		d.millicores += shards[i].Millicores
 	}
 	if d.ticks++; d.ticks > adoptTicks {
 		d.placement.Tick(deadTicks, &shards)
@@ -143,6 +146,7 @@ func (d *dataDuties) report() {
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
 		CellBytes: uint64(d.placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(),
+		Bytes: d.ledger.Bytes, Millicores: uint32(d.millicores), Cells: uint32(d.placement.Cells()),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.ledger.Balance(epoch))
@@ -162,6 +166,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	for _, r := range m.Running {
 		shard := int(r.Shard % model.ShardsPerLane)
 		running, sizes[shard] = append(running, shard), int64(r.Bytes)
+		d.placement.NoteCells(from.Node, shard, int(r.Cells))
 		if slices.Contains(d.placement.Workers[shard], from.Node) {
 			d.settled[shard] = max(d.settled[shard], model.Epoch(r.Settled))
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -23,6 +24,8 @@ type Settings struct {
 	CheckpointEvery time.Duration
 	// AcceptLoss lets a replica vote although its peers cannot show its disk to be current.
 	AcceptLoss bool
+	// Limits say when a lane counts as heavy.
+	Limits balance.Limits
 }
 
 // The defaults of Settings.
@@ -70,6 +73,7 @@ type Lane struct {
 	clocks  wallClocks
 	logical logicalClock
 	reports []*laneReport
+	meter   balance.Meter
 	// chainNews says that a report has come since the leader last tried to extend the hash chain.
 	chainNews bool
 	// congested is what the grid host last said; see Congested.
@@ -245,6 +249,7 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 	case *meshpb.LaneReport:
 		if from.Node.Role() == model.Journal {
 			l.noteReport(m)
+			l.noteLoad(from.Node, m)
 		}
 	default:
 		return l.receiveAboutPacks(from, msg)

@@ -30,6 +30,7 @@ func (w *world) check() {
 	w.checkContainment(past)
 	w.checkTelemetry(past)
 	w.checkCatalog(past)
+	w.checkSteering(past)
 	w.result.Coverage.Jobs = len(w.client.jobs)
 	w.result.Coverage.Divergences = len(past.head.Divergences)
 }

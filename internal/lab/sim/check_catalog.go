@@ -25,10 +25,10 @@ const catalogTries = 1000
 // checkCatalog builds the catalog of the run, flips a bit in its files, and demands every job as the grid last described it.
 func (w *world) checkCatalog(p *past) {
 	ctx, src, fs := context.Background(), &source{past: p}, disk.NewMem(w.seed)
-	want := map[uint64]*reprisev1.Job{}
+	want, last := map[uint64]*reprisev1.Job{}, uint64(0)
 	err := rederive.Grid(ctx, src, 1, p.head.Chained, func(_ model.Seal, outcome *grid.Outcome) error {
 		for _, job := range outcome.Jobs {
-			want[job.Id] = job
+			want[job.Id], last = job, max(last, job.Id)
 		}
 		return nil
 	})
@@ -39,7 +39,7 @@ func (w *world) checkCatalog(p *past) {
 		ctx, stop := context.WithCancel(ctx)
 		var running sync.WaitGroup
 		running.Go(func() { c.Run(ctx) })
-		for id := uint64(1); id <= uint64(len(want))+1 && err == nil; id++ {
+		for id := uint64(1); id <= last+1 && err == nil; id++ {
 			var got *reprisev1.Job
 			if got, err = askCatalog(ctx, c, id, p.head.Chained); err == nil && !proto.Equal(got, want[id]) {
 				w.violated(Saved, "the catalog has job %d as %v, not %v", id, got, want[id])

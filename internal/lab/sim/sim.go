@@ -67,6 +67,7 @@ type Coverage struct {
 	Offers       int `json:"windows_offered"`
 	Gains        int `json:"windows_in_freed_time"`
 	Spread       int `json:"results_spread"`
+	Steered      int `json:"lanes_passed_over"`
 	Revoked      int `json:"spread_results_revoked"`
 }
 
@@ -90,6 +91,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Offers += other.Offers
 	c.Gains += other.Gains
 	c.Spread += other.Spread
+	c.Steered += other.Steered
 	c.Revoked += other.Revoked
 }
 

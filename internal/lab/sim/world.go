@@ -122,6 +122,9 @@ func (w *world) start() {
 		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: fmt.Sprint(id, ":", i)}
 	}
 	lanes := pick(w.rand, 1, 2, 2, 3)
+	if w.skewed() {
+		lanes = skewedLanes
+	}
 	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas); w.grows() {
 		w.growth = newGrowth(w, nodes, lanes)
 		w.topology = lane.FirstTopology(nodes[:w.growth.founders], lanes, w.growth.founders)
@@ -130,6 +133,7 @@ func (w *world) start() {
 	settings := lane.Settings{
 		Epoch:           pick[time.Duration](w.rand, 10, 20, 40, 40) * time.Millisecond,
 		CheckpointEvery: w.between(300*time.Millisecond, 3*time.Second),
+		Limits:          w.skew(),
 	}
 	log := wal.Options{SegmentBytes: pick(w.rand, 16<<10, 128<<10), CacheBytes: pick(w.rand, 16<<10, 4<<20), ReserveBytes: reserveBytes}
 	for _, node := range nodes {

@@ -32,11 +32,13 @@ const (
 	drivenFuel = 50e6
 	drivenLag  = 500 * time.Millisecond
 	drivenFor  = 5 * time.Second
+	// One note is enough while the cells that are behind outnumber the cores by swamped to one. Each moment adds fuel that must be run.
+	swamped = 2
 	// No cell counts as losing unless the cores, or the one that it can use, are this busy.
 	saturated = 0.6
 	// Ceilings are lowered so as to make up for the lag within catchUpWithin, but to no less than leastCut of a share.
 	catchUpWithin = time.Second
-	leastCut      = 1.0 / 3
+	leastCut      = 1.0 / 8
 	// A ceiling is sent again when it is off by worthChanging, and well before it lapses.
 	worthChanging = 0.15
 	renewAfter    = cell.CeilingLife / 3
@@ -62,6 +64,7 @@ type Planner struct {
 	cells    map[model.CellID]*busyCell
 	owners   map[model.JobID]string
 	crowding []string
+	pressed  []string
 }
 
 type busyCell struct {
@@ -71,6 +74,8 @@ type busyCell struct {
 	cores, fuel, nanoseconds float64
 	inputs                   float64
 	losing                   int
+	// slipping says that it lost ground by its last note, which followed no pause of the worker.
+	slipping bool
 	// It has been over drivenLag behind since behindSince, when it was at behindAt. overrun says that it has not gained since.
 	behindSince time.Duration
 	behindAt    model.Time
@@ -89,6 +94,9 @@ func New(cores int) *Planner {
 	return &Planner{cores: float64(cores), cells: map[model.CellID]*busyCell{}, owners: map[model.JobID]string{}}
 }
 
+// Cores returns how many there are to divide.
+func (p *Planner) Cores() int { return int(p.cores) }
+
 // Note takes the load of a cell since it was last noted.
 func (p *Planner) Note(now time.Duration, load shard.Standing) {
 	c := p.cells[load.Cell]
@@ -100,6 +108,7 @@ func (p *Planner) Note(now time.Duration, load shard.Standing) {
 	if c.losing++; load.Lag <= toleratedLag || time.Duration(load.At-c.At) >= elapsed {
 		c.losing = 0
 	}
+	c.slipping = c.losing > 0 && elapsed <= 2*Every
 	kept := math.Exp(-float64(elapsed) / float64(memory))
 	c.fuel, c.nanoseconds = kept*c.fuel+float64(load.AwayFuel), kept*c.nanoseconds+float64(load.AwayTime)
 	c.inputs = kept*c.inputs + float64(load.Inputs)
@@ -130,6 +139,9 @@ func (p *Planner) Unowned() (jobs []model.JobID) {
 // Crowding lists the owners who should start no more jobs.
 func (p *Planner) Crowding() []string { return p.crowding }
 
+// Pressed lists the owners whose busy cells want more than their share, in order. Their new jobs should begin slowly.
+func (p *Planner) Pressed() []string { return p.pressed }
+
 // Slowed returns how many cells have a ceiling from this worker.
 func (p *Planner) Slowed() (n int) {
 	for _, c := range p.cells {
@@ -143,12 +155,16 @@ func (p *Planner) Slowed() (n int) {
 // short marks the cells that the worker cannot keep up with, and reports whether there are any, or any ceilings.
 func (p *Planner) short() (any bool) {
 	var millicores int // whole numbers, so that the order of a map does not matter
+	var behind float64
 	for _, c := range p.cells {
-		millicores += int(1000 * c.cores)
+		if millicores += int(1000 * c.cores); c.slipping && !c.driven() {
+			behind++
+		}
 	}
 	for _, c := range p.cells {
 		losing := c.overrun || c.losing >= losingNotes && !c.driven()
-		c.short = losing && (c.cores >= saturated || float64(millicores) >= 1000*saturated*p.cores)
+		c.short = losing && (c.cores >= saturated || float64(millicores) >= 1000*saturated*p.cores) ||
+			c.slipping && !c.driven() && behind > swamped*p.cores
 		any = any || c.short || c.sent > 0
 	}
 	return any
@@ -170,10 +186,26 @@ func (c *busyCell) demand() float64 {
 	return min(c.cores, busyShare)
 }
 
+// owing is the cores that a cell needs to run the epochs that it is behind by. What it has had of late says too little, if it is being starved.
+func (c *busyCell) owing() float64 {
+	if c.Ceiling == 0 {
+		return 1
+	}
+	return max(c.cores, float64(c.Ceiling)/1000*c.cost())
+}
+
+// cost is the nanoseconds that a cell's fuel takes, which is only roughly one.
+func (c *busyCell) cost() float64 {
+	if c.fuel > 0 && c.nanoseconds > 0 {
+		return min(c.nanoseconds/c.fuel, slowestFuel)
+	}
+	return 1
+}
+
 // Plan returns the ceilings to journal now.
 func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
 	p.forget(now)
-	if p.crowding = nil; !p.short() {
+	if p.crowding, p.pressed = nil, nil; !p.short() {
 		return nil
 	}
 	cells := slices.SortedFunc(maps.Values(p.cells), func(a, b *busyCell) int { return cmp.Compare(a.Cell, b.Cell) })
@@ -181,7 +213,7 @@ func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
 	var shares, owed float64
 	for _, c := range cells {
 		if c.needsCeiling() {
-			shares, owed = shares+c.share, owed+min(1, c.cores*c.Lag.Seconds()/catchUpWithin.Seconds())
+			shares, owed = shares+c.share, owed+min(1, c.owing()*c.Lag.Seconds()/catchUpWithin.Seconds())
 		}
 	}
 	for _, c := range cells {
@@ -203,12 +235,9 @@ func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
 	return changes
 }
 
-// millicores returns the pace at which the cell would use that many cores. Fuel is only roughly a nanosecond.
+// millicores returns the pace at which the cell would use that many cores.
 func (c *busyCell) millicores(cores float64) int {
-	if c.fuel > 0 && c.nanoseconds > 0 {
-		cores /= min(c.nanoseconds/c.fuel, slowestFuel)
-	}
-	return int(max(1, min(1000*cores, cell.FullPace)))
+	return int(max(1, min(1000*cores/c.cost(), cell.FullPace)))
 }
 
 // forget lets the cells that have gone quiet count for nothing, and drops them once their ceilings are lifted.
@@ -219,6 +248,7 @@ func (p *Planner) forget(now time.Duration) {
 			delete(p.cells, id)
 			continue
 		} else if quiet > 10*Every {
+			c.slipping = false
 			c.cores, c.losing, c.Hindered, c.Lag, c.overrun, c.behindSince = 0, 0, false, 0, false, 0
 		}
 		jobs[id.Job()] = true
@@ -260,5 +290,9 @@ func (p *Planner) divide(cells []*busyCell) {
 		if share < crowded && o.name != "" {
 			p.crowding = append(p.crowding, o.name)
 		}
+		if share < busyShare && o.name != "" && slices.ContainsFunc(owned[o], (*busyCell).needsCeiling) {
+			p.pressed = append(p.pressed, o.name)
+		}
 	}
+	slices.Sort(p.pressed)
 }

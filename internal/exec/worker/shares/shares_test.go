@@ -181,3 +181,36 @@ func TestCellsThatAreFloodedWithMessagesAreSlowedInTheEnd(t *testing.T) {
 		t.Error("the ceilings stayed after the worker had caught up")
 	}
 }
+
+// Other processes may take the cores that a worker counts on. A cell that is starved has used none, and still owes its fuel.
+func TestACellThatIsStarvedHasTheOthersMakeRoom(t *testing.T) {
+	ceilingBeside := func(lag time.Duration) (millicores int) {
+		p := New(1)
+		for now := Every; now < time.Second; now += Every {
+			slowed := shard.Standing{Cell: 1 << 20, At: model.Time(now), AwayTime: Every, AwayFuel: int64(Every)}
+			slowed.Hindered, slowed.Ceiling = true, 400
+			p.Note(now, slowed)
+			p.Note(now, shard.Standing{Cell: 2 << 20, At: 1, Lag: lag})
+			for _, c := range p.Plan(now) {
+				if c.Cell == slowed.Cell {
+					millicores = c.Millicores
+				}
+			}
+		}
+		return millicores
+	}
+	if little, much := ceilingBeside(50*time.Millisecond), ceilingBeside(2*time.Second); little < 300 || much == 0 || much > 100 {
+		t.Errorf("its neighbour gets %d millicores while it is a little behind, and %d while it is far behind", little, much)
+	}
+}
+
+func TestOnlyOwnersWhoWantMoreThanTheirShareArePressed(t *testing.T) {
+	w := newWorker(4, jobs(20, "many", 500, 1), jobs(2, "modest", 100, 1))
+	if w.run(3*time.Second, false); !slices.Equal(w.Pressed(), []string{"many"}) {
+		t.Errorf("the new jobs of %v are to begin slowly", w.Pressed())
+	}
+	w = newWorker(8, jobs(1, "slow fuel", cell.MaxMillicores, 3))
+	if w.run(3*time.Second, false); w.Slowed() != 1 || len(w.Pressed()) > 0 {
+		t.Errorf("with cores to spare, the new jobs of %v are to begin slowly", w.Pressed())
+	}
+}

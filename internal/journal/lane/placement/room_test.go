@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -42,5 +43,33 @@ func TestAnOwnerWaitsOnlyIfItCrowdsHalfOfTheWorkers(t *testing.T) {
 	}
 	if got := r.Crowding(); len(got) != 1 || got[0] != "ada" {
 		t.Errorf("%v must wait", got)
+	}
+}
+
+func TestOnAFullClusterOnlyOwnersUnderAFairShareStartMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		// holdings are those of each worker, which has a copy of every cell. There is room for 100.
+		holdings map[string]int64
+		admitted []string
+	}{
+		"nothing is known":       {nil, nil},
+		"one has filled it":      {map[string]int64{"ada": 150, "bob": 10}, []string{"bob", "cy"}},
+		"a second is at half":    {map[string]int64{"ada": 150, "bob": 50}, []string{"cy"}},
+		"the modest leave some":  {map[string]int64{"ada": 150, "bob": 40, "cy": 2}, []string{"bob", "cy"}},
+		"all hold too much":      {map[string]int64{"ada": 40, "bob": 40, "cy": 40}, nil},
+		"the owners are unknown": {map[string]int64{"": 150}, nil},
+	} {
+		var r Roster
+		var held int64
+		for i := range 2 {
+			w, _ := r.Enlist(model.NodeOf(model.Worker, i+1), nil)
+			w.Holdings = c.holdings
+		}
+		for _, bytes := range c.holdings {
+			held += bytes
+		}
+		if got := slices.DeleteFunc([]string{"ada", "bob", "cy"}, func(owner string) bool { return !r.UnderShare(owner, held, 100) }); !slices.Equal(got, c.admitted) {
+			t.Errorf("%s: %v may start more, want %v", name, got, c.admitted)
+		}
 	}
 }

@@ -14,6 +14,8 @@ const perLane = 3
 type Roster struct {
 	workers []*Enlisted
 	byNode  map[model.NodeID]*Enlisted
+	// lent counts the workers that each lane has beyond its even share.
+	lent map[uint32]int
 }
 
 // Enlisted is one worker.
@@ -23,8 +25,12 @@ type Enlisted struct {
 	Lanes []uint32
 	// Share is what its cells may hold, or 0 if that is unknown.
 	Share int64
+	// Cores is how many busy cells it can run at once.
+	Cores int
 	// Crowding are the owners who get too little of its cores.
 	Crowding []string
+	// Holdings are the bytes of each owner's cells there, if they fill much of the share. "" stands for owners who are not known yet.
+	Holdings map[string]int64
 	silent   int
 }
 
@@ -73,8 +79,9 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 			b.workers = append(b.workers, w)
 		}
 	}
-	seats := max(len(b.workers), lanes*min(len(b.workers), perLane))
-	quota := func(lane int) int { return (seats + lanes - lane) / lanes }
+	quota := func(lane int) int {
+		return min(len(b.workers), evenShare(lane, lanes, len(b.workers))+r.lent[uint32(lane)])
+	}
 	for lane := 1; lane <= lanes; lane++ {
 		for len(b.serving[lane]) > quota(lane) {
 			b.leave(slices.MaxFunc(b.serving[lane], byLanes), uint32(lane))
@@ -88,6 +95,12 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 	}
 	b.level()
 	return b.changed
+}
+
+// evenShare returns how many of the workers serve a lane, loans aside.
+func evenShare(lane, lanes, workers int) int {
+	seats := max(workers, lanes*min(workers, perLane))
+	return (seats + lanes - lane) / lanes
 }
 
 type balance struct {

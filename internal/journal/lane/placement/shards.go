@@ -45,6 +45,7 @@ type Lane struct {
 	waited [model.ShardsPerLane]int
 	// bytes is the memory that one copy of a shard takes.
 	bytes   [model.ShardsPerLane]int64
+	cells   [model.ShardsPerLane]int
 	members []*member
 	// uneven counts the ticks for which some busy shard has been worth moving.
 	uneven int

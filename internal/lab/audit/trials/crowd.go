@@ -26,7 +26,7 @@ def main(args):
 	growerJobs, growerMiB = 16, 25
 )
 
-// Crowd has one researcher's jobs outgrow the workers, each within its limit. Submissions must then
+// Crowd has one researcher's jobs outgrow the workers, each within its limit. Only that researcher's submissions must then
 // wait and say why, and no job may end when a worker is lost or drained.
 func Crowd(ctx context.Context, recorder *trace.Recorder, operator *client.Client, loseWorker func() error) {
 	ctx, stop := context.WithTimeout(ctx, 2*load.Patience)
@@ -53,6 +53,14 @@ func crowd(ctx context.Context, recorder *trace.Recorder, operator *client.Clien
 	reason := ""
 	_, _ = user.Waiting(func(why string) { reason = why; giveUp() }).Submit(asking, &reprisev1.SubmitRequest{Source: counter})
 	recorder.Try(trace.Limits, "a submission to a full cluster waits, and is told why", true, strings.Contains(reason, "MiB"))
+	soon, tooLate := context.WithTimeout(ctx, load.Patience/2)
+	defer tooLate()
+	stranger := operator.As(newName("modest"))
+	job, err := stranger.Submit(soon, &reprisev1.SubmitRequest{Source: "def main(args):\n    return 7\n"})
+	if err == nil {
+		job, err = stranger.Wait(soon, job.Id)
+	}
+	recorder.Try(trace.Limits, fmt.Sprintf("the result of another owner's job on the full cluster (%v)", err), 7, job.GetResult().GetJson())
 
 	if err := loseWorker(); err != nil {
 		return err

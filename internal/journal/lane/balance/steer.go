@@ -1,0 +1,35 @@
+package balance
+
+import (
+	"math"
+	"slices"
+)
+
+// A lane is heavy if it is ahead of the lightest by heavyBy of a full lane, and as much of the lightest's load.
+const heavyBy = 0.1
+
+// weight is a load as a share of a full lane's.
+func (l Limits) weight(load Load) float64 {
+	return max(load.BytesPerS/l.BytesPerS, load.Millicores/l.Millicores) + load.Cells/l.Cells
+}
+
+// Passes returns how many turns each lane should give up, or nil if none is heavy. That is the number of cells
+// of the mean weight by which it is ahead, so a burst of jobs is not all sent to the lightest before their load shows.
+func (s Survey) Passes(limits Limits) (passes []uint32) {
+	var weights []float64
+	var total, cells float64
+	for _, load := range s.Loads {
+		weights = append(weights, limits.weight(load))
+		total, cells = total+limits.weight(load), cells+load.Cells
+	}
+	lightest, mean := slices.Min(weights), total/max(1, cells)
+	for i, weight := range weights {
+		if ahead := weight - lightest; ahead > heavyBy*(1+lightest) {
+			if passes == nil {
+				passes = make([]uint32, len(weights))
+			}
+			passes[i] = uint32(math.Ceil(ahead / mean))
+		}
+	}
+	return passes
+}

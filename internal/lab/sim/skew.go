@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// One seed in skewedEvery has skewedLanes lanes, of which some are heavy.
+	skewedEvery = 9
+	skewedLanes = 4
+	// steerLife is how long the grid heeds a Steer.
+	steerLife = model.Time(3 * time.Second)
+)
+
+func (w *world) skewed() bool { return w.seed%skewedEvery == skewedEvery-2 }
+
+// skew has the first lane, and any others that were founded with the same leader, report a load that would take too long to simulate. It returns how to judge that.
+func (w *world) skew() balance.Limits {
+	if !w.skewed() {
+		return balance.Limits{}
+	}
+	limits := balance.Limits{Patience: 300 * time.Millisecond}.OrDefaults()
+	heavy := func(lane uint32) bool {
+		return int(lane) < len(w.topology.Lanes) && w.topology.Lanes[lane].Replicas[0] == w.topology.Lanes[1].Replicas[0]
+	}
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.LaneReport); ok && heavy(m.Lane) && !w.healed {
+			if m.Bytes = uint64(limits.BytesPerS * w.net.Now().Seconds()); m.Lane == 1 {
+				m.Millicores = uint32(limits.Millicores)
+			}
+		}
+		return true
+	})
+	return limits
+}
+
+// checkSteering holds the jobs' numbers against the journal's word of load. A number may be skipped only
+// for a lane that has a turn to give up, and such a lane gets no job that another could take.
+func (w *world) checkSteering(p *past) {
+	jobs := map[string]*reprisev1.Job{}
+	for _, j := range w.client.jobs {
+		jobs[j.id] = j.job
+	}
+	var passes []uint32
+	var until model.Time
+	var last model.JobID
+	for _, in := range p.inputs[model.ControlLane] {
+		if in.Kind != model.KindControl {
+			continue
+		}
+		control, now := must[journalpb.Control](in.Body), p.times[in.in-1]
+		if steer := control.GetSteer(); steer != nil {
+			if passes, until = steer.Passes, now+steerLife; !slices.Contains(passes, 0) {
+				w.violated(Progress, "in epoch %d, every lane is to be passed over: %v", in.in, passes)
+			}
+		}
+		job := jobs[control.GetSubmit().GetRequestId()]
+		if job == nil || model.JobID(job.Id) <= last {
+			continue
+		}
+		for last++; last <= model.JobID(job.Id); last++ {
+			at := int(model.CellOf(last, 0, int(job.Lanes)).Lane()) - 1
+			avoided := now < until && at < len(passes) && passes[at] > 0 && max(1, job.Spec.GetParts()) < job.Lanes
+			if skipped := last < model.JobID(job.Id); skipped != avoided {
+				w.violated(Replay, "job number %d in epoch %d: skipped is %t, but the journal leaves the lanes these turns to give up: %v", last, in.in, skipped, passes)
+			} else if skipped {
+				passes[at]--
+				w.result.Coverage.Steered++
+			}
+		}
+		last--
+	}
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// skewedWorld returns the first calm one with three journal nodes, so that lanes 1 and 4 share a leader, and with workers to lend.
+func skewedWorld() *world {
+	for seed := uint64(0); ; seed++ {
+		if w := newWorld(seed, nil); w.skewed() && !w.reshapes() && !w.grows() {
+			if w.start(); len(w.journals) == 3 && len(w.workers) == 7 {
+				w = newWorld(seed, nil)
+				w.calm = true
+				return w
+			}
+		}
+	}
+}
+
+func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
+	w := skewedWorld()
+	served := map[model.NodeID][]uint32{}
+	leaders := map[uint32]model.NodeID{}
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		switch m := msg.(type) {
+		case *meshpb.Roster:
+			served[to.Node] = m.Lanes
+		case *meshpb.LaneReport:
+			leaders[m.Lane] = from.Node
+		}
+		return true
+	})
+	if result := w.run(); len(result.Violations) > 0 || result.Coverage.Steered == 0 {
+		t.Fatalf("%d lanes were passed over; violations: %v", result.Coverage.Steered, result.Violations)
+	}
+	if leaders[1] == leaders[4] {
+		t.Errorf("%s still leads both heavy lanes", leaders[1])
+	}
+	workers := map[uint32]int{}
+	for _, lanes := range served {
+		for _, lane := range lanes {
+			workers[lane]++
+		}
+	}
+	if workers[1] <= workers[2] {
+		t.Errorf("the lanes have these numbers of workers: %v", workers)
+	}
+}
+
+// The planted bug is a grid that heeds a load which is not in the journal.
+func TestSteeringThatIsNotJournaledIsNoticed(t *testing.T) {
+	w := skewedWorld()
+	w.misread = func(p *past) {
+		for i, in := range p.inputs[model.ControlLane] {
+			if in.Kind == model.KindControl && must[journalpb.Control](in.Body).GetSteer() != nil {
+				p.inputs[model.ControlLane][i].Body = nil
+			}
+		}
+	}
+	if violations := w.run().Violations; !slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == Replay }) {
+		t.Errorf("replay did not notice; violations: %v", violations)
+	}
+	w.result.Violations = nil
+	if w.checkSteering(newPast(w)); len(w.result.Violations) != 1 || !strings.Contains(w.result.Violations[0].Detail, "skipped is true") {
+		t.Errorf("the rule's own check found %v", w.result.Violations)
+	}
+}

@@ -102,10 +102,15 @@ func (r *run) exercise(ctx context.Context) error {
 		return err
 	}
 	trials.Impostors(ctx, r.recorder, r.cluster.api, r.stage.Load.Providers[0].Name, r.cluster.startExtraAgent)
+	trials.ForeignResults(ctx, r.recorder, r.cluster.api, r.cluster.offerAsStranger)
 	if r.Cluster == "" {
 		trials.Secrets(r.recorder, r.cluster.Cluster, append(secrets, r.cluster.api.Config().Token))
 	}
 	r.stage.Load.Close()
+	if r.Cluster == "" {
+		r.say("retrying a day late")
+		trials.LateRetries(ctx, r.recorder, r.cluster.api, func(ctx context.Context, _ uint64) error { return r.stage.SkipDay(ctx) })
+	}
 	if r.LoseMajority && r.Cluster == "" {
 		r.say("losing a majority")
 		trials.LostMajority(ctx, r.recorder, r.cluster.Resolve("lost-majority"), r.Binary)

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/lab/audit/judge"
@@ -25,8 +27,8 @@ var small = Scenario{
 	Hold: time.Second, Revoked: 100, Records: 700, MemoryMiB: 2048, Flood: 500,
 	Faults: []string{
 		"outage", "isolate:leader", "pause:provider", "cut-link:data-leader", "stall-telemetry", "forget-rolled-back", "wipe-workers",
-		"overlapping-outages", "flip:follower", "blink:data-leader", "kill:provider", "restart-all", "clocks-ahead", "cut-workers:data-leader",
-		"gone-in-power-cut", "cut-peers:data-leader",
+		"overlapping-outages", "flip:follower", "blink:data-leader", "kill:provider", "restart-clocks-ahead", "clocks-ahead", "cut-workers:data-leader",
+		"gone-in-power-cut", "cut-peers:data-leader", "revoke:leader",
 	},
 	Hostile: slices.DeleteFunc(slices.Clone(trials.Programs), func(p trials.Program) bool {
 		return !p.Starved && !slices.Contains([]string{"recursion", "huge_repeat", "cyclic_value", "colliding_keys", "hoard", "large_result"}, p.Name)
@@ -90,6 +92,19 @@ func plantsInCluster(ctx context.Context, r *run) []plant {
 				t.WhatIfs = nil // Both tests must name it.
 			}
 		}},
+		{"a late retry that is taken for new", trace.Delivery, "a late retry of it", tried(func(recorder *trace.Recorder) {
+			trials.LateRetries(ctx, recorder, r.cluster.api, func(ctx context.Context, job uint64) error { return sendHundred(ctx, r, job) })
+		})},
+		{"a foreign agent that is heard", trace.Access, "left in a log", tried(func(recorder *trace.Recorder) {
+			trials.ForeignResults(ctx, recorder, r.cluster.api, func(ctx context.Context, in model.Input) error {
+				return sendHundred(ctx, r, uint64(in.Cell.Job()))
+			})
+		})},
+		{"a certificate that stays valid", trace.Access, "takes a revoked certificate", tried(func(recorder *trace.Recorder) {
+			if credentials, err := r.cluster.NodeCredentials(r.cluster.Nodes()[0]); err == nil {
+				r.stage.TryCredentials(ctx, recorder, credentials, credentials)
+			}
+		})},
 		{"a token in a log", trace.Access, "holds a token", func(t *trace.Trace) {
 			token, recorder := r.cluster.api.Config().Token, trace.NewRecorder("", 0)
 			if os.WriteFile(r.cluster.LogPath(r.cluster.Nodes()[0]), []byte("Bearer "+token), 0o600) == nil {
@@ -98,6 +113,24 @@ func plantsInCluster(ctx context.Context, r *run) []plant {
 			t.Trials = recorder.Trace().Trials
 		}},
 	}
+}
+
+// tried replaces a trace's trials.
+func tried(trial func(*trace.Recorder)) func(*trace.Trace) {
+	return func(t *trace.Trace) {
+		recorder := trace.NewRecorder("", 0)
+		trial(recorder)
+		t.Trials = recorder.Trace().Trials
+	}
+}
+
+func sendHundred(ctx context.Context, r *run, job uint64) error {
+	session, err := r.cluster.api.OpenSession(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	return session.Send(ctx, client.Message{Job: job, Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: "100"}}})
 }
 
 type wrongHashes struct{ history.Source }

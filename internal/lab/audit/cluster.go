@@ -31,6 +31,8 @@ const (
 	simulated = "alpha"
 )
 
+var discard = slog.New(slog.DiscardHandler)
+
 // cluster is the system under audit.
 type cluster struct {
 	*local.Cluster
@@ -127,15 +129,11 @@ func (c *cluster) startExtraAgent(n int, provider string, driver agent.Driver) (
 }
 
 func (c *cluster) startAgentAs(id model.NodeID, provider string, driver agent.Driver) (stop func(), err error) {
-	authority, err := c.Authority()
-	if err != nil {
-		return nil, fmt.Errorf("%w; the audit issues its agents' certificates, so it needs the cluster's ca.crt and ca.key", err)
-	}
-	credentials, err := authority.Credentials(pki.Identity{Node: id, Provider: provider})
+	credentials, err := c.issue(pki.Identity{Node: id, Provider: provider})
 	if err != nil {
 		return nil, err
 	}
-	options := node.Options{Cluster: c.Cluster.Cluster, ID: id, Dial: map[model.NodeID]string{}, Log: slog.New(slog.DiscardHandler)}
+	options := node.Options{Cluster: c.Cluster.Cluster, ID: id, Dial: map[model.NodeID]string{}, Log: discard}
 	for _, j := range c.Journals {
 		if c.injector != nil {
 			options.Dial[config.ID(j.Name)] = c.injector.Route(options.ID, config.ID(j.Name), j.Mesh)
@@ -146,6 +144,14 @@ func (c *cluster) startAgentAs(id model.NodeID, provider string, driver agent.Dr
 		return nil, err
 	}
 	return func() { running.Close() }, nil
+}
+
+func (c *cluster) issue(identity pki.Identity) (*pki.Credentials, error) {
+	authority, err := c.Authority()
+	if err != nil {
+		return nil, fmt.Errorf("%w; the audit issues its agents' certificates, so it needs the cluster's ca.crt and ca.key", err)
+	}
+	return authority.Credentials(identity)
 }
 
 func (c *cluster) close() (err error) {

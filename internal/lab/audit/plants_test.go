@@ -151,6 +151,21 @@ var plants = []plant{
 	{"a window is granted too late", trace.Calendar, "without notice", afterGrant(func(r *reprisev1.ReservationEvent) { r.Start = 0 })},
 	{"a fixed window moves", trace.Calendar, "not movable", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind = moved })},
 	{"a move stretches a window", trace.Calendar, "earlier and whole", afterGrant(func(r *reprisev1.ReservationEvent) { r.Kind, r.Start = moved, r.Start-1 })},
+	{"a command runs where its window was before it moved", trace.Calendar, "outside its window", func(t *trace.Trace) {
+		t.Commands = slices.Clone(t.Commands)
+		for i, c := range t.Commands {
+			is := func(kind reprisev1.ReservationEvent_Kind) int {
+				return find(t, func(r trace.Record) bool {
+					w := r.GetReservation()
+					return w.GetKind() == kind && w.Job == c.Job && w.Id == c.Reservation
+				})
+			}
+			if is(moved) >= 0 {
+				t.Commands[i].At = t.Log[is(reprisev1.ReservationEvent_KIND_GRANTED)].Record.GetReservation().End - 1
+				return
+			}
+		}
+	}},
 	{"a passing outage takes far windows", trace.Calendar, "beyond its fault's reach", func(t *trace.Trace) {
 		ownRecord(t, func(r trace.Record) bool { return r.GetFault().GetRevoked() > 10 }).GetFault().Detail = ""
 	}},

@@ -53,21 +53,62 @@ func (s *Stage) behindAndDown(ctx context.Context) error {
 
 // whileSkewed demands that the cluster names the wrong clocks, keeps true time, and stops naming them once they are right.
 func (s *Stage) whileSkewed(ctx context.Context, ahead time.Duration, problem string, nodes ...model.NodeID) error {
-	set := func(ahead time.Duration) error {
-		return forEach(nodes, func(id model.NodeID) error { return s.Injector.Skew(id, ahead) })
-	}
-	if err := set(ahead); err != nil {
+	if err := s.skew(ahead, nodes...); err != nil {
 		return err
 	}
 	s.hold(ctx)
 	recorder := s.Load.Recorder
 	recorder.Must(trace.Recovery, "naming a wrong clock", s.awaitProblem(ctx, problem, true))
 	recorder.Must(trace.Recovery, "keeping time while a clock is wrong", s.keepsTime(ctx))
-	if err := errors.Join(s.goesOn(ctx), set(0)); err != nil {
+	if err := errors.Join(s.goesOn(ctx), s.skew(0, nodes...)); err != nil {
 		return err
 	}
 	recorder.Must(trace.Recovery, "noticing that a clock is right again", s.awaitProblem(ctx, problem, false))
 	return nil
+}
+
+func (s *Stage) skew(ahead time.Duration, nodes ...model.NodeID) error {
+	return forEach(nodes, func(id model.NodeID) error { return s.Injector.Skew(id, ahead) })
+}
+
+// restartAhead starts the whole cluster with clocks a year ahead. It must name them, go on, and have the true time once they are right.
+func (s *Stage) restartAhead(ctx context.Context) error {
+	nodes, recorder := s.Cluster.Nodes(), s.Load.Recorder
+	if err := s.restartAfter(ctx, func(id model.NodeID) error { return s.skew(year, id) }, nodes...); err != nil {
+		return err
+	}
+	recorder.Must(trace.Recovery, "naming clocks that were wrong at the start", s.awaitProblem(ctx, mostClocks, true))
+	if err := errors.Join(s.goesOn(ctx), s.skew(0, nodes...)); err != nil {
+		return err
+	}
+	recorder.Must(trace.Recovery, "noticing that the clocks are right again", s.awaitProblem(ctx, mostClocks, false))
+	recorder.Must(trace.Recovery, "keeping time after a start with wrong clocks", s.keepsTime(ctx))
+	return nil
+}
+
+// SkipDay has logical time jump a day ahead for good, and waits until the lanes have dropped what they keep only for a time.
+func (s *Stage) SkipDay(ctx context.Context) error {
+	const day, sweep = 24 * time.Hour, 512
+	if err := s.skew(day, s.Cluster.Nodes()...); err != nil {
+		return err
+	}
+	if err := s.awaitProblem(ctx, mostClocks, true); err != nil {
+		return err
+	}
+	if err := s.operator().AcceptClocks(ctx, time.Now().Add(day)); err != nil {
+		return err
+	}
+	jumped, err := s.status(ctx)
+	if err != nil {
+		return err
+	}
+	return load.Await(ctx, func() error {
+		status, err := s.status(ctx)
+		if err == nil && status.VerifiedEpoch/sweep <= jumped.Epoch/sweep {
+			err = fmt.Errorf("only epoch %d is verified", status.VerifiedEpoch)
+		}
+		return err
+	})
 }
 
 func (s *Stage) awaitProblem(ctx context.Context, start string, want bool) error {

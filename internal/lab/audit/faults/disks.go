@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -20,6 +21,7 @@ const (
 	nearlyFull = 100 << 20
 	// shrinkTries allows for a node that writes between measuring its disk and shrinking it.
 	shrinkTries   = 100
+	copyTries     = 20
 	flipsPerFile  = 2
 	backUpsFolder = "backup"
 )
@@ -89,8 +91,35 @@ func (s *Stage) backUp(id model.NodeID) error {
 	if err := s.Cluster.Signal(id, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	backUp := s.Cluster.Resolve(backUpsFolder)
-	return errors.Join(os.RemoveAll(backUp), os.CopyFS(backUp, os.DirFS(s.Cluster.DataDir(id))), s.Cluster.Signal(id, syscall.SIGCONT))
+	return errors.Join(copyStill(s.Cluster.Resolve(backUpsFolder), os.DirFS(s.Cluster.DataDir(id))), s.Cluster.Signal(id, syscall.SIGCONT))
+}
+
+// copyStill copies a folder again until nothing has changed meanwhile. A process that has been told to stop takes a moment to do so.
+func copyStill(to string, from fs.FS) (err error) {
+	for range copyTries {
+		before, listErr := listing(from)
+		err = errors.Join(listErr, os.RemoveAll(to), os.CopyFS(to, from))
+		after, listErr := listing(from)
+		if err = errors.Join(err, listErr); err == nil && before == after {
+			return nil
+		}
+	}
+	return errors.Join(errors.New("the folder of a stopped node keeps changing"), err)
+}
+
+func listing(folder fs.FS) (string, error) {
+	var all strings.Builder
+	err := fs.WalkDir(folder, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			fmt.Fprintln(&all, path, info.Size(), info.ModTime().UnixNano())
+		}
+		return err
+	})
+	return all.String(), err
 }
 
 func (s *Stage) restore(id model.NodeID) error {

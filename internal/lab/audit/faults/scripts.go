@@ -56,6 +56,7 @@ var ofOneNode = map[string]struct {
 	"cut-agents":   {cutFrom(model.Agent), []string{leader, dataLeader}},
 	"clock-ahead":  {skewed(year), []string{leader, follower, worker, agent}},
 	"clock-behind": {skewed(-time.Hour), []string{leader, follower, worker, agent}},
+	"revoke":       {(*Stage).revoke, []string{leader, follower, worker, agent}},
 	"slow-disk":    {injected(workload.SlowDisk), storing},
 	"wipe":         {(*Stage).wipe, []string{leader, dataLeader, follower, worker, agent}},
 	"blink":        {(*Stage).blink, storing},
@@ -74,6 +75,8 @@ var ofSeveral = map[string]script{
 	"full-to-the-brim":      func(s *Stage, ctx context.Context) error { return s.fullJournals(ctx, 0) },
 	"clocks-ahead":          allSkewed(year),
 	"clocks-behind":         allSkewed(-time.Hour),
+	"restart-clocks-ahead":  (*Stage).restartAhead,
+	"renew-all":             (*Stage).renewAll,
 	"clock-behind-and-down": (*Stage).behindAndDown,
 	"gone-then-restart":     (*Stage).goneThenRestart,
 	"gone-in-power-cut":     (*Stage).goneInPowerCut,
@@ -111,7 +114,7 @@ func Check(name string) error {
 func NeedsMounts(name string) bool { return strings.HasPrefix(name, "full") }
 
 func restartsSeveral(name string) bool {
-	return name == "restart-all" || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone")
+	return strings.HasPrefix(name, "restart") || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone")
 }
 
 func parse(name string) (script, error) {

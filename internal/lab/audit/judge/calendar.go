@@ -25,7 +25,7 @@ type window struct {
 // only a movable one may move, and none may be revoked by a fault that cannot reach it.
 func (j *judge) checkCalendar() {
 	held := map[string]map[window]*reprisev1.ReservationEvent{}
-	passing := map[uint64]bool{}
+	passing, last := map[uint64]bool{}, map[window]*reprisev1.ReservationEvent{}
 	for _, e := range j.Log {
 		if f := e.Record.GetFault(); f != nil {
 			passing[f.Id] = !strings.Contains(f.Detail, trace.ForGood)
@@ -70,6 +70,18 @@ func (j *judge) checkCalendar() {
 			}
 		}
 		j.expect(trace.Calendar, rival == nil, "two windows overlap: %v and %v", r, rival)
-		queue[w] = r
+		queue[w], last[w] = r, r
+	}
+	j.checkCommandTimes(last)
+}
+
+// checkCommandTimes demands that devices start commands inside their windows, as those were last placed.
+func (j *judge) checkCommandTimes(last map[window]*reprisev1.ReservationEvent) {
+	for _, c := range j.Commands {
+		r := last[window{cell{c.Job, c.Part}, c.Reservation}]
+		j.expect(trace.Calendar, r != nil && r.Start <= c.At && c.At < r.End, "a device started a command outside its window: %+v, in %v", c, r)
+		if r.GetKind() == reprisev1.ReservationEvent_KIND_MOVED {
+			j.verdict.MovedCommands++
+		}
 	}
 }

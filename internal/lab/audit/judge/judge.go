@@ -31,6 +31,8 @@ type Verdict struct {
 	// Spread counts the results for another part than their window's, and Moves the windows that moved.
 	Spread int `json:"spread_results"`
 	Moves  int `json:"moved_windows"`
+	// MovedCommands counts the commands that ran in such windows.
+	MovedCommands int `json:"commands_in_moved_windows"`
 	// Records counts each element of telemetry as one.
 	Records int `json:"records"`
 	Faults  int `json:"logged_faults"`

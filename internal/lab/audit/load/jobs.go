@@ -112,7 +112,7 @@ func (l *Load) kind(slot int) (*reprisev1.JobSpec, args) {
 		using.Movable = slot < 6
 		return &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT_OWNER, Group: "group"}, using
 	case 4:
-		return &reprisev1.JobSpec{}, args{Commands: provider.device(commanded)}
+		return &reprisev1.JobSpec{}, args{Commands: provider.device(commanded), Movable: slot < 6}
 	default:
 		return &reprisev1.JobSpec{Parts: 2}, args{Commands: l.Simulated}
 	}

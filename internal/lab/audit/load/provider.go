@@ -135,9 +135,10 @@ func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
 func (d *driver) Acquire(model.Time, *agent.Window) {}
 func (d *driver) Release(model.Time, *agent.Window) {}
 
-func (d *driver) Start(_ model.Time, c *agent.Command) {
+func (d *driver) Start(now model.Time, c *agent.Command) {
 	d.started = append(d.started, c)
 	seen := trace.Command{Job: uint64(c.Window.Cell.Job()), Part: uint32(c.Window.Cell.Part()), Reservation: c.Window.Reservation, Number: c.Number}
+	seen.At = int64(now)
 	_, comment, _ := strings.Cut(c.Payload.GetJson(), " // ")
 	_, _ = fmt.Sscanf(comment, "%d %v %d", &seen.Count, &seen.Chain, &seen.Micros) // It is empty until the job has taken a message.
 	d.load.Recorder.Edit(func(t *trace.Trace) { t.Commands = append(t.Commands, seen) })

@@ -21,12 +21,24 @@ def newest(state, timeout):
             return state
         state, timeout = m.value, 0
 
-def commander(device):
+def brought_forward(device, state):
+    """Returns a window in which a command was waiting when the one ahead of it was given back."""
+    ahead = book(device, 0.4, movable = False)
+    r = book(device, 0.1, movable = True)
+    if r.ok:
+        run(r, CIRCUIT + " // " + state, shots = 1, wait = False)
+    if ahead.ok:
+        release(ahead)
+    return r
+
+def commander(device, movable):
     state = ""
     while True:
-        r = book(device, 0.1, movable = False)
+        r = brought_forward(device, state) if movable else book(device, 0.1, movable = False)
         while r.ok and run(r, CIRCUIT + " // " + state, shots = 1).ok:
             state = newest(state, 0.03)
+        while recv(kind = "result", timeout = 0):
+            pass
         if r.error == "job_ended":
             return
         sleep(0.1)
@@ -49,7 +61,7 @@ def main(args):
         spawn(idler)
     if args["bulk"]:
         spawn(talker, args["bulk"])
-    aide = spawn(commander, args["commands"], domain = "quantum") if args["commands"] else None
+    aide = spawn(commander, args["commands"], args["movable"], domain = "quantum") if args["commands"] else None
     for _ in range(args["windows"]):
         book_next(args)
 

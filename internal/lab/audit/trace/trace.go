@@ -134,6 +134,8 @@ type Command struct {
 	Job                 uint64
 	Part                uint32
 	Reservation, Number uint64
+	// At is the logical time by its agent, in nanoseconds.
+	At int64
 	// State is the latest that the part had when it gave the command, if any.
 	State
 }

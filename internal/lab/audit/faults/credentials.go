@@ -1,0 +1,64 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+// revoke replaces a node's key, as after a leak.
+func (s *Stage) revoke(ctx context.Context, id model.NodeID) error {
+	old, err := s.Cluster.NodeCredentials(id)
+	if err == nil {
+		_, err = s.Cluster.Renew(id)
+	}
+	if err != nil {
+		return err
+	}
+	renewed, err := s.Cluster.NodeCredentials(id)
+	if err == nil {
+		err = s.operator().Revoke(ctx, id.String(), renewed.Summary().Ends, true)
+	}
+	if err != nil {
+		return err
+	}
+	s.TryCredentials(ctx, s.Load.Recorder, old, renewed)
+	s.hold(ctx)
+	return s.goesOn(ctx)
+}
+
+// TryCredentials demands that every journal node refuses the revoked credentials, and takes the renewed ones.
+func (s *Stage) TryCredentials(ctx context.Context, recorder *trace.Recorder, revoked, renewed *pki.Credentials) {
+	for _, direct := range s.Load.Direct {
+		url := direct.Endpoints()[0]
+		recorder.Must(trace.Access, "showing a renewed certificate to "+url, connectAs(ctx, renewed, url))
+		recorder.Try(trace.Access, url+" takes a revoked certificate", false, connectAs(ctx, revoked, url) == nil)
+	}
+}
+
+func connectAs(ctx context.Context, credentials *pki.Credentials, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	transport := credentials.APITransport()
+	defer transport.CloseIdleConnections()
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// renewAll gives every node a new key, and the cluster a new one for evidence.
+func (s *Stage) renewAll(ctx context.Context) error {
+	s.fault.Single = true // It has no more right to stall a route.
+	_, err := s.Cluster.Renew()
+	err = errors.Join(err, s.Cluster.ReplaceSigningKey())
+	s.hold(ctx)
+	return errors.Join(err, s.goesOn(ctx))
+}

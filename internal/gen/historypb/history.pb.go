@@ -139,7 +139,9 @@ type ReadRequest struct {
 	// For TOPIC_TAPE: leave out the markers of epochs without inputs for the cell, except for the last.
 	Sparse bool `protobuf:"varint,15,opt,name=sparse,proto3" json:"sparse,omitempty"`
 	// For TOPIC_MARKERS.
-	Time          int64 `protobuf:"varint,16,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,16,opt,name=time,proto3" json:"time,omitempty"`
+	// With sparse: the answer may also hold markers that the cell's timers are likely to need.
+	Timers        bool `protobuf:"varint,20,opt,name=timers,proto3" json:"timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *ReadRequest) GetTime() int64 {
 	return 0
 }
 
+func (x *ReadRequest) GetTimers() bool {
+	if x != nil {
+		return x.Timers
+	}
+	return false
+}
+
 // An empty response says that the node is still working.
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +432,7 @@ var File_reprise_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\xf7\x03\n" +
+	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\x8f\x04\n" +
 	"\vReadRequest\x12/\n" +
 	"\x05topic\x18\x01 \x01(\x0e2\x19.reprise.history.v1.TopicR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x1d\n" +
@@ -442,7 +451,8 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\tmin_index\x18\r \x01(\x04R\bminIndex\x12\x14\n" +
 	"\x05cells\x18\x0e \x03(\x04R\x05cells\x12\x16\n" +
 	"\x06sparse\x18\x0f \x01(\bR\x06sparse\x12\x12\n" +
-	"\x04time\x18\x10 \x01(\x03R\x04time\"8\n" +
+	"\x04time\x18\x10 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06timers\x18\x14 \x01(\bR\x06timers\"8\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfe\x01\n" +

@@ -22,7 +22,7 @@ func (s *Source) SparseTape(ctx context.Context, cell model.CellID, from, throug
 	if err != nil {
 		return err
 	}
-	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Lane: uint32(cell.Lane()), Cell: uint64(cell), Sparse: inForce.SkipsIdleEpochs()}
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Lane: uint32(cell.Lane()), Cell: uint64(cell), Sparse: inForce.SkipsIdleEpochs(), Timers: true}
 	return s.stream(ctx, request, from, through, yield)
 }
 

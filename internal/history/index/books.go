@@ -10,17 +10,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-func (l *Lane) cellDigestsSpan(cell model.CellID) span {
+func (l *Lane) cellDigestsSpan(cell model.CellID, at cellPlace) span {
 	return func(ctx context.Context, from, through model.Epoch, out *answer) (model.Epoch, error) {
-		verified := (*historypb.Position).GetVerifiedEpoch
-		if idle, err := l.idleThrough(ctx, cell, verified, from); err != nil || idle >= from {
-			return min(idle, through), err
-		}
-		s, err := l.holding(ctx, verified, uint64(from))
+		s, err := l.holding(ctx, (*historypb.Position).GetVerifiedEpoch, uint64(from))
 		if err != nil {
 			return 0, err
 		}
-		c, err := s.cell(ctx, cell)
+		c, err := s.cell(ctx, cell, at)
 		through = min(through, model.Epoch(s.End.VerifiedEpoch))
 		for d := range c.eachDigest(cell) {
 			if d.Epoch >= from && d.Epoch <= through {

@@ -24,8 +24,8 @@ const (
 	RowBytes = 512
 	// A row of the table of cells holds a cell id, and the offset, the sizes of
 	// the two parts and the checksum of its section.
-	cellRowBytes = 24
-	maxJobRanges = 16
+	cellRowBytes, cellIDBytes = 24, 8
+	maxJobRanges              = 16
 )
 
 var errDamaged = errors.New("the index is damaged")
@@ -97,14 +97,15 @@ func findCell(table []byte, id model.CellID) (section *historypb.Section, entrie
 	if !found {
 		return nil, 0
 	}
-	return readCellRow(table[at*cellRowBytes:])
+	return readCellRow(table[at*cellRowBytes+cellIDBytes:])
 }
 
+// readCellRow reads what follows the id.
 func readCellRow(row []byte) (section *historypb.Section, entriesBytes int) {
 	le := binary.LittleEndian
 	return &historypb.Section{
-		Offset: uint64(le.Uint32(row[8:])), Size: uint64(le.Uint32(row[12:])) + uint64(le.Uint32(row[16:])), Checksum: le.Uint32(row[20:]),
-	}, int(le.Uint32(row[12:]))
+		Offset: uint64(le.Uint32(row)), Size: uint64(le.Uint32(row[4:])) + uint64(le.Uint32(row[8:])), Checksum: le.Uint32(row[12:]),
+	}, int(le.Uint32(row[4:]))
 }
 
 // jobRanges covers the jobs of sorted cells with a few ranges, split at the widest
@@ -148,7 +149,7 @@ func Intact(file []byte, summary *historypb.Summary) bool {
 		return false
 	}
 	for row := range slices.Chunk(table, cellRowBytes) {
-		if section, _ := readCellRow(row); !sound(section) {
+		if section, _ := readCellRow(row[cellIDBytes:]); !sound(section) {
 			return false
 		}
 	}

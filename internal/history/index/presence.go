@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -101,7 +102,7 @@ func (l *Lane) mapMore(ctx context.Context, table *runs.Table) error {
 			return l.repair(s.Number, err)
 		}
 		for row := range slices.Chunk(cells, cellRowBytes) {
-			rows = append(rows, runs.Row{Key: presenceKey(model.CellID(binary.LittleEndian.Uint64(row)), s.Number)})
+			rows = append(rows, runs.Row{Key: presenceKey(model.CellID(binary.LittleEndian.Uint64(row)), s.Number), Value: row[cellIDBytes:]})
 		}
 		mark = markAfter(s.Summary)
 	}
@@ -127,6 +128,40 @@ func (p *presence) next(cell model.CellID, from uint64) (segment uint64, sure bo
 		return ^rows[0].ID, true
 	}
 	return max(from, covered), false
+}
+
+// cellPlace is a segment that holds a cell.
+type cellPlace struct {
+	segment uint64
+	// row is the cell's in that segment's table, less its id. It spares a reader the table, which grows with the lane's load. It may be empty.
+	row []byte
+}
+
+// places yields the segments from a given one that hold a cell, for as long as the table can be read.
+func (p *presence) places(cell model.CellID, from uint64) iter.Seq[cellPlace] {
+	const rowsAtOnce = 256
+	return func(yield func(cellPlace) bool) {
+		for rows := p.rows(cell, from, rowsAtOnce); len(rows) > 0; rows = p.rows(cell, ^rows[len(rows)-1].ID+1, rowsAtOnce) {
+			for _, row := range rows {
+				if !yield(cellPlace{^row.ID, row.Value}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *presence) rows(cell model.CellID, from uint64, limit int) []runs.Row {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if p.table == nil {
+		return nil
+	}
+	rows, err := p.table.Rows(presenceKey(cell, from), limit)
+	if err != nil {
+		p.abandon(err)
+	}
+	return rows
 }
 
 // idleThrough returns the epoch, by some measure, through which the closed segments are known to

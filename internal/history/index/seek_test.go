@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -105,5 +106,44 @@ func TestOneCellsStateIsReadWithoutItsNeighbours(t *testing.T) {
 	}
 	if read := journal.EntriesRead() - before; read > len(pieces)/10 {
 		t.Errorf("it read %d of %d chunks", read, len(pieces))
+	}
+}
+
+func TestLookingAheadInALaneThatBeganLate(t *testing.T) {
+	script := historytest.NewScript(1, 1, 30, lastEpoch, 40)
+	index, _, _ := indexed(t, script, disk.NewMem(1))
+	mapped(t, index)
+	script.Check(t, index, 1, lastEpoch, script.Cell(15))
+}
+
+func TestATapeBringsTheMarkersOfTimers(t *testing.T) {
+	script := historytest.NewScript(1, 1, 0, lastEpoch, 40)
+	index, _, _ := indexed(t, script, disk.NewMem(1))
+	mapped(t, index)
+	extra := 0
+	for job := range model.JobID(lastEpoch / 2) {
+		request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Lane: 1, Cell: uint64(script.Cell(job + 1)), FromEpoch: 1, ThroughEpoch: lastEpoch, Sparse: true}
+		rest := historytest.Read(t, index, request)
+		request.Timers = true
+		var last model.Epoch
+		for in, packed := range model.Inputs(historytest.Read(t, index, request)) {
+			if in.Kind == model.KindMarker && in.Epoch <= last {
+				t.Fatalf("job %d: marker %d follows %d", job+1, in.Epoch, last)
+			} else if in.Kind == model.KindMarker {
+				last = in.Epoch
+			}
+			var wanted bool
+			if rest, wanted = bytes.CutPrefix(rest, packed); wanted {
+				continue
+			} else if extra++; in.Kind != model.KindMarker {
+				t.Fatalf("job %d: an input is added", job+1)
+			}
+		}
+		if len(rest) > 0 {
+			t.Fatalf("job %d: %d bytes are left out", job+1, len(rest))
+		}
+	}
+	if extra == 0 {
+		t.Error("no marker was added")
 	}
 }

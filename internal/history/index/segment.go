@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"sort"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -178,8 +180,11 @@ func (s segment) timeline(ctx context.Context) (*historypb.Timeline, error) {
 	}
 	t, cached := l.timelines.Get(s.Number)
 	if !cached {
-		t = new(historypb.Timeline)
-		if err := l.readMessage(ctx, s.Summary, s.Timeline, t); err != nil {
+		data, err := l.readSection(ctx, s.Summary, s.Timeline)
+		if err == nil {
+			t, err = decodeTimeline(data)
+		}
+		if err != nil {
 			return nil, l.repair(s.Number, err)
 		}
 		l.timelines.Add(s.Number, t)
@@ -187,8 +192,26 @@ func (s segment) timeline(ctx context.Context) (*historypb.Timeline, error) {
 	return t, nil
 }
 
-// cell may reach further than the view's End.
-func (s segment) cell(ctx context.Context, id model.CellID) (cellIndex, error) {
+// decodeTimeline does not copy the seals, which come first, since a busy lane has thousands in each segment.
+func decodeTimeline(data []byte) (*historypb.Timeline, error) {
+	const sealTag = 1<<3 | byte(protowire.BytesType)
+	var seals [][]byte
+	for len(data) > 0 && data[0] == sealTag {
+		seal, size := protowire.ConsumeBytes(data[1:])
+		if size < 0 {
+			return nil, protowire.ParseError(size)
+		}
+		if seals == nil {
+			seals = make([][]byte, 0, len(data)/(1+size)+1)
+		}
+		seals, data = append(seals, slices.Clip(seal)), data[1+size:]
+	}
+	t := &historypb.Timeline{Seals: seals}
+	return t, proto.UnmarshalOptions{Merge: true}.Unmarshal(data, t)
+}
+
+// cell may reach further than the view's End. at may be any place of the cell, or none.
+func (s segment) cell(ctx context.Context, id model.CellID, at cellPlace) (cellIndex, error) {
 	l := s.lane
 	if s.builder != nil {
 		l.mu.RLock()
@@ -197,6 +220,10 @@ func (s segment) cell(ctx context.Context, id model.CellID) (cellIndex, error) {
 			return *c, nil
 		}
 		return cellIndex{}, nil
+	}
+	if at.segment == s.Number && len(at.row) == cellRowBytes-cellIDBytes {
+		section, entriesBytes := readCellRow(at.row)
+		return s.readCell(ctx, section, entriesBytes)
 	}
 	if !mayHold(s.Jobs, id.Job()) {
 		return cellIndex{}, nil
@@ -213,9 +240,13 @@ func (s segment) cell(ctx context.Context, id model.CellID) (cellIndex, error) {
 	if section == nil {
 		return cellIndex{}, nil
 	}
-	data, err := l.readSection(ctx, s.Summary, section)
+	return s.readCell(ctx, section, entriesBytes)
+}
+
+func (s segment) readCell(ctx context.Context, section *historypb.Section, entriesBytes int) (cellIndex, error) {
+	data, err := s.lane.readSection(ctx, s.Summary, section)
 	if err != nil {
-		return cellIndex{}, l.repair(s.Number, err)
+		return cellIndex{}, s.lane.repair(s.Number, err)
 	}
 	return cellIndex{entries: data[:entriesBytes], digests: data[entriesBytes:]}, nil
 }

@@ -58,16 +58,27 @@ type span func(ctx context.Context, from, through model.Epoch, out *answer) (mod
 // Stream answers a request for a range of epochs, as fast as they are saved. It
 // returns history.ErrBehind if the next one takes too long.
 func (l *Lane) Stream(ctx context.Context, request *historypb.ReadRequest, emit Emit) error {
-	var write span
-	switch cell := model.CellID(request.Cell); request.Topic {
+	var (
+		write span
+		// These are set if the segments that hold nothing of the cell are passed over.
+		reach  Measure
+		spanOf func(at cellPlace, turn <-chan struct{}) span
+	)
+	cell := model.CellID(request.Cell)
+	switch request.Topic {
 	case historypb.Topic_TOPIC_LANE:
 		write = l.laneSpan(l.newFilter(model.Grid, request.Carried, request.Divergences))
 	case historypb.Topic_TOPIC_TAPE:
-		if write = l.tapeSpan(l.newFilter(cell, true, nil), request.Sparse); cell == model.Grid {
-			write = l.laneSpan(l.newFilter(cell, true, nil))
+		f := l.newFilter(cell, true, nil)
+		if write = l.tapeSpan(f, request, cellPlace{}); cell == model.Grid {
+			write = l.laneSpan(f)
+		} else if request.Sparse {
+			reach = (*historypb.Position).GetEpoch
+			spanOf = func(at cellPlace, turn <-chan struct{}) span { return l.tapeSpan(f.inTurn(turn), request, at) }
 		}
 	case historypb.Topic_TOPIC_CELL_DIGESTS:
-		write = l.cellDigestsSpan(cell)
+		write, reach = l.cellDigestsSpan(cell, cellPlace{}), (*historypb.Position).GetVerifiedEpoch
+		spanOf = func(at cellPlace, _ <-chan struct{}) span { return l.cellDigestsSpan(cell, at) }
 	case historypb.Topic_TOPIC_LANE_DIGESTS:
 		write = l.laneDigestsSpan
 	case historypb.Topic_TOPIC_HASHES:
@@ -80,6 +91,16 @@ func (l *Lane) Stream(ctx context.Context, request *historypb.ReadRequest, emit 
 	out := &answer{emit: emit}
 	from, through := max(model.Epoch(request.FromEpoch), 1), model.Epoch(request.ThroughEpoch)
 	for from <= through {
+		if reach != nil {
+			next, err := l.lookAhead(ctx, cell, reach, from, through, spanOf, emit)
+			if err != nil {
+				return err
+			}
+			idle, err := l.idleThrough(ctx, cell, reach, next)
+			if from = max(next, min(idle+1, through)); err != nil {
+				return err
+			}
+		}
 		done, err := write(ctx, from, through, out)
 		if err == nil {
 			err = out.flush(done)

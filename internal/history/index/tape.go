@@ -43,34 +43,53 @@ func (s segment) eachPart(ctx context.Context, stream uint64, wanted []uint64, v
 }
 
 // entriesOf lists the segment's entries from lo up to hi that hold inputs for a cell.
-func (s segment) entriesOf(ctx context.Context, cell model.CellID, lo, hi uint64) (entries []uint64, _ error) {
-	c, err := s.cell(ctx, cell)
+func (s segment) entriesOf(c cellIndex, lo, hi uint64) (entries []uint64) {
 	for at, steps := s.Start.Index, c.entries; len(steps) > 0; {
 		step, size := binary.Uvarint(steps)
 		if at, steps = at+step, steps[size:]; at >= lo && at < hi {
 			entries = append(entries, at)
 		}
 	}
-	return entries, err
+	return entries
 }
 
-// tapeSpan reads only the entries that hold inputs for the filter's cell. If sparse is set, it writes
-// the markers of only those epochs and the last, and passes over the segments that have none.
-func (l *Lane) tapeSpan(f *filter, sparse bool) span {
-	return func(ctx context.Context, from, last model.Epoch, out *answer) (model.Epoch, error) {
-		if sparse {
-			idle, err := l.idleThrough(ctx, f.cell, (*historypb.Position).GetEpoch, from)
-			if idle = min(idle, last-1); err != nil || idle >= from {
-				return idle, err
-			}
+// timerMarkers writes, for a stretch without inputs for a cell, the marker of each epoch in which it has a block, since a timer must have caused that.
+// The marker before shows that the timer was not due earlier. That may be the last of a stretch, so any that has one of those gets its last too.
+func (s stretch) timerMarkers(c cellIndex, out *answer) (written int) {
+	write := func(i int) {
+		if i >= written && i < len(s.seals) {
+			out.data, written = append(out.data, s.seals[i]...), i+1
 		}
+	}
+	for d := range c.eachDigest(0) {
+		if d.Epoch >= s.first && d.Epoch-s.first < model.Epoch(len(s.seals)) {
+			write(int(d.Epoch-s.first) - 1)
+			write(int(d.Epoch - s.first))
+		}
+	}
+	if written > 0 {
+		write(len(s.seals) - 1)
+	}
+	return written
+}
+
+// tapeSpan reads only the entries that hold inputs for the filter's cell. For a sparse request, it writes
+// the markers of only those epochs and the last.
+func (l *Lane) tapeSpan(f *filter, request *historypb.ReadRequest, at cellPlace) span {
+	sparse := request.Sparse
+	return func(ctx context.Context, from, last model.Epoch, out *answer) (model.Epoch, error) {
 		s, through, err := l.epochsAt(ctx, from, last)
 		if err != nil || len(s.seals) == 0 {
 			return through, err
 		}
-		wanted, err := s.entriesOf(ctx, f.cell, s.entries[0], s.entries[len(s.seals)])
+		c, err := s.cell(ctx, f.cell, at)
 		if err != nil {
 			return 0, err
+		}
+		wanted := s.entriesOf(c, s.entries[0], s.entries[len(s.seals)])
+		// Replicas can differ in these, so they must not be among the bytes that a reader who changes replica skips.
+		if sparse && request.Timers && len(wanted) == 0 && s.timerMarkers(c, out) > 0 {
+			return through, nil
 		}
 		// reach writes the markers through that of an entry's epoch. passed counts those that are dealt with.
 		passed := 0

@@ -49,7 +49,7 @@ type reader struct {
 func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter, send func(*reprisev1.LogsResponse) error) *reader {
 	r := &reader{Service: s, src: query.Source, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), shards: map[shardID]*cursor{}}
 	r.derivations, r.cancelDerivations = context.WithCancel(ctx)
-	r.out = &responder{src: r.src, kinds: kinds, binary: query.Binary, whole: query.Whole, raw: query.Raw, send: func(response *reprisev1.LogsResponse) error {
+	r.out = &responder{clock: clock{src: r.src}, kinds: kinds, binary: query.Binary, whole: query.Whole, raw: query.Raw, send: func(response *reprisev1.LogsResponse) error {
 		// A derivation holds a whole shard in memory, which a stalled reader must not keep.
 		stalled := time.AfterFunc(stalledAfter, r.cancelDerivations)
 		err := send(response)
@@ -154,6 +154,7 @@ func (r *reader) batch(head history.Head, from, through model.Epoch) ([]model.Ce
 
 // send sends the blocks of a batch that ends with that epoch.
 func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
+	r.out.coming = digests
 	var busy []*cursor
 	for _, d := range digests {
 		c := r.cursor(d.Cell)
@@ -182,7 +183,7 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 		if err != nil {
 			return errors.Join(err, r.out.flush(r.ctx, d.Epoch-1))
 		}
-		if err := r.out.add(r.ctx, d, block, through); err != nil {
+		if err := r.out.add(r.ctx, d, block); err != nil {
 			return err
 		}
 	}

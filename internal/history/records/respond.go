@@ -2,11 +2,9 @@ package records
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -18,15 +16,13 @@ const (
 	responseBytes = 512 << 10
 	// blockOverhead is about what a block adds to its records.
 	blockOverhead = 32
-	// timesAtOnce is the most epochs' times that are read ahead.
-	timesAtOnce = 4096
 )
 
 var recordsField = (*reprisev1.Block)(nil).ProtoReflect().Descriptor().Fields().ByName("records").Number()
 
 // responder gathers blocks into responses.
 type responder struct {
-	src    Source
+	clock
 	kinds  record.Filter
 	binary bool
 	whole  bool
@@ -35,13 +31,10 @@ type responder struct {
 
 	blocks []*reprisev1.Block
 	bytes  int
-	// times holds the times of the epochs from timesFrom on.
-	times     []model.Time
-	timesFrom model.Epoch
 }
 
-// add appends a checked block of a batch that ends with that epoch.
-func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte, through model.Epoch) error {
+// add appends a checked block.
+func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte) error {
 	if r.raw != nil {
 		return r.raw(d, records)
 	}
@@ -55,14 +48,14 @@ func (r *responder) add(ctx context.Context, d model.CellDigest, records []byte,
 		}
 		// A response is copied on its way out, and decoded it takes many times its size. In pieces, the client reads while we write.
 		if !r.whole && len(encoded) >= responseBytes {
-			if err := r.addEncoded(ctx, d, encoded, through); err != nil {
+			if err := r.addEncoded(ctx, d, encoded); err != nil {
 				return err
 			}
 			encoded = r.newPiece(len(records))
 		}
 		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, recordsField, protowire.BytesType), packed)
 	}
-	return r.addEncoded(ctx, d, encoded, through)
+	return r.addEncoded(ctx, d, encoded)
 }
 
 // newPiece returns room for as much of a block of that size as goes into one response.
@@ -74,7 +67,7 @@ func (r *responder) newPiece(size int) []byte {
 }
 
 // addEncoded appends records, encoded as the field of a Block.
-func (r *responder) addEncoded(ctx context.Context, d model.CellDigest, encoded []byte, through model.Epoch) error {
+func (r *responder) addEncoded(ctx context.Context, d model.CellDigest, encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
@@ -89,7 +82,7 @@ func (r *responder) addEncoded(ctx context.Context, d model.CellDigest, encoded 
 	} else if err := proto.Unmarshal(encoded, block); err != nil {
 		return err
 	}
-	at, err := r.timeOf(ctx, d.Epoch, through)
+	at, err := r.timeOf(ctx, d.Epoch)
 	if err != nil {
 		return err
 	}
@@ -102,28 +95,11 @@ func (r *responder) addEncoded(ctx context.Context, d model.CellDigest, encoded 
 func (r *responder) flush(ctx context.Context, through model.Epoch) error {
 	response := &reprisev1.LogsResponse{Blocks: r.blocks, ThroughEpoch: uint64(through)}
 	r.blocks, r.bytes = nil, 0
-	if through > 0 {
+	if through > 0 && r.raw == nil {
 		var err error
-		if response.ThroughTime, err = r.timeOf(ctx, through, through); err != nil {
+		if response.ThroughTime, err = r.timeOf(ctx, through); err != nil {
 			return err
 		}
 	}
 	return r.send(response)
-}
-
-// timeOf returns an epoch's time. It may read ahead through a later epoch.
-func (r *responder) timeOf(ctx context.Context, epoch, through model.Epoch) (*timestamppb.Timestamp, error) {
-	if epoch < r.timesFrom || epoch >= r.timesFrom+model.Epoch(len(r.times)) {
-		// A job whose blocks lie far apart would use only one of them.
-		var ahead model.Epoch
-		if epoch < r.timesFrom+timesAtOnce+model.Epoch(len(r.times)) {
-			ahead = timesAtOnce
-		}
-		times, err := r.src.Times(ctx, epoch, min(through, epoch+ahead))
-		if err != nil {
-			return nil, err
-		}
-		r.times, r.timesFrom = times, epoch
-	}
-	return timestamppb.New(time.Unix(0, int64(r.times[epoch-r.timesFrom]))), nil
 }

@@ -1,0 +1,116 @@
+package index
+
+import (
+	"context"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// segmentsAhead are read at once for one cell. Each holds at most two pieces of the answer.
+const segmentsAhead = 32
+
+// segmentRead is the reading of one segment, which may begin before its turn.
+type segmentRead struct {
+	// turn is closed once all before it has been sent.
+	turn   chan struct{}
+	pieces chan piece
+	// err is set before pieces is closed.
+	err error
+}
+
+type piece struct {
+	data  []byte
+	whole model.Epoch
+}
+
+// lookAhead answers for one cell as far as the map of cells reaches, but never for the last epoch, and returns the first epoch that
+// it has not covered. A long job has a little in each of many segments, and each takes several requests to the archive. So it
+// reads many at once. spanOf makes the reader of one, which must wait for turn before any work that is not just reading.
+func (l *Lane) lookAhead(ctx context.Context, cell model.CellID, reach Measure, from, last model.Epoch,
+	spanOf func(at cellPlace, turn <-chan struct{}) span, emit Emit,
+) (model.Epoch, error) {
+	first, err := l.find(reach, uint64(from))
+	if err != nil || first.builder != nil || reach(first.End) >= uint64(last) {
+		return from, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer cancel()
+
+	var queue []*segmentRead
+	sendFirst := func() error {
+		read := queue[0]
+		queue = queue[1:]
+		close(read.turn)
+		for p := range read.pieces {
+			if err := emit(p.data, p.whole); err != nil {
+				return err
+			}
+		}
+		return read.err
+	}
+	// A reader may want only the first few, so the queue grows as it is used.
+	window := 1
+	for at := range l.presence.places(cell, first.Number) {
+		s, err := l.segment(at.segment)
+		if err != nil || s.builder != nil || reach(s.End) >= uint64(last) {
+			break // What follows meets the error again, in its place.
+		}
+		start := max(from, model.Epoch(reach(s.Start))+1)
+		if from = max(from, model.Epoch(reach(s.End))+1); start == from {
+			continue
+		}
+		read := &segmentRead{turn: make(chan struct{}), pieces: make(chan piece, 1)}
+		queue = append(queue, read)
+		write := spanOf(at, read.turn)
+		reading.Go(func() { read.run(ctx, write, start, model.Epoch(reach(s.End)), last) })
+		if len(queue) >= window {
+			if err := sendFirst(); err != nil {
+				return 0, err
+			}
+			window = min(window+1, segmentsAhead)
+		}
+	}
+	for len(queue) > 0 {
+		if err := sendFirst(); err != nil {
+			return 0, err
+		}
+	}
+	return from, nil
+}
+
+func (r *segmentRead) run(ctx context.Context, write span, from, end, last model.Epoch) {
+	defer close(r.pieces)
+	out := &answer{emit: func(data []byte, whole model.Epoch) error {
+		select {
+		case r.pieces <- piece{data, whole}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}}
+	for from <= end && r.err == nil {
+		var done model.Epoch
+		if done, r.err = write(ctx, from, last, out); r.err == nil {
+			from, r.err = done+1, out.flush(done)
+		}
+	}
+}
+
+// inTurn returns the filter for one of several segments that are read at once. Its carrier needs them in order.
+func (f *filter) inTurn(turn <-chan struct{}) *filter {
+	own := *f
+	if f.carrier != nil {
+		own.carrier = func(ctx context.Context, in *model.Input) ([]byte, error) {
+			select {
+			case <-turn:
+				return f.carrier(ctx, in)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	}
+	return &own
+}

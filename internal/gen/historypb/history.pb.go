@@ -130,6 +130,9 @@ type ReadRequest struct {
 	// For TOPIC_BLOCKS.
 	Digests  []byte `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`
 	MaxBytes uint32 `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// For TOPIC_BLOCKS, as in FetchBlocks.
+	ProbeField uint32 `protobuf:"varint,21,opt,name=probe_field,json=probeField,proto3" json:"probe_field,omitempty"`
+	ProbeValue uint64 `protobuf:"varint,22,opt,name=probe_value,json=probeValue,proto3" json:"probe_value,omitempty"`
 	// For TOPIC_CATALOG.
 	Query *journalpb.Query `protobuf:"bytes,12,opt,name=query,proto3" json:"query,omitempty"`
 	// For TOPIC_CHECKPOINT: an entry that the replica must have reached.
@@ -249,6 +252,20 @@ func (x *ReadRequest) GetDigests() []byte {
 func (x *ReadRequest) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetProbeField() uint32 {
+	if x != nil {
+		return x.ProbeField
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetProbeValue() uint64 {
+	if x != nil {
+		return x.ProbeValue
 	}
 	return 0
 }
@@ -432,7 +449,7 @@ var File_reprise_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\x8f\x04\n" +
+	" reprise/history/v1/history.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\"\xd1\x04\n" +
 	"\vReadRequest\x12/\n" +
 	"\x05topic\x18\x01 \x01(\x0e2\x19.reprise.history.v1.TopicR\x05topic\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x1d\n" +
@@ -446,7 +463,11 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\vdivergences\x18\t \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12\x18\n" +
 	"\adigests\x18\n" +
 	" \x01(\fR\adigests\x12\x1b\n" +
-	"\tmax_bytes\x18\v \x01(\rR\bmaxBytes\x12/\n" +
+	"\tmax_bytes\x18\v \x01(\rR\bmaxBytes\x12\x1f\n" +
+	"\vprobe_field\x18\x15 \x01(\rR\n" +
+	"probeField\x12\x1f\n" +
+	"\vprobe_value\x18\x16 \x01(\x04R\n" +
+	"probeValue\x12/\n" +
 	"\x05query\x18\f \x01(\v2\x19.reprise.journal.v1.QueryR\x05query\x12\x1b\n" +
 	"\tmin_index\x18\r \x01(\x04R\bminIndex\x12\x14\n" +
 	"\x05cells\x18\x0e \x03(\x04R\x05cells\x12\x16\n" +

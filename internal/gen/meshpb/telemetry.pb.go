@@ -27,7 +27,10 @@ type FetchBlocks struct {
 	// Packed model.CellDigest values.
 	Digests []byte `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	// The answer stops at the block that passes this size.
-	MaxBytes      uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// A record.Probe. The store may answer record.RuledOut for a block that it has checked, and in which that finds nothing.
+	ProbeField    uint32 `protobuf:"varint,3,opt,name=probe_field,json=probeField,proto3" json:"probe_field,omitempty"`
+	ProbeValue    uint64 `protobuf:"varint,4,opt,name=probe_value,json=probeValue,proto3" json:"probe_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +75,20 @@ func (x *FetchBlocks) GetDigests() []byte {
 func (x *FetchBlocks) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *FetchBlocks) GetProbeField() uint32 {
+	if x != nil {
+		return x.ProbeField
+	}
+	return 0
+}
+
+func (x *FetchBlocks) GetProbeValue() uint64 {
+	if x != nil {
+		return x.ProbeValue
 	}
 	return 0
 }
@@ -126,10 +143,14 @@ var File_reprise_mesh_v1_telemetry_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_telemetry_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/mesh/v1/telemetry.proto\x12\x0freprise.mesh.v1\"D\n" +
+	"\x1freprise/mesh/v1/telemetry.proto\x12\x0freprise.mesh.v1\"\x86\x01\n" +
 	"\vFetchBlocks\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\" \n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12\x1f\n" +
+	"\vprobe_field\x18\x03 \x01(\rR\n" +
+	"probeField\x12\x1f\n" +
+	"\vprobe_value\x18\x04 \x01(\x04R\n" +
+	"probeValue\" \n" +
 	"\x06Blocks\x12\x16\n" +
 	"\x06blocks\x18\x01 \x03(\fR\x06blocksB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 

@@ -57,14 +57,15 @@ func (s *search) scan(page int, rows directory, dataBytes int) {
 func (s *search) done() bool { return s.leading == len(s.places) || s.leadingBytes >= s.maxBytes }
 
 // collect reads the first count places, or as many as fill an answer.
-func (s *search) collect(count int, read func(place) []byte) [][]byte {
+func (s *search) collect(count int, read func(int, place) []byte) [][]byte {
 	var blocks [][]byte
 	for total := 0; len(blocks) < count && total < s.maxBytes; {
 		var block []byte
-		if at := s.places[len(blocks)]; at.size > 0 {
-			block = read(at)
+		at := s.places[len(blocks)]
+		if at.size > 0 {
+			block = read(len(blocks), at)
 		}
-		blocks, total = append(blocks, block), total+len(block)
+		blocks, total = append(blocks, block), total+at.size
 	}
 	return blocks
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -231,10 +232,17 @@ func (s *shelf) fetch(request diskFetch) [][]byte {
 			search.scan(i, rows, p.dataBytes)
 		}
 	}
-	return search.collect(len(request.digests), func(at place) []byte {
-		p, block := &s.pages[at.page], make([]byte, at.size)
+	var spare []byte
+	return search.collect(len(request.digests), func(i int, at place) []byte {
+		p, block := &s.pages[at.page], slices.Grow(spare, at.size)[:at.size]
+		spare = nil
 		if _, err := p.file.ReadAt(block, p.dataOffset()+int64(at.offset)); err != nil {
 			return nil
+		}
+		// The reader cannot check a block that it does not get.
+		if request.probe.Field != 0 && record.Digest(block) == request.digests[i].Digest && !request.probe.Finds(block) {
+			spare = block[:0]
+			return []byte(record.RuledOut)
 		}
 		return block
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -66,6 +67,7 @@ type (
 		replyTo  actor.Addr
 		digests  []model.CellDigest
 		maxBytes int
+		probe    record.Probe
 	}
 	fetchDone struct{}
 	writeDone struct{}
@@ -195,11 +197,11 @@ func (f *front) fetch(from actor.Addr, request *meshpb.FetchBlocks) {
 		}
 		if f.diskFetches < maxDiskFetches && f.env.Uptime()-f.progressAt < stalledAfter {
 			f.diskFetches++
-			f.toShelf(diskFetch{replyTo: from, digests: digests[:count], maxBytes: s.maxBytes})
+			f.toShelf(diskFetch{replyTo: from, digests: digests[:count], maxBytes: s.maxBytes, probe: record.Probe{Field: record.Field(request.ProbeField), Value: request.ProbeValue}})
 			return
 		}
 	}
-	f.env.Send(from, &meshpb.Blocks{Blocks: s.collect(count, func(at place) []byte {
+	f.env.Send(from, &meshpb.Blocks{Blocks: s.collect(count, func(_ int, at place) []byte {
 		if p := f.pages[at.page]; p.borrowed {
 			return p.data
 		}

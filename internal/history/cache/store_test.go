@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
@@ -93,6 +94,21 @@ func (r *rig) count(from, through model.Epoch) (right, wrong int) {
 		digests = digests[len(answer.Blocks):]
 	}
 	return right, wrong
+}
+
+func TestOnlyASoundBlockIsRuledOut(t *testing.T) {
+	r := newRig(t, 0)
+	r.write(4)
+	sound, _ := blockOf(cells[1], 1)
+	// To the store, a block that differs from the digest beyond its key is a damaged one.
+	damaged, records := blockOf(cells[1], 2)
+	damaged.Digest[20]++
+	probe := record.WithTag(1 << 50)
+	request := &meshpb.FetchBlocks{Digests: model.AppendDigests(nil, sound, damaged), MaxBytes: 1 << 20, ProbeField: uint32(probe.Field), ProbeValue: probe.Value}
+	answer, _ := r.node.Call(actor.Addr{Node: r.node.ID(), Port: actor.PortTelemetry}, request, 100*time.Millisecond).(*meshpb.Blocks)
+	if got := answer.GetBlocks(); len(got) != 2 || string(got[0]) != record.RuledOut || !bytes.Equal(got[1], records) {
+		t.Errorf("got %.20q", got)
+	}
 }
 
 func (r *rig) wantAll(from, through model.Epoch) {

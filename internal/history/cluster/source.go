@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -198,6 +199,11 @@ func (s *Source) Times(ctx context.Context, from, through model.Epoch) (times []
 // is empty if the cache lacks the block or cannot be reached. The caller must
 // check each against its digest.
 func (s *Source) Blocks(ctx context.Context, digests []model.CellDigest, maxBytes int) ([][]byte, error) {
+	return s.Sift(ctx, digests, maxBytes, record.Probe{})
+}
+
+// Sift is Blocks, but an element may be record.RuledOut.
+func (s *Source) Sift(ctx context.Context, digests []model.CellDigest, maxBytes int, probe record.Probe) ([][]byte, error) {
 	digests = digests[:min(len(digests), maxAskedBlocks)]
 	if len(digests) == 0 {
 		return nil, nil
@@ -205,7 +211,7 @@ func (s *Source) Blocks(ctx context.Context, digests []model.CellDigest, maxByte
 	cell := digests[0].Cell
 	request := &historypb.ReadRequest{
 		Topic: historypb.Topic_TOPIC_BLOCKS, Lane: uint32(cell.Lane()), Shard: uint32(cell.Shard()),
-		Digests: model.AppendDigests(nil, digests...), MaxBytes: uint32(maxBytes),
+		Digests: model.AppendDigests(nil, digests...), MaxBytes: uint32(maxBytes), ProbeField: uint32(probe.Field), ProbeValue: probe.Value,
 	}
 	var answer meshpb.Blocks
 	final, err := s.round(ctx, cell.Lane(), func(r replica) error {

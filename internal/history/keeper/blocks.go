@@ -2,13 +2,14 @@ package keeper
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -29,17 +30,23 @@ type Mesh interface {
 
 // caches reads the telemetry stores of a shard's copies.
 type caches struct {
-	mesh   Mesh
-	mu     sync.Mutex
-	silent map[actor.Addr]time.Time
+	mesh     Mesh
+	searches atomic.Uint64
+	mu       sync.Mutex
+	silent   map[actor.Addr]time.Time
 }
 
 // fetch returns the sound blocks that any of the copies holds for the first few digests.
-func (c *caches) fetch(ctx context.Context, copies []actor.Addr, digests []model.CellDigest, maxBytes uint32) ([][]byte, error) {
+func (c *caches) fetch(ctx context.Context, copies []actor.Addr, digests []model.CellDigest, maxBytes uint32, probe record.Probe) ([][]byte, error) {
+	if probe.Field != 0 && len(copies) > 1 {
+		// The stores do the work of a search, so they share it.
+		turn := int(c.searches.Add(1) % uint64(len(copies)))
+		copies = slices.Concat(copies[turn:], copies[:turn])
+	}
 	var found [][]byte
 	for _, store := range copies {
 		if found == nil {
-			found = c.ask(ctx, store, digests, maxBytes)
+			found = c.ask(ctx, store, digests, maxBytes, probe)
 			continue
 		}
 		var (
@@ -54,7 +61,7 @@ func (c *caches) fetch(ctx context.Context, copies []actor.Addr, digests []model
 		if len(gaps) == 0 {
 			break
 		}
-		more := c.ask(ctx, store, missing, maxBytes)
+		more := c.ask(ctx, store, missing, maxBytes, probe)
 		for i, block := range more {
 			found[gaps[i]] = block
 		}
@@ -70,7 +77,7 @@ func (c *caches) fetch(ctx context.Context, copies []actor.Addr, digests []model
 }
 
 // ask returns one store's answer with nil for each wrong block, or nil if it gave none.
-func (c *caches) ask(ctx context.Context, store actor.Addr, digests []model.CellDigest, maxBytes uint32) [][]byte {
+func (c *caches) ask(ctx context.Context, store actor.Addr, digests []model.CellDigest, maxBytes uint32, probe record.Probe) [][]byte {
 	c.mu.Lock()
 	skip := time.Since(c.silent[store]) < skipSilentFor
 	c.mu.Unlock()
@@ -79,7 +86,9 @@ func (c *caches) ask(ctx context.Context, store actor.Addr, digests []model.Cell
 	}
 	call, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	reply, err := c.mesh.Call(call, store, &meshpb.FetchBlocks{Digests: model.AppendDigests(nil, digests...), MaxBytes: maxBytes})
+	reply, err := c.mesh.Call(call, store, &meshpb.FetchBlocks{
+		Digests: model.AppendDigests(nil, digests...), MaxBytes: maxBytes, ProbeField: uint32(probe.Field), ProbeValue: probe.Value,
+	})
 	answer, _ := reply.(*meshpb.Blocks)
 	if err != nil || len(answer.GetBlocks()) == 0 || len(answer.Blocks) > len(digests) {
 		if ctx.Err() == nil {
@@ -91,7 +100,7 @@ func (c *caches) ask(ctx context.Context, store actor.Addr, digests []model.Cell
 	}
 	blocks := slices.Clone(answer.Blocks)
 	for i, block := range blocks {
-		if sha256.Sum256(block) != digests[i].Digest {
+		if !probe.Accepts(block, digests[i]) {
 			blocks[i] = nil
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -61,7 +62,7 @@ func TestBlocksComeFromWhicheverCopyHasThemRight(t *testing.T) {
 	} {
 		mesh := &stores{caches: test.caches}
 		c := caches{mesh: mesh, silent: map[actor.Addr]time.Time{}}
-		blocks, err := c.fetch(t.Context(), []actor.Addr{{Node: 0}, {Node: 1}}, digests, 100)
+		blocks, err := c.fetch(t.Context(), []actor.Addr{{Node: 0}, {Node: 1}}, digests, 100, record.Probe{})
 		var got []string
 		for _, block := range blocks {
 			got = append(got, string(block))

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
@@ -115,6 +116,6 @@ func (k *Keeper) blocks(ctx context.Context, request *historypb.ReadRequest) (*m
 		return nil, fmt.Errorf("%w: it names no digests", cluster.ErrBadRequest)
 	}
 	copies := k.config.Journal.Copies(model.LaneID(request.Lane), int(request.Shard))
-	blocks, err := k.caches.fetch(ctx, copies, digests, request.MaxBytes)
+	blocks, err := k.caches.fetch(ctx, copies, digests, request.MaxBytes, record.Probe{Field: record.Field(request.ProbeField), Value: request.ProbeValue})
 	return &meshpb.Blocks{Blocks: blocks}, err
 }

@@ -55,11 +55,11 @@ func (c *cursor) prepare() error {
 		if c.err = replay.CheckRoom(r.ctx, int64(c.maxBytes)); c.err != nil {
 			return c.err
 		}
-		if c.blocks, c.err = r.src.Blocks(r.ctx, c.digests, c.maxBytes); c.err != nil {
+		if c.blocks, c.err = r.fetch(c.digests, c.maxBytes); c.err != nil {
 			return c.err
 		}
 	}
-	if sha256.Sum256(c.blocks[0]) == want.Digest {
+	if r.probe.Accepts(c.blocks[0], want) {
 		r.cached.Add(1)
 	} else {
 		c.blocks[0], c.err = c.derive(want)

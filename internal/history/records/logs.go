@@ -52,6 +52,11 @@ type Source interface {
 	Catalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error)
 }
 
+// sifter is a Source whose cache can be searched where it lies.
+type sifter interface {
+	Sift(ctx context.Context, digests []model.CellDigest, maxBytes int, probe record.Probe) ([][]byte, error)
+}
+
 // Service answers queries. It is safe for concurrent use.
 type Service struct {
 	src Source
@@ -92,6 +97,8 @@ type Query struct {
 	Raw func(model.CellDigest, []byte) error
 	// Blocks lets a Raw query pass over blocks without a wanted record.
 	Blocks record.Filter
+	// Probe does too, and spares the blocks in the cache their way here.
+	Probe record.Probe
 }
 
 // Stream sends the answer to a query. Whatever it has sent when it fails is a

@@ -36,6 +36,7 @@ type reader struct {
 	everything bool
 	// filter names the blocks that need not be read.
 	filter record.Filter
+	probe  record.Probe
 	out    *responder
 	// done is the epoch through which all has been sent, and last is where the query ends.
 	done, last atomic.Uint64
@@ -47,7 +48,7 @@ type reader struct {
 }
 
 func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter, send func(*reprisev1.LogsResponse) error) *reader {
-	r := &reader{Service: s, src: query.Source, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), shards: map[shardID]*cursor{}}
+	r := &reader{Service: s, src: query.Source, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), probe: query.Probe, shards: map[shardID]*cursor{}}
 	r.derivations, r.cancelDerivations = context.WithCancel(ctx)
 	r.out = &responder{clock: clock{src: r.src}, kinds: kinds, binary: query.Binary, whole: query.Whole, raw: query.Raw, send: func(response *reprisev1.LogsResponse) error {
 		// A derivation holds a whole shard in memory, which a stalled reader must not keep.
@@ -183,6 +184,9 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 		if err != nil {
 			return errors.Join(err, r.out.flush(r.ctx, d.Epoch-1))
 		}
+		if string(block) == record.RuledOut {
+			continue
+		}
 		if err := r.out.add(r.ctx, d, block); err != nil {
 			return err
 		}
@@ -191,6 +195,13 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 		c.endBatch(through)
 	}
 	return r.out.flush(r.ctx, through)
+}
+
+func (r *reader) fetch(digests []model.CellDigest, maxBytes int) ([][]byte, error) {
+	if cache, sifts := r.src.(sifter); sifts && r.probe.Field != 0 {
+		return cache.Sift(r.ctx, digests, maxBytes, r.probe)
+	}
+	return r.src.Blocks(r.ctx, digests, maxBytes)
 }
 
 func (r *reader) cursor(cell model.CellID) *cursor {

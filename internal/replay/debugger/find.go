@@ -6,8 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"google.golang.org/protobuf/encoding/protowire"
+	"sync"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -15,13 +14,18 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
 
-// firstSearchEpochs is the span of the first look for a record. Each later one is twice as long.
-const firstSearchEpochs = 8
+const (
+	// firstSearchEpochs is the span of the first look for a record. Each later one is searchGrowth times as long.
+	firstSearchEpochs, searchGrowth = 8, 4
+	// A span is searched in up to searchesAtOnce pieces. None is shorter than the least time between checkpoints, from which it may have to be derived.
+	searchesAtOnce, leastPieceEpochs = 8, 100
+)
 
 // matcher describes wanted records.
 type matcher struct {
-	// filter and needle spare most records their decoding. Every wanted one passes the first, and holds the bytes of the second.
+	// These spare most records their decoding. Every wanted one passes the filter and the probe, and holds the bytes of the needle.
 	filter record.Filter
+	probe  record.Probe
 	needle []byte
 	test   func(*reprisev1.Record) bool
 }
@@ -32,7 +36,7 @@ func ofKind(kind record.Kind, test func(*reprisev1.Record) bool) matcher {
 }
 
 func (m matcher) matches(packed record.Packed) (bool, error) {
-	if !m.filter.WantsKind(packed.Kind()) || !bytes.Contains(packed, m.needle) {
+	if !m.filter.WantsKind(packed.Kind()) || !m.probe.Matches(packed) || !bytes.Contains(packed, m.needle) {
 		return false, nil
 	}
 	r, err := packed.Decode()
@@ -109,20 +113,22 @@ func matcherOf(what string, request *reprisev1.WhyRequest) (matcher, error) {
 			(request.Reservation == nil || reservationOf(r) == *request.Reservation) &&
 			(request.Name == "" || r.GetTelemetry().GetName() == request.Name)
 	}}
-	switch {
-	case request.Name != "" && subject.filter.WantsKind(record.KindTelemetry):
+	if request.Name != "" && subject.filter.WantsKind(record.KindTelemetry) {
 		wanted.filter, wanted.needle = record.Named(request.Name), []byte(request.Name)
-	case request.GetTag() != 0:
-		wanted.needle = protowire.AppendVarint(nil, protowire.EncodeZigZag(request.GetTag()))
+	}
+	if request.Tag != nil {
+		wanted.probe = record.WithTag(*request.Tag)
+	} else if request.Process != nil {
+		wanted.probe = record.OfProcess(*request.Process)
 	}
 	return wanted, nil
 }
 
-// eachBlock yields a job's blocks of some epochs, except for some that a filter excludes. It reads them from the cache where it can.
-func (s *Session) eachBlock(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, filter record.Filter, yield func(spot, []byte) error) error {
+// eachBlock yields a job's blocks of some epochs, except for some without a wanted record. It reads them from the cache where it can.
+func (s *Session) eachBlock(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, wanted matcher, yield func(spot, []byte) error) error {
 	reached := from - 1
 	request := &reprisev1.LogsRequest{Job: job.Id, FromEpoch: uint64(from), ThroughEpoch: uint64(through)}
-	query := records.Query{Request: request, Job: job, Blocks: filter, Raw: func(d model.CellDigest, block []byte) error {
+	query := records.Query{Request: request, Job: job, Blocks: wanted.filter, Probe: wanted.probe, Raw: func(d model.CellDigest, block []byte) error {
 		return yield(spot{job: job, cell: d.Cell}.at(d.Epoch, 0), block)
 	}}
 	return s.logs.Stream(ctx, query, func(response *reprisev1.LogsResponse) error {
@@ -136,7 +142,7 @@ func (s *Session) eachBlock(ctx context.Context, job *reprisev1.Job, from, throu
 
 // scan yields a job's records of some epochs, with their places.
 func (s *Session) scan(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, yield func(spot, *reprisev1.Record) error) error {
-	return s.eachBlock(ctx, job, from, through, record.Filter{}, func(at spot, block []byte) error {
+	return s.eachBlock(ctx, job, from, through, matcher{}, func(at spot, block []byte) error {
 		// A block can hold a million records, so they are decoded one at a time.
 		for packed := range record.All(block) {
 			r, err := packed.Decode()
@@ -154,24 +160,57 @@ func (s *Session) scan(ctx context.Context, job *reprisev1.Job, from, through mo
 // findLast returns the last wanted record through an epoch, in one part or with nil in any.
 func (s *Session) findLast(ctx context.Context, job *reprisev1.Job, part *uint32, through model.Epoch, wanted matcher) (found *spot, err error) {
 	start := model.Epoch(job.StartEpoch)
-	var all []record.Packed
-	for span := model.Epoch(firstSearchEpochs); through >= start && found == nil && err == nil; span *= 2 {
+	for span := model.Epoch(firstSearchEpochs); through >= start && found == nil && err == nil; span *= searchGrowth {
 		from := through + 1 - min(span, through+1-start)
-		err = s.eachBlock(ctx, job, from, through, wanted.filter, func(at spot, block []byte) error {
-			if part != nil && at.cell.Part() != int(*part) || !bytes.Contains(block, wanted.needle) {
-				return nil
-			}
-			all = slices.AppendSeq(all[:0], record.All(block))
-			for at.Index = len(all) - 1; at.Index >= 0; at.Index-- {
-				if matches, err := wanted.matches(all[at.Index]); matches || err != nil {
-					found = &at
-					return err
-				}
-			}
-			return nil
-		})
+		found, err = s.findInPieces(ctx, job, part, from, through, wanted)
 		through = from - 1
 	}
+	return found, err
+}
+
+func (s *Session) findInPieces(ctx context.Context, job *reprisev1.Job, part *uint32, from, through model.Epoch, wanted matcher) (*spot, error) {
+	type result struct {
+		found *spot
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var searching sync.WaitGroup
+	defer searching.Wait()
+	defer cancel()
+	span := through + 1 - from
+	pieces := min(max(span/leastPieceEpochs, 1), searchesAtOnce)
+	var results []chan result
+	for i := range pieces {
+		done := make(chan result, 1)
+		results = append(results, done)
+		searching.Go(func() {
+			found, err := s.findIn(ctx, job, part, from+span*i/pieces, from+span*(i+1)/pieces-1, wanted)
+			done <- result{found, err}
+		})
+	}
+	for _, done := range slices.Backward(results) {
+		if r := <-done; r.found != nil || r.err != nil {
+			return r.found, r.err
+		}
+	}
+	return nil, nil
+}
+
+func (s *Session) findIn(ctx context.Context, job *reprisev1.Job, part *uint32, from, through model.Epoch, wanted matcher) (found *spot, err error) {
+	var all []record.Packed
+	err = s.eachBlock(ctx, job, from, through, wanted, func(at spot, block []byte) error {
+		if part != nil && at.cell.Part() != int(*part) || !bytes.Contains(block, wanted.needle) || !wanted.probe.Finds(block) {
+			return nil
+		}
+		all = slices.AppendSeq(all[:0], record.All(block))
+		for at.Index = len(all) - 1; at.Index >= 0; at.Index-- {
+			if matches, err := wanted.matches(all[at.Index]); matches || err != nil {
+				found, at.block = &at, block
+				return err
+			}
+		}
+		return nil
+	})
 	return found, err
 }
 

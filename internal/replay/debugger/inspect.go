@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -46,23 +47,31 @@ func (s *Session) Inspect(ctx context.Context, job *reprisev1.Job, request *repr
 	if p.Time, err = s.timeOf(ctx, epoch); err != nil {
 		return nil, err
 	}
+	var guess *guessedView
 	if stop != nil {
+		guess = s.guessView(ctx, *stop)
+		defer guess.discard()
 		r, n, err := s.tracer.record(ctx, *stop)
 		if err != nil {
 			return nil, err
 		}
 		p.StoppedAt, part = recordEvent(*stop, r, n.detail.Value), new(uint32(stop.cell.Part()))
 		if p.StoppedAt.Time = p.Time; request.Index == nil || isEnd(r) {
-			if stop, err = s.beforeRemovals(ctx, *stop); err != nil {
+			e, err := s.tracer.epoch(ctx, *stop)
+			if err != nil {
 				return nil, err
 			}
+			stop = beforeRemovals(*stop, e.records, func(i int) bool { return e.notes[i].cause == n.cause })
 		}
 	}
 	for i := range partsOf(job) {
 		if part != nil && i != *part || uint64(i) < partOfPID(request.FromProcess) || p.NextProcess != 0 {
 			continue
 		}
-		view, err := s.view(ctx, job, cellOf(job, i), epoch, stop)
+		view := guess.at(stop)
+		if view == nil {
+			view, err = s.view(ctx, job, cellOf(job, i), epoch, stop)
+		}
 		if err != nil {
 			return nil, err
 		} else if view != nil {
@@ -101,17 +110,13 @@ func (s *Session) chooseMoment(ctx context.Context, job *reprisev1.Job, part *ui
 
 // beforeRemovals moves back from a record of a cell's end to that of the first
 // process to be removed. They go in order, so all are still there at that one.
-func (s *Session) beforeRemovals(ctx context.Context, end spot) (*spot, error) {
-	e, err := s.tracer.epoch(ctx, end)
-	if err != nil {
-		return nil, err
-	}
-	cause, above := e.notes[end.Index].cause, uint64(math.MaxUint64)
-	for i := end.Index; i >= 0 && e.notes[i].cause == cause; i-- {
-		r, err := e.records[i].Decode()
-		if err != nil {
-			return nil, err
+func beforeRemovals(end spot, records []record.Packed, sameCause func(index int) bool) *spot {
+	above := uint64(math.MaxUint64)
+	for i := end.Index; i >= 0 && sameCause(i); i-- {
+		if kind := records[i].Kind(); kind != record.KindEscalation && kind != record.KindProcess {
+			continue
 		}
+		r, _ := records[i].Decode() // It has matched its digest.
 		if pid, _ := processOf(r); isTermination(r) || r.GetProcess().GetKind() == reprisev1.ProcessEvent_KIND_EXITED {
 			if pid > above {
 				break
@@ -119,7 +124,46 @@ func (s *Session) beforeRemovals(ctx context.Context, end spot) (*spot, error) {
 			end.Index, above = i, pid
 		}
 	}
-	return &end, nil
+	return &end
+}
+
+// guessedView is a replay to the record at which an inspection will most likely stop. It runs beside the one that settles that.
+type guessedView struct {
+	place  cell.Place
+	cancel context.CancelFunc
+	done   chan struct{}
+	view   *cell.View
+}
+
+func (s *Session) guessView(ctx context.Context, stop spot) *guessedView {
+	if stop.block != nil {
+		records := slices.Collect(record.All(stop.block))
+		// Causes are not known yet, but a delivery starts another.
+		stop = *beforeRemovals(stop, records, func(i int) bool { return records[i].Kind() != record.KindDelivery })
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	g := &guessedView{place: stop.Place, cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(g.done)
+		if view, err := s.view(ctx, stop.job, stop.cell, stop.Epoch, &stop); err == nil { // Otherwise it is tried again.
+			g.view = view
+		}
+	}()
+	return g
+}
+
+// at returns the view if the guess was right, and otherwise nil.
+func (g *guessedView) at(stop *spot) *cell.View {
+	if g == nil || g.place != stop.Place {
+		return nil
+	}
+	<-g.done
+	return g.view
+}
+
+func (g *guessedView) discard() {
+	g.cancel()
+	<-g.done
 }
 
 // view replays one cell, and returns it as it was at a record or, with nil, at the end of the epoch.

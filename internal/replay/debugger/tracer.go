@@ -61,6 +61,8 @@ type spot struct {
 	job  *reprisev1.Job
 	cell model.CellID
 	cell.Place
+	// block is set if a search has found the record in it.
+	block []byte
 }
 
 func (s spot) place() *reprisev1.Place {
@@ -68,7 +70,7 @@ func (s spot) place() *reprisev1.Place {
 }
 
 func (s spot) at(epoch model.Epoch, index int) spot {
-	s.Place = cell.Place{Epoch: epoch, Index: index}
+	s.Place, s.block = cell.Place{Epoch: epoch, Index: index}, nil
 	return s
 }
 

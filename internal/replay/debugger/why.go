@@ -64,7 +64,7 @@ func (s *Session) locate(ctx context.Context, job *reprisev1.Job, request *repri
 		if request.Epoch == 0 {
 			return nil, refuse(ErrBadRequest, "an index counts within one epoch; give the epoch too")
 		}
-		return &spot{job, cellOf(job, *cmp.Or(part, new(uint32))), cell.Place{Epoch: through, Index: int(*request.Index)}}, nil
+		return &spot{job: job, cell: cellOf(job, *cmp.Or(part, new(uint32))), Place: cell.Place{Epoch: through, Index: int(*request.Index)}}, nil
 	}
 	what := cmp.Or(request.What, "any")
 	wanted, err := matcherOf(what, request)

@@ -4,9 +4,7 @@ import (
 	"bytes"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -26,16 +24,9 @@ const (
 )
 
 // fieldNumbers holds, by Field and kind, the field's number in such a record, or 0.
-var fieldNumbers = [...][firstNameBit]protowire.Number{byTag: numbersOf("tag"), byProcess: numbersOf("process")}
-
-func numbersOf(name protoreflect.Name) (numbers [firstNameBit]protowire.Number) {
-	kinds := (*reprisev1.Record)(nil).ProtoReflect().Descriptor().Fields()
-	for i := range kinds.Len() {
-		if field := kinds.Get(i).Message().Fields().ByName(name); field != nil {
-			numbers[kinds.Get(i).Number()] = field.Number()
-		}
-	}
-	return numbers
+var fieldNumbers = [...][firstNameBit]protowire.Number{
+	byTag:     {KindDelivery: 4, KindRejection: 4, KindSent: 5},
+	byProcess: {KindDelivery: 1, KindTelemetry: 1, KindRejection: 1, KindEscalation: 1, KindProcess: 2, KindBorrowed: 1},
 }
 
 // WithTag returns a probe for the records with a tag.

@@ -33,8 +33,6 @@ type Host struct {
 	seal model.Seal
 	// unsealed says that the grid holds inputs that wait for a seal.
 	unsealed bool
-	// controls counts the control inputs among them.
-	controls int
 
 	markers   markers
 	schedules schedules
@@ -150,21 +148,19 @@ func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint)
 // Push implements copies.Machine.
 func (h *Host) Push(in *model.Input) error {
 	h.grid.Apply(in)
-	if h.unsealed = true; in.Kind == model.KindControl {
-		h.controls++
-	}
+	h.unsealed = true
 	return nil
 }
 
 // Advance implements copies.Machine.
 func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
+	hadInputs := h.unsealed
 	h.seal, h.unsealed = seal, false
 	h.markers.add(seal, h.grid.Decide(seal))
 	h.markers.push(h.env)
-	if h.controls > lane.SteadyRequests {
+	if hadInputs {
 		h.toOwnLane(lane.GridAt(seal.Epoch))
 	}
-	h.controls = 0
 	outcome := h.grid.Report()
 	h.pushSchedules(outcome.Schedules)
 	h.changes.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})

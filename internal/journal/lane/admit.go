@@ -26,10 +26,19 @@ const (
 	holdFor = 2 * time.Second
 )
 
-// heldOffers wait for their causal epoch.
+// heldOffers wait for their causal epoch, or for the grid to have time.
 type heldOffers struct {
 	offers []heldOffer
 	bytes  int
+	// ordered are the senders whose later offers must wait behind these.
+	ordered []actor.Addr
+	// unordered names the others' offers. Their inputs may have no numbers, so each repeat would be admitted too.
+	unordered map[offerName]bool
+}
+
+type offerName struct {
+	from actor.Addr
+	id   uint64
 }
 
 type heldOffer struct {
@@ -37,18 +46,27 @@ type heldOffer struct {
 	offer   *meshpb.Offer
 	epoch   model.Epoch
 	expires time.Duration
+	// named says that it is among the unordered.
+	named bool
 }
 
 func (h *heldOffers) expire(now time.Duration) {
 	h.offers = slices.DeleteFunc(h.offers, func(held heldOffer) bool {
 		if now > held.expires {
 			h.bytes -= len(held.offer.Inputs)
+			delete(h.unordered, offerName{held.from, held.offer.Id})
 		}
 		return now > held.expires
+	})
+	h.ordered = slices.DeleteFunc(h.ordered, func(from actor.Addr) bool {
+		return !slices.ContainsFunc(h.offers, func(held heldOffer) bool { return held.from == from })
 	})
 }
 
 func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
+	if l.held.unordered[offerName{from, offer.Id}] {
+		return
+	}
 	refuse := func(status meshpb.OfferReply_Status, detail string) {
 		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: status, Detail: detail})
 	}
@@ -67,7 +85,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 	default:
 		l.announceCancel(offer.Inputs)
 		l.noteRushes(from.Node, offer.Inputs)
-		l.admitOrHold(heldOffer{from, offer, epoch, l.env.Uptime() + holdFor})
+		l.admitOrHold(heldOffer{from: from, offer: offer, epoch: epoch, expires: l.env.Uptime() + holdFor})
 	}
 }
 
@@ -90,24 +108,29 @@ func submissionIn(inputs []byte) *journalpb.Submit {
 }
 
 func (l *leader) admitOrHold(h heldOffer) {
-	wait := h.epoch > l.epoch
-	if h.from.Node.Role() == model.Journal {
-		// A gateway's offers belong to different clients, so they do not queue behind each other.
-		wait = wait || l.requests.spent()
-	} else {
-		wait = wait || slices.ContainsFunc(l.held.offers, func(earlier heldOffer) bool { return earlier.from == h.from })
-	}
-	if wait {
-		l.held.offers, l.held.bytes = append(l.held.offers, h), l.held.bytes+len(h.offer.Inputs)
-	} else {
+	// A gateway's offers belong to different clients, so they do not queue behind each other.
+	ordered := h.from.Node.Role() != model.Journal
+	if h.epoch <= l.epoch && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(l.queueOf(h.from, h.offer.Inputs)) {
+		delete(l.held.unordered, offerName{h.from, h.offer.Id})
 		l.admit(h.from, h.offer)
+		return
+	}
+	if !ordered && !h.named && h.offer.Id != 0 {
+		if l.held.unordered == nil {
+			l.held.unordered = map[offerName]bool{}
+		}
+		l.held.unordered[offerName{h.from, h.offer.Id}], h.named = true, true
+	}
+	l.held.offers, l.held.bytes = append(l.held.offers, h), l.held.bytes+len(h.offer.Inputs)
+	if ordered && !slices.Contains(l.held.ordered, h.from) {
+		l.held.ordered = append(l.held.ordered, h.from)
 	}
 }
 
 func (l *leader) retryHeld() {
 	waiting := l.held.offers
-	l.held = heldOffers{}
-	l.requests.beginEpoch(l.epoch, l.gridAt)
+	l.held = heldOffers{offers: make([]heldOffer, 0, len(waiting)), unordered: l.held.unordered}
+	l.work.beginEpoch(l.epoch, l.gridAt)
 	for _, yields := range [...]bool{false, true} {
 		for _, h := range waiting {
 			if h.offer.Yields == yields {
@@ -118,7 +141,7 @@ func (l *leader) retryHeld() {
 }
 
 func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
-	active, repeated := false, false
+	active, repeated, queue := false, false, l.queueOf(from, offer.Inputs)
 	for in, packed := range model.Inputs(offer.Inputs) {
 		switch l.streams.Judge(in) {
 		case ledger.Duplicate:
@@ -145,9 +168,7 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 		}
 		l.streams.Note(in)
 		active = active || in.Kind.ForMachines()
-		if in.Kind == model.KindControl && from.Node.Role() == model.Journal {
-			l.requests.taken++
-		}
+		l.work.take(queue, in)
 		if l.entry = append(l.entry, packed...); len(l.entry) >= entryBytes {
 			l.propose()
 		}

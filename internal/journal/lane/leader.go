@@ -51,7 +51,7 @@ type leader struct {
 	unproposed int
 
 	held      heldOffers
-	requests  requestBudget
+	work      gridWork
 	busyUntil time.Duration
 	verifier  verifier
 	duties    duties

@@ -18,7 +18,7 @@ type BarrierPassed struct{ Token, Index uint64 }
 type Congested bool
 
 // GridAt tells the control lane which epoch its node's grid has executed. It comes after each
-// epoch with more than SteadyRequests control inputs, and several times a second.
+// epoch that had inputs, and several times a second.
 type GridAt model.Epoch
 
 // Leadership tells the grid host who leads the control lane; 0 if nobody does.

@@ -1,32 +1,99 @@
 package lane
 
-import "github.com/reprise-grid/reprise/internal/core/model"
+import (
+	"cmp"
+	"slices"
 
-const (
-	// SteadyRequests from gateways are admitted in any epoch. They are about what the grid can execute in one, with the bookings that follow.
-	SteadyRequests = 256
-	// burstRequests are admitted once the grid has worked through the last such epoch. So a grid with time to spare
-	// takes a burst quickly, and markers are late by one burst at most, which is about 15 ms of its work.
-	burstRequests = 1024
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// requestBudget bounds the control inputs that gateways have admitted in an epoch.
-type requestBudget struct {
-	taken int
-	// burst is the seal at which the latest epoch with more than SteadyRequests takes effect.
-	burst model.Epoch
-	// behind says that the grid had not executed that seal when this epoch began.
-	behind bool
+// The control lane admits work no faster than the grid does it. What the grid has no time for waits here, where it holds
+// up no marker, and where those who wait for an answer can pass. Work is counted in inputs, each about 10 µs of the grid's time.
+const (
+	// A queue may have steadyWork admitted in any epoch, and up to burstWork while the grid's backlog is below its bound.
+	steadyWork, burstWork = 64, 1024
+	// Cells book ahead of their need, so their bound is the lower one.
+	requestsBacklog, crossingsBacklog = 3072, 2048
+	// A crossing counts once more for each workBytes, which hold about two bookings.
+	workBytes = 64
+	// A grid that has not executed a seal after lostAfter more has trouble of its own. The other hosts may be well, so it sets no pace.
+	lostAfter = 30
+)
+
+// A queue is the offers that share a bound.
+type queue int
+
+const (
+	// unpaced are all that the grid has little to do for, and all for data lanes.
+	unpaced queue = iota
+	requests
+	crossings
+	queues
+)
+
+func (l *leader) queueOf(from actor.Addr, inputs []byte) queue {
+	var first model.Input
+	if l.ID != model.ControlLane {
+		return unpaced
+	} else if _, err := first.Read(inputs); err != nil {
+		return unpaced
+	}
+	switch {
+	case first.Kind == model.KindCrossing:
+		return crossings
+	case first.Kind == model.KindControl && from.Node.Role() == model.Journal:
+		return requests
+	}
+	return unpaced
 }
 
-func (b *requestBudget) spent() bool {
-	return b.taken >= burstRequests || b.behind && b.taken >= SteadyRequests
+// gridWork is what has been admitted for the grid.
+type gridWork struct {
+	// taken is the present epoch's.
+	taken [queues]int
+	// sealed is that of earlier epochs which the grid had not executed when this one began, and backlog is its sum.
+	sealed  []sealedWork
+	backlog int
+	lost    bool
+}
+
+type sealedWork struct {
+	seal model.Epoch
+	work int
+}
+
+func (w *gridWork) take(q queue, in *model.Input) {
+	if w.taken[q]++; q == crossings {
+		w.taken[q] += len(in.Body) / workBytes
+	}
+}
+
+// spent reports whether a queue must wait for the next epoch.
+func (l *leader) spent(q queue) bool {
+	w, bound := &l.work, requestsBacklog
+	if q == crossings {
+		bound = crossingsBacklog
+	}
+	scale := int(max(cmp.Or(l.Epoch, DefaultEpoch)/DefaultEpoch, 1))
+	switch {
+	case q == unpaced || w.taken[q] < steadyWork*scale || w.lost && q == crossings:
+		return false
+	case w.lost:
+		return w.taken[q] >= burstWork/4*scale
+	}
+	return w.taken[q] >= burstWork*scale || w.backlog+w.taken[requests]+w.taken[crossings] >= bound*scale
 }
 
 // beginEpoch follows each seal.
-func (b *requestBudget) beginEpoch(seal, gridAt model.Epoch) {
-	if b.taken > SteadyRequests {
-		b.burst = seal
+func (w *gridWork) beginEpoch(seal, gridAt model.Epoch) {
+	if work := w.taken[requests] + w.taken[crossings]; work > 0 {
+		// The oldest that are kept still show that the grid is lost.
+		w.sealed = append(w.sealed[max(0, len(w.sealed)-2*lostAfter):], sealedWork{seal, work})
 	}
-	b.taken, b.behind = 0, gridAt < b.burst
+	w.sealed = slices.DeleteFunc(w.sealed, func(s sealedWork) bool { return s.seal <= gridAt })
+	w.taken, w.backlog, w.lost = [queues]int{}, 0, len(w.sealed) > 0 && seal-w.sealed[0].seal > lostAfter
+	for _, s := range w.sealed {
+		w.backlog += s.work
+	}
 }

@@ -10,30 +10,112 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 )
 
+// pacedLane is a control lane's leader that is offered one input at a time. Crossings have the ids from firstCrossing.
+type pacedLane struct {
+	*leader
+	crossed uint64
+}
+
+const firstCrossing = 1 << 30
+
+var pacedGateway, pacedWorker = actor.Addr{Node: model.NodeOf(model.Journal, 1)}, actor.Addr{Node: model.NodeOf(model.Worker, 1)}
+
+func newPacedLane() *pacedLane {
+	return &pacedLane{leader: &leader{Lane: &Lane{Config: Config{ID: model.ControlLane}, env: actortest.NewEnv(pacedGateway)}}}
+}
+
+func (l *pacedLane) request(id uint64, yields bool) {
+	input := (&model.Input{Kind: model.KindControl, Cell: model.Grid, Source: model.SourceOf(pacedGateway.Node, 0)}).Append(nil)
+	l.admitOrHold(heldOffer{from: pacedGateway, offer: &meshpb.Offer{Id: id, Inputs: input, Yields: yields}})
+}
+
+func (l *pacedLane) cross(count int) {
+	for range count {
+		l.crossed++
+		input := (&model.Input{Kind: model.KindCrossing, Cell: model.Grid, Source: uint64(model.CellOf(1, 0, 1))}).Append(nil)
+		l.admitOrHold(heldOffer{from: pacedWorker, offer: &meshpb.Offer{Id: firstCrossing + l.crossed, Inputs: input}})
+	}
+}
+
+// epoch returns the requests and the crossings that are admitted after the next seal.
+func (l *pacedLane) epoch(gridAt model.Epoch) (admitted [2]int) {
+	before := len(l.answers)
+	l.leader.epoch, l.gridAt = l.leader.epoch+1, gridAt
+	l.retryHeld()
+	for _, answer := range l.answers[before:] {
+		admitted[answer.msg.(*meshpb.OfferReply).Id/firstCrossing]++
+	}
+	return admitted
+}
+
 func TestABurstGoesAtTheGridsPaceAndLetsOthersPass(t *testing.T) {
-	gateway := actor.Addr{Node: model.NodeOf(model.Journal, 1)}
-	l := &leader{Lane: &Lane{Config: Config{ID: model.ControlLane}, env: actortest.NewEnv(gateway)}}
-	input := (&model.Input{Kind: model.KindControl, Cell: model.Grid, Source: model.SourceOf(gateway.Node, 0)}).Append(nil)
-	offer := func(id uint64, yields bool) {
-		l.admitOrHold(heldOffer{from: gateway, offer: &meshpb.Offer{Id: id, Inputs: input, Yields: yields}})
-	}
 	const bystander = 1 << 20
-	for id := range uint64(5 * burstRequests) {
-		offer(id, true)
+	l := newPacedLane()
+	for id := range uint64(9 * burstWork) {
+		l.request(id, true)
 	}
-	offer(bystander, false)
+	l.request(bystander, false)
+	if l.offered(pacedGateway, l.held.offers[0].offer); len(l.held.offers) != 8*burstWork+1 {
+		t.Errorf("after a repeat, %d offers are held", len(l.held.offers))
+	}
 
 	admitted := []int{len(l.answers)}
-	for _, gridAt := range []model.Epoch{0, 0, 1, 3, 4} {
-		before := len(l.answers)
-		l.epoch, l.gridAt = l.epoch+1, gridAt
-		l.retryHeld()
-		admitted = append(admitted, len(l.answers)-before)
+	for _, gridAt := range []model.Epoch{0, 0, 0, 1, 1, 6} {
+		admitted = append(admitted, l.epoch(gridAt)[0])
 	}
-	if want := []int{burstRequests, SteadyRequests, SteadyRequests, burstRequests, SteadyRequests, burstRequests}; !slices.Equal(admitted, want) {
+	if want := []int{burstWork, burstWork, burstWork, steadyWork, burstWork - steadyWork, steadyWork, burstWork}; !slices.Equal(admitted, want) {
 		t.Errorf("the epochs admitted %v, want %v", admitted, want)
 	}
-	if next := l.answers[burstRequests].msg.(*meshpb.OfferReply).Id; next != bystander {
+	if next := l.answers[burstWork].msg.(*meshpb.OfferReply).Id; next != bystander {
 		t.Errorf("offer %d went ahead of the bystander's", next)
+	}
+}
+
+func TestRequestsPassCrossingsWhichKeepTheirOrder(t *testing.T) {
+	const each, gridWork = 10_000, 700
+	l := newPacedLane()
+	l.cross(each)
+	for id := range uint64(each) {
+		l.request(id, true)
+	}
+	// The grid does gridWork in each epoch.
+	left, work, total := [2]int{each - burstWork, each - burstWork}, []int{2 * burstWork}, 0
+	var gridAt model.Epoch
+	var doneAt [2]model.Epoch
+	for left != [2]int{} {
+		for total += gridWork; gridAt < l.leader.epoch && work[gridAt] <= total; gridAt++ {
+			total -= work[gridAt]
+		}
+		admitted := l.epoch(gridAt)
+		work = append(work, admitted[0]+admitted[1])
+		for q, count := range admitted {
+			if left[q] -= count; count > 0 {
+				doneAt[q] = l.leader.epoch
+			}
+		}
+		if l.leader.epoch > gridAt+6 || l.leader.epoch > 2*each/gridWork {
+			t.Fatalf("in epoch %d the grid is at %d, and %v are left", l.leader.epoch, gridAt, left)
+		}
+	}
+	if doneAt[0] > doneAt[1]*3/4 {
+		t.Errorf("the requests took until epoch %d, and the crossings until %d", doneAt[0], doneAt[1])
+	}
+	next := uint64(firstCrossing + 1)
+	for _, answer := range l.answers {
+		if id := answer.msg.(*meshpb.OfferReply).Id; id > next {
+			t.Fatalf("crossing %d passed %d", id, next)
+		} else if id == next {
+			next++
+		}
+	}
+}
+
+func TestAGridHostThatHasStoppedHoldsNoCrossingsForLong(t *testing.T) {
+	l := newPacedLane()
+	for range 3 * lostAfter {
+		l.cross(300)
+		if l.epoch(0); l.leader.epoch > lostAfter+1 && len(l.held.offers) > 0 {
+			t.Fatalf("%d offers are held in epoch %d", len(l.held.offers), l.leader.epoch)
+		}
 	}
 }

@@ -74,7 +74,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 		Id: uint64(id), StartEpoch: uint64(g.Epoch()), SubmittedAt: timestamp(g.now()), Lanes: uint32(g.seal.Lanes),
 		Owner: s.Owner, RequestId: s.RequestId, Spec: s.Spec, ProgramHash: s.ProgramHash,
 	}}
-	g.jobs.Set(j.id, j)
+	g.jobs.Load(j.id, j)
 	g.rememberRequest(j)
 
 	start := &journalpb.Start{

@@ -127,15 +127,17 @@ func (g *Grid) enrol(j *job, serving bool) {
 	}
 	for _, id := range j.links {
 		if service := g.job(id); service != nil && service.live() {
-			service.callers.Set(j.id, j)
+			service.callers.Load(j.id, j)
 		}
 	}
 	// A fault never escalates into a service, so a service is in no group.
 	if j.info.Spec.Serves == "" {
-		if g.groups[j.groupKey()] == nil {
-			g.groups[j.groupKey()] = new(btree.Map[model.JobID, *job])
+		group := g.groups[j.groupKey()]
+		if group == nil {
+			group = new(btree.Map[model.JobID, *job])
+			g.groups[j.groupKey()] = group
 		}
-		g.groups[j.groupKey()].Set(j.id, j)
+		group.Load(j.id, j)
 	}
 }
 

@@ -85,6 +85,7 @@ func (g *Grid) tell(d *journalpb.Decision, parts ...*part) {
 
 // The fields of a Decision that are sent by the thousand.
 const (
+	startField   protowire.Number = 1
 	grantedField protowire.Number = 2
 	faultField   protowire.Number = 5
 )

@@ -54,7 +54,7 @@ func (g *Grid) forgetPrograms() {
 func (g *Grid) start(j *job, start *journalpb.Start, shared *journalpb.GridProgram) {
 	program := start.Program
 	start.Program = nil
-	bare := starts.Encode(start)
+	bare := slices.Clone(g.encode(startField, start))
 	for _, p := range j.parts {
 		start.Program, start.KeepProgram, start.ProgramFrom = program, shared != nil, nil
 		if shared != nil {
@@ -63,7 +63,7 @@ func (g *Grid) start(j *job, start *journalpb.Start, shared *journalpb.GridProgr
 			}
 		}
 		g.deliver(p, bare)
-		p.start, p.bareBytes = starts.Encode(start), len(bare)
+		p.start, p.bareBytes = slices.Clone(g.encode(startField, start)), len(bare)
 	}
 }
 

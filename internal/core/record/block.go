@@ -42,11 +42,19 @@ const (
 
 // Append adds a record to a block. Its strings must be valid UTF-8.
 func Append(block []byte, r *reprisev1.Record) []byte {
-	if sent := r.GetSent(); sent != nil {
-		return AppendSent(block, sent) // proto.Marshal would put its oneof last
+	var msg proto.Message = r
+	// An outage writes these by the thousand, and protobuf encodes a oneof by reflection.
+	switch kind := r.Kind.(type) {
+	case *reprisev1.Record_Sent:
+		return AppendSent(block, kind.Sent) // proto.Marshal would put its oneof last
+	case *reprisev1.Record_Job:
+		msg, block = kind.Job, open(block, KindJob, proto.Size(kind.Job))
+	case *reprisev1.Record_Scope:
+		msg, block = kind.Scope, open(block, KindScope, proto.Size(kind.Scope))
+	default:
+		block = binary.AppendUvarint(block, uint64(proto.Size(r)))
 	}
-	block = binary.AppendUvarint(block, uint64(proto.Size(r)))
-	block, err := proto.MarshalOptions{Deterministic: true, UseCachedSize: true}.MarshalAppend(block, r)
+	block, err := proto.MarshalOptions{Deterministic: true, UseCachedSize: true}.MarshalAppend(block, msg)
 	if err != nil {
 		panic(fmt.Sprintf("record: cannot encode %v: %v", r, err))
 	}

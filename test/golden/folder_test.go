@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
@@ -86,7 +87,7 @@ func (c *stoppedCluster) wantRestored(t *testing.T) {
 	node, dir := model.NodeOf(model.Journal, 1), t.TempDir()
 	end, err := restore.Node(t.Context(), restore.Options{
 		From: filepath.Join(c.dir, archiveFolder), Archive: t.TempDir(), Node: node, Dir: dir,
-		Topology: lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(node)}}, 2, 1),
+		Topology: lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(node)}}, 2, 1, rules.Latest()),
 	})
 	must(t, err)
 	f := &fixture{manifest: manifest{Through: c.Through}}

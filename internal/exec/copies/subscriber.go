@@ -55,6 +55,7 @@ type Subscriber struct {
 	renewAt, rewound time.Duration
 
 	ahead ahead
+	stale stale
 	epoch model.Epoch
 	// cutPending says that the latest marker asked for a checkpoint.
 	cutPending bool
@@ -133,7 +134,7 @@ func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	var err error
 	switch m := msg.(type) {
 	case *meshpb.Feed:
-		err = f.feed(m)
+		err = f.receiveFeed(m)
 	case *meshpb.FoundCheckpoint:
 		err = f.found(from, m)
 	case *meshpb.GotChunk:
@@ -175,6 +176,7 @@ func (f *Subscriber) allowed() uint64 {
 
 func (f *Subscriber) rewind() {
 	f.attempt++
+	f.stale.held = nil
 	f.received, f.limit, f.rewound = 0, 0, f.env.Uptime()
 	f.subscribe()
 }
@@ -187,8 +189,27 @@ func (f *Subscriber) subscribe() {
 	})
 }
 
+func (f *Subscriber) expects(m *meshpb.Feed) bool {
+	return m.Session == f.session && m.Attempt == f.attempt && f.Restored()
+}
+
+func (f *Subscriber) receiveFeed(m *meshpb.Feed) error {
+	if !f.expects(m) {
+		return nil
+	}
+	for _, ready := range f.stale.sift(m, f.env.Uptime()) {
+		if err := f.feed(ready); err != nil {
+			return err
+		}
+	}
+	if len(f.stale.held) > 0 && f.expects(m) && m.CommittedTerm == f.ahead.Term {
+		f.ahead.confirm(m.Committed)
+	}
+	return nil
+}
+
 func (f *Subscriber) feed(m *meshpb.Feed) error {
-	if m.Session != f.session || m.Attempt != f.attempt || !f.Restored() {
+	if !f.expects(m) {
 		return nil
 	}
 	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))

@@ -163,6 +163,8 @@ type OfferReply struct {
 	// With STATUS_FORGOTTEN: the stream was one to this cell. It was last used no later than epoch, and if set, than this time.
 	ForgottenCell uint64 `protobuf:"varint,20,opt,name=forgotten_cell,json=forgottenCell,proto3" json:"forgotten_cell,omitempty"`
 	ForgottenTime int64  `protobuf:"varint,21,opt,name=forgotten_time,json=forgottenTime,proto3" json:"forgotten_time,omitempty"`
+	// With STATUS_SAVED: the nanoseconds that the sender is to leave between its offers.
+	Gap           int64 `protobuf:"varint,12,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *OfferReply) GetForgottenCell() uint64 {
 func (x *OfferReply) GetForgottenTime() int64 {
 	if x != nil {
 		return x.ForgottenTime
+	}
+	return 0
+}
+
+func (x *OfferReply) GetGap() int64 {
+	if x != nil {
+		return x.Gap
 	}
 	return 0
 }
@@ -1846,7 +1855,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
-	"\x06yields\x18\x03 \x01(\bR\x06yields\"\x9f\x03\n" +
+	"\x06yields\x18\x03 \x01(\bR\x06yields\"\xb1\x03\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
@@ -1857,7 +1866,8 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\ano_room\x18\x06 \x01(\bR\x06noRoom\x12\x1a\n" +
 	"\brepeated\x18\t \x01(\bR\brepeated\x12%\n" +
 	"\x0eforgotten_cell\x18\x14 \x01(\x04R\rforgottenCell\x12%\n" +
-	"\x0eforgotten_time\x18\x15 \x01(\x03R\rforgottenTime\"|\n" +
+	"\x0eforgotten_time\x18\x15 \x01(\x03R\rforgottenTime\x12\x10\n" +
+	"\x03gap\x18\f \x01(\x03R\x03gap\"|\n" +
 	"\x06Status\x12\x10\n" +
 	"\fSTATUS_SAVED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x0e\n" +

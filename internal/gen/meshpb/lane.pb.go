@@ -378,6 +378,8 @@ type Feed struct {
 	Committed     uint64 `protobuf:"varint,13,opt,name=committed,proto3" json:"committed,omitempty"`
 	CommittedTerm uint64 `protobuf:"varint,14,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	FromTerm      uint64 `protobuf:"varint,15,opt,name=from_term,json=fromTerm,proto3" json:"from_term,omitempty"`
+	// With ahead_term: the leader's uptime, less the time by which its oldest open commit is overdue.
+	HealthyAt     int64 `protobuf:"varint,16,opt,name=healthy_at,json=healthyAt,proto3" json:"healthy_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *Feed) GetCommittedTerm() uint64 {
 func (x *Feed) GetFromTerm() uint64 {
 	if x != nil {
 		return x.FromTerm
+	}
+	return 0
+}
+
+func (x *Feed) GetHealthyAt() int64 {
+	if x != nil {
+		return x.HealthyAt
 	}
 	return 0
 }
@@ -1497,7 +1506,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
 	"\breceived\x18\x06 \x01(\x04R\breceived\x12\x18\n" +
-	"\astandby\x18\a \x01(\bR\astandby\"\xe2\x03\n" +
+	"\astandby\x18\a \x01(\bR\astandby\"\x81\x04\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -1515,7 +1524,9 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"ahead_term\x18\f \x01(\x04R\taheadTerm\x12\x1c\n" +
 	"\tcommitted\x18\r \x01(\x04R\tcommitted\x12%\n" +
 	"\x0ecommitted_term\x18\x0e \x01(\x04R\rcommittedTerm\x12\x1b\n" +
-	"\tfrom_term\x18\x0f \x01(\x04R\bfromTerm\"\xce\x01\n" +
+	"\tfrom_term\x18\x0f \x01(\x04R\bfromTerm\x12\x1d\n" +
+	"\n" +
+	"healthy_at\x18\x10 \x01(\x03R\thealthyAt\"\xce\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +

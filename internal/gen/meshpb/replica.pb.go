@@ -56,6 +56,8 @@ type ReplicaMessage struct {
 	LossDelay int64 `protobuf:"varint,23,opt,name=loss_delay,json=lossDelay,proto3" json:"loss_delay,omitempty"`
 	// The sender finds the leader of this term slow, and asks it for the lead.
 	AsksIn uint64 `protobuf:"varint,24,opt,name=asks_in,json=asksIn,proto3" json:"asks_in,omitempty"`
+	// The receiver is to pass this message's append on to another follower.
+	Onward *Onward `protobuf:"bytes,25,opt,name=onward,proto3" json:"onward,omitempty"`
 	// With no body, the message only introduces the sender's run.
 	//
 	// Types that are valid to be assigned to Body:
@@ -225,6 +227,13 @@ func (x *ReplicaMessage) GetAsksIn() uint64 {
 		return x.AsksIn
 	}
 	return 0
+}
+
+func (x *ReplicaMessage) GetOnward() *Onward {
+	if x != nil {
+		return x.Onward
+	}
+	return nil
 }
 
 func (x *ReplicaMessage) GetBody() isReplicaMessage_Body {
@@ -893,11 +902,89 @@ func (*Diverged) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
+// Onward is a leader's append on its way to one follower through another.
+type Onward struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	From    uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	FromRun uint64                 `protobuf:"fixed64,2,opt,name=from_run,json=fromRun,proto3" json:"from_run,omitempty"`
+	To      uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	ToRun   uint64                 `protobuf:"fixed64,4,opt,name=to_run,json=toRun,proto3" json:"to_run,omitempty"`
+	// Unset inside a ReplicaMessage, which has the same.
+	Append        *RaftMessage `protobuf:"bytes,5,opt,name=append,proto3" json:"append,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Onward) Reset() {
+	*x = Onward{}
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Onward) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Onward) ProtoMessage() {}
+
+func (x *Onward) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Onward.ProtoReflect.Descriptor instead.
+func (*Onward) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Onward) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Onward) GetFromRun() uint64 {
+	if x != nil {
+		return x.FromRun
+	}
+	return 0
+}
+
+func (x *Onward) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Onward) GetToRun() uint64 {
+	if x != nil {
+		return x.ToRun
+	}
+	return 0
+}
+
+func (x *Onward) GetAppend() *RaftMessage {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
 var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xd2\x06\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\x83\a\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -919,7 +1006,8 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x04held\x18\x16 \x01(\x04R\x04held\x12\x1d\n" +
 	"\n" +
 	"loss_delay\x18\x17 \x01(\x03R\tlossDelay\x12\x17\n" +
-	"\aasks_in\x18\x18 \x01(\x04R\x06asksIn\x122\n" +
+	"\aasks_in\x18\x18 \x01(\x04R\x06asksIn\x12/\n" +
+	"\x06onward\x18\x19 \x01(\v2\x17.reprise.mesh.v1.OnwardR\x06onward\x122\n" +
 	"\x04raft\x18\v \x01(\v2\x1c.reprise.mesh.v1.RaftMessageH\x00R\x04raft\x125\n" +
 	"\x05probe\x18\f \x01(\v2\x1d.reprise.mesh.v1.ReplicaProbeH\x00R\x05probe\x128\n" +
 	"\x06report\x18\r \x01(\v2\x1e.reprise.mesh.v1.ReplicaReportH\x00R\x06report\x12G\n" +
@@ -976,7 +1064,13 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x1a.reprise.mesh.v1.RaftEntryR\aentries\x129\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1d.reprise.mesh.v1.RaftSnapshotR\bsnapshot\"\n" +
 	"\n" +
-	"\bDivergedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\bDiverged\"\x94\x01\n" +
+	"\x06Onward\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x19\n" +
+	"\bfrom_run\x18\x02 \x01(\x06R\afromRun\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\x12\x15\n" +
+	"\x06to_run\x18\x04 \x01(\x06R\x05toRun\x124\n" +
+	"\x06append\x18\x05 \x01(\v2\x1c.reprise.mesh.v1.RaftMessageR\x06appendB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_replica_proto_rawDescOnce sync.Once
@@ -990,7 +1084,7 @@ func file_reprise_mesh_v1_replica_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_replica_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_reprise_mesh_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_reprise_mesh_v1_replica_proto_goTypes = []any{
 	(*ReplicaMessage)(nil),    // 0: reprise.mesh.v1.ReplicaMessage
 	(*RaftMessage)(nil),       // 1: reprise.mesh.v1.RaftMessage
@@ -1001,31 +1095,34 @@ var file_reprise_mesh_v1_replica_proto_goTypes = []any{
 	(*RepairRequest)(nil),     // 6: reprise.mesh.v1.RepairRequest
 	(*Repair)(nil),            // 7: reprise.mesh.v1.Repair
 	(*Diverged)(nil),          // 8: reprise.mesh.v1.Diverged
-	(*journalpb.Members)(nil), // 9: reprise.journal.v1.Members
-	(*journalpb.Absence)(nil), // 10: reprise.journal.v1.Absence
+	(*Onward)(nil),            // 9: reprise.mesh.v1.Onward
+	(*journalpb.Members)(nil), // 10: reprise.journal.v1.Members
+	(*journalpb.Absence)(nil), // 11: reprise.journal.v1.Absence
 }
 var file_reprise_mesh_v1_replica_proto_depIdxs = []int32{
-	1,  // 0: reprise.mesh.v1.ReplicaMessage.raft:type_name -> reprise.mesh.v1.RaftMessage
-	4,  // 1: reprise.mesh.v1.ReplicaMessage.probe:type_name -> reprise.mesh.v1.ReplicaProbe
-	5,  // 2: reprise.mesh.v1.ReplicaMessage.report:type_name -> reprise.mesh.v1.ReplicaReport
-	6,  // 3: reprise.mesh.v1.ReplicaMessage.repair_request:type_name -> reprise.mesh.v1.RepairRequest
-	7,  // 4: reprise.mesh.v1.ReplicaMessage.repair:type_name -> reprise.mesh.v1.Repair
-	8,  // 5: reprise.mesh.v1.ReplicaMessage.diverged:type_name -> reprise.mesh.v1.Diverged
-	2,  // 6: reprise.mesh.v1.RaftMessage.entries:type_name -> reprise.mesh.v1.RaftEntry
-	3,  // 7: reprise.mesh.v1.RaftMessage.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
-	9,  // 8: reprise.mesh.v1.RaftEntry.members:type_name -> reprise.journal.v1.Members
-	9,  // 9: reprise.mesh.v1.RaftSnapshot.members:type_name -> reprise.journal.v1.Members
-	10, // 10: reprise.mesh.v1.ReplicaProbe.absence:type_name -> reprise.journal.v1.Absence
-	9,  // 11: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
-	10, // 12: reprise.mesh.v1.ReplicaReport.absence:type_name -> reprise.journal.v1.Absence
-	10, // 13: reprise.mesh.v1.ReplicaReport.saved_absence:type_name -> reprise.journal.v1.Absence
-	2,  // 14: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
-	3,  // 15: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 0: reprise.mesh.v1.ReplicaMessage.onward:type_name -> reprise.mesh.v1.Onward
+	1,  // 1: reprise.mesh.v1.ReplicaMessage.raft:type_name -> reprise.mesh.v1.RaftMessage
+	4,  // 2: reprise.mesh.v1.ReplicaMessage.probe:type_name -> reprise.mesh.v1.ReplicaProbe
+	5,  // 3: reprise.mesh.v1.ReplicaMessage.report:type_name -> reprise.mesh.v1.ReplicaReport
+	6,  // 4: reprise.mesh.v1.ReplicaMessage.repair_request:type_name -> reprise.mesh.v1.RepairRequest
+	7,  // 5: reprise.mesh.v1.ReplicaMessage.repair:type_name -> reprise.mesh.v1.Repair
+	8,  // 6: reprise.mesh.v1.ReplicaMessage.diverged:type_name -> reprise.mesh.v1.Diverged
+	2,  // 7: reprise.mesh.v1.RaftMessage.entries:type_name -> reprise.mesh.v1.RaftEntry
+	3,  // 8: reprise.mesh.v1.RaftMessage.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
+	10, // 9: reprise.mesh.v1.RaftEntry.members:type_name -> reprise.journal.v1.Members
+	10, // 10: reprise.mesh.v1.RaftSnapshot.members:type_name -> reprise.journal.v1.Members
+	11, // 11: reprise.mesh.v1.ReplicaProbe.absence:type_name -> reprise.journal.v1.Absence
+	10, // 12: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
+	11, // 13: reprise.mesh.v1.ReplicaReport.absence:type_name -> reprise.journal.v1.Absence
+	11, // 14: reprise.mesh.v1.ReplicaReport.saved_absence:type_name -> reprise.journal.v1.Absence
+	2,  // 15: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
+	3,  // 16: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
+	1,  // 17: reprise.mesh.v1.Onward.append:type_name -> reprise.mesh.v1.RaftMessage
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_replica_proto_init() }
@@ -1047,7 +1144,7 @@ func file_reprise_mesh_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_replica_proto_rawDesc), len(file_reprise_mesh_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -176,11 +176,12 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 	if active {
 		l.busyUntil = l.env.Uptime() + busyFor
 	}
+	l.pace.offered(from.Node)
 	epoch := l.epoch
 	if l.ID == model.ControlLane {
 		epoch++
 	}
-	l.answerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated})
+	l.answerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated, Gap: int64(l.pace.offerGap())})
 }
 
 // inspect checks that a node may offer these inputs, and returns the epoch that they must wait for.

@@ -262,7 +262,7 @@ func (l *Lane) sendFeed(s *subscriber) {
 	out.VerifiedEpoch, out.SettledEpoch = uint64(l.ledger.Verified), uint64(l.ledger.Seal.Settled)
 	out.Committed, out.CommittedTerm, out.FromTerm = l.ledger.Index, l.committedTerm(l.ledger.Index), l.committedTerm(out.From-1)
 	if s.ahead {
-		if out.AheadTerm = l.leader.term; len(out.Inputs) > 0 {
+		if out.AheadTerm, out.HealthyAt = l.leader.term, int64(l.leader.healthyAt()); len(out.Inputs) > 0 {
 			s.unconfirmed = append(s.unconfirmed, out.Next-1)
 		}
 	}

@@ -137,6 +137,8 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
 	inForce, _ := rules.For(topology.Semantics) // The first seal of an unknown version stops the node.
 	l.raft.AllowAbsences(inForce.ExcusesAbsentReplicas())
+	// The control lane carries little, and every grid host's markers wait for its entries.
+	l.raft.AllowCouriers(inForce.PassesEntriesOn() && l.ID != model.ControlLane)
 }
 
 // announceTopology tells the relay, which tells every lane of the node.

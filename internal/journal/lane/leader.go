@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// Entries are at least a gap apart, so that inputs share them. A control input does nothing
-	// before its seal, so it waits longer.
-	entryGap   = time.Millisecond
-	controlGap = DefaultEpoch
 	// With pacedEntries uncommitted, inputs wait until one commits or they fill an entry.
 	pacedEntries = 16
 	// entryBytes closes an entry.
@@ -45,11 +41,14 @@ type leader struct {
 	proposedAt time.Duration
 	// uncommitted are the entries that a copy needs when it begins to run ahead, and spare is the buffer of an earlier one.
 	uncommitted []wal.Entry
+	// proposedAts holds when each of those was proposed.
+	proposedAts []time.Duration
 	spare       []byte
 	// answers wait for their entries to commit, in order; the last unproposed wait for entry.
 	answers    []answer
 	unproposed int
 
+	pace      pace
 	held      heldOffers
 	work      gridWork
 	busyUntil time.Duration
@@ -82,7 +81,7 @@ func newLeader(lane *Lane) *leader {
 	l := &leader{
 		Lane: lane, term: lane.raft.Term(), proposed: lane.ledger.Index,
 		epoch: lane.ledger.Seal.Epoch, streams: lane.ledger.Streams.Clone(),
-		busyUntil: lane.env.Uptime() + busyFor, fillings: map[model.NodeID]*filling{},
+		pace: newPace(lane.ID), busyUntil: lane.env.Uptime() + busyFor, fillings: map[model.NodeID]*filling{},
 	}
 	l.verifier = newVerifier(lane.ID, max(lane.ledger.Verified, l.afterEpoch()))
 	if lane.ID == model.ControlLane {
@@ -105,6 +104,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 		if m.term == l.term {
 			l.held.expire(l.env.Uptime())
 			l.verifier.expire()
+			l.pace.tick()
 			l.duties.tick()
 			actor.OnBeat(l.env, leaderTickEvery, m)
 		}
@@ -141,11 +141,7 @@ func (l *leader) copyRole() model.Role {
 func (l *leader) flush() {
 	l.journalDigests()
 	l.duties.flush()
-	gap := entryGap
-	if l.ID == model.ControlLane {
-		gap = controlGap
-	}
-	switch due := l.proposedAt + gap; {
+	switch due := l.proposedAt + l.pace.beat(); {
 	case len(l.entry) == 0 || l.raft.Pending() >= pacedEntries:
 	case l.env.Uptime() >= due:
 		l.propose()
@@ -193,6 +189,7 @@ func (l *leader) propose() {
 		return
 	}
 	l.uncommitted = append(l.uncommitted, wal.Entry{Index: index, Data: l.entry})
+	l.proposedAts = append(l.proposedAts, l.env.Uptime())
 	l.feedEntry(&l.feeds.proposed, index, l.entry)
 	if l.spare == nil {
 		l.spare = make([]byte, 0, len(l.entry))
@@ -219,6 +216,8 @@ func (l *leader) answerOnCommit(to actor.Addr, msg proto.Message) {
 func (l *leader) committed(index uint64) {
 	if len(l.uncommitted) > 0 && l.uncommitted[0].Index == index {
 		l.spare, l.uncommitted = l.uncommitted[0].Data[:0], slices.Delete(l.uncommitted, 0, 1)
+		l.pace.committed(l.env.Uptime() - l.proposedAts[0])
+		l.proposedAts = slices.Delete(l.proposedAts, 0, 1)
 	}
 	n := 0
 	for ; n < len(l.answers)-l.unproposed && l.answers[n].index <= index; n++ {
@@ -233,6 +232,14 @@ func (l *leader) committed(index uint64) {
 		clear(l.answers[rest:])
 		l.answers = l.answers[:rest]
 	}
+}
+
+// healthyAt is now, unless a commit is overdue.
+func (l *leader) healthyAt() time.Duration {
+	if len(l.proposedAts) == 0 {
+		return l.env.Uptime()
+	}
+	return min(l.env.Uptime(), l.proposedAts[0]+l.pace.floor())
 }
 
 // resign sends producers on at once. Whatever of theirs does commit, the next leader will see as a duplicate.

@@ -18,9 +18,10 @@ const (
 	uploadTickEvery = 200 * time.Millisecond
 	// Cutting goes cutStep at a time, at cutRate bytes a second, or faster where that would take over a quarter of the time between checkpoints.
 	cutStep = 512 << 10
-	cutRate = 32 << 20
-	// New packs go out likewise within half of that time, which spreads their writes over the replicas' disks.
-	sendRate = 2 << 20
+	cutRate = 4 << 20
+	// New packs go out likewise within half of that time. All shards checkpoint at once, and a
+	// worker runs dozens, so each pack leaves at a random moment of its turn, and few share the link.
+	sendRate = 256 << 10
 	// The time between checkpoints counts as at most longestPeriod.
 	longestPeriod = 30 * time.Second
 	// headsInFlight are asked for at a time. Those that have not come within headsWait are done without.
@@ -92,6 +93,8 @@ type upload struct {
 	shown   int
 	held    map[model.NodeID]int
 	durable int
+	// showAt is when each new pack is due.
+	showAt []time.Duration
 
 	began, progressed, wanted time.Duration
 	needsLeader               bool
@@ -255,7 +258,19 @@ func (u *upload) cutSome() {
 			added += int64(p.Size)
 		}
 		l.Passing = added > u.Worth
+		u.schedule(l.Packs[len(l.Packs)-len(u.plan.fresh):])
 		u.show()
+	}
+}
+
+func (u *upload) schedule(fresh []*journalpb.Pack) {
+	var total, before int64
+	for _, p := range fresh {
+		total += int64(p.Size)
+	}
+	for _, p := range fresh {
+		u.showAt = append(u.showAt, u.began+takes(before+u.env.Rand().Int64N(int64(p.Size)), total, sendRate, u.Period/2))
+		before += int64(p.Size)
 	}
 }
 
@@ -266,7 +281,7 @@ func (u *upload) show() {
 	if u.durable == u.shown {
 		u.progressed = now
 	}
-	for u.shown < len(all) && (u.shown <= old || now >= u.began+takes(int64(u.shown-old)*packBytes, int64(len(all)-old)*packBytes, sendRate, u.Period/2)) {
+	for u.shown < len(all) && (u.shown < old || now >= u.showAt[u.shown-old]) {
 		u.shown++
 	}
 	u.needsLeader = u.needsLeader || len(u.roles.Replicas) < 3 || now > u.progressed+spareLeaderFor

@@ -24,13 +24,8 @@ const (
 	maxOffers = 64
 	// firstRepeatBytes are sent again before the leader has saved any. Its link may be the very cause of the trouble.
 	firstRepeatBytes = 2 * offerBytes
-	// Offers to one lane are a gap apart, so that inputs share packets. A cluster with more lanes has
-	// more producers, and each leader hears from them all, so the gap grows with the lanes.
-	offerGapPerLane = 250 * time.Microsecond
-	// agentGap is the least for an agent, whose results come at any time. A worker's come in the batches of its feed.
-	agentGap = 1900 * time.Microsecond
-	// longestGap bounds it. The control lane's inputs always have that, since they wait for a seal anyway.
-	longestGap = 5 * time.Millisecond
+	// firstGap lies between a stream's offers, so that inputs share packets, until its leader names a gap.
+	firstGap = time.Millisecond
 
 	tickEvery = 25 * time.Millisecond
 	// After suspectAfter without an answer, the replicas are asked who leads.
@@ -72,13 +67,15 @@ type stream struct {
 	// probes are the ids of the empty offers sent since the others were last repeated, and refused says that those must be.
 	probes  []uint64
 	refused bool
+	// Refusals of what was on its way go on coming after a repeat, so repeats are further and further apart until one is saved.
+	repeatAt, repeatWait time.Duration
 	// repeatable is how many more bytes may be sent a second time. Each byte that is saved allows two.
 	repeatable int
 
 	added, saved uint64
 	epoch        model.Epoch
 
-	closedAt, progressAt, probeAt, backoff time.Duration
+	gap, closedAt, progressAt, probeAt, backoff time.Duration
 }
 
 type offer struct {
@@ -184,7 +181,7 @@ func (p *Producer) stream(lane model.LaneID) *stream {
 		p.streams = append(p.streams, nil)
 	}
 	if p.streams[lane] == nil {
-		p.streams[lane] = &stream{backoff: minResend, closedAt: -time.Hour}
+		p.streams[lane] = &stream{gap: firstGap, backoff: minResend, closedAt: -time.Hour}
 	}
 	return p.streams[lane]
 }
@@ -204,21 +201,11 @@ func (p *Producer) close(s *stream) {
 }
 
 // due reports whether the open offer has waited long enough for company.
-func (p *Producer) due(lane model.LaneID, s *stream) bool {
+func (p *Producer) due(s *stream) bool {
 	if len(s.offers) >= maxOffers/2 {
 		return false
 	}
-	gap := min(time.Duration(len(p.routes)-1)*offerGapPerLane, longestGap)
-	if p.basis.term != 0 {
-		gap = offerGapPerLane // it sends to one lane alone
-	}
-	if p.env.Self().Node.Role() == model.Agent {
-		gap = max(gap, agentGap)
-	}
-	if lane == model.ControlLane {
-		gap = longestGap
-	}
-	at, now := s.closedAt+gap, p.env.Uptime()
+	at, now := s.closedAt+s.gap, p.env.Uptime()
 	if at > now && (p.gapEndsAt == 0 || at < p.gapEndsAt) {
 		p.gapEndsAt = at
 		p.env.After(at-now, gapEnded{p})
@@ -227,7 +214,7 @@ func (p *Producer) due(lane model.LaneID, s *stream) bool {
 }
 
 func (p *Producer) send(lane model.LaneID, s *stream) {
-	if len(s.open) > 0 && p.due(lane, s) {
+	if len(s.open) > 0 && p.due(s) {
 		s.closedAt = p.env.Uptime()
 		p.close(s)
 	}
@@ -235,7 +222,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 		return
 	}
 	if reign := p.reign(lane); reign != s.target {
-		s.target, s.backoff = reign, minResend
+		s.target, s.backoff, s.repeatAt, s.repeatWait = reign, minResend, 0, 0
 		s.goBack()
 	}
 	if s.inFlight == 0 {
@@ -272,9 +259,10 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 	switch o := &s.offers[at]; {
 	case reply.Status == meshpb.OfferReply_STATUS_SAVED:
 		s.epoch, s.progressAt = max(s.epoch, model.Epoch(reply.Epoch)), p.env.Uptime()
+		s.gap = cmp.Or(time.Duration(reply.Gap), firstGap)
 		if at == 0 {
 			// Offers behind one that the lane has just saved are not lost, and repeats would lengthen its queue.
-			s.backoff, s.probeAt = minResend, s.progressAt+minResend
+			s.backoff, s.probeAt, s.repeatWait = minResend, s.progressAt+minResend, 0
 		}
 		if o.request != nil {
 			o.request.Repeated = reply.Repeated
@@ -325,7 +313,9 @@ func (p *Producer) checkStalls() {
 		if now-s.progressAt >= refreshAfter {
 			p.Refresh()
 		}
-		if s.refused {
+		if s.refused && now >= s.repeatAt {
+			s.repeatWait = min(max(2*s.repeatWait, tickEvery), minResend)
+			s.repeatAt = now + s.repeatWait
 			s.goBack()
 		} else if now >= s.probeAt {
 			s.backoff = min(2*s.backoff, maxResend)

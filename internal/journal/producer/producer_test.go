@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -167,34 +168,26 @@ func TestOffersInFlightAreBounded(t *testing.T) {
 }
 
 func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
-	worker, job := model.NodeOf(model.Worker, 1), model.CellOf(1, 0, 1)
-	for name, c := range map[string]struct {
-		node model.NodeID
-		cell model.CellID
-		gap  time.Duration
-	}{
-		"a worker's crossing": {worker, job, 250 * time.Microsecond},
-		"an agent's result":   {agent, job, 1900 * time.Microsecond},
-		"a control input":     {agent, 0, 5 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			env, lanes := actortest.NewEnv(actor.Addr{Node: c.node}), topology(1, 1)
-			lanes.Lanes = append(lanes.Lanes, lanes.Lanes[0])
-			p := New(env, lanes)
-			offersAfter := func(wait time.Duration) int {
+	for _, named := range []time.Duration{0, 250 * time.Microsecond, 5 * time.Millisecond} {
+		t.Run(named.String(), func(t *testing.T) {
+			env, gap := actortest.NewEnv(actor.Addr{Node: agent}), cmp.Or(named, firstGap)
+			p := New(env, topology(1, 1))
+			offersAfter := func(wait time.Duration) []*meshpb.Offer {
 				env.Clock += wait
-				p.Add(&model.Input{Kind: model.KindControl, Cell: c.cell})
+				p.Add(&model.Input{Kind: model.KindControl})
 				p.Flush()
-				return len(actortest.Take[*meshpb.Offer](env))
+				return actortest.Take[*meshpb.Offer](env)
 			}
-			if offersAfter(time.Second) != 1 {
+			first := offersAfter(time.Second)
+			if len(first) != 1 {
 				t.Fatal("an input waited although no offer had left lately")
 			}
+			p.Receive(actor.Addr{Node: p.Leader(0), Port: actor.LanePort(0)}, &meshpb.OfferReply{Id: first[0].Id, Gap: int64(named)})
 			for range 10 {
-				if offersAfter(c.gap/2) != 0 {
+				if len(offersAfter(gap/2)) != 0 {
 					t.Error("an input did not wait for company")
 				}
-				if offersAfter(c.gap/2) != 1 {
+				if len(offersAfter(gap/2)) != 1 {
 					t.Error("an input waited past the gap")
 				}
 			}
@@ -213,9 +206,9 @@ func TestAWaitingInputLeavesThoughNothingElseHappens(t *testing.T) {
 	}
 	w.Run(time.Second)
 	w.add(1)
-	w.Run(time.Millisecond)
+	w.Run(firstGap / 2)
 	w.add(1)
-	if w.Run(longestGap); offers != 2 {
+	if w.Run(firstGap); offers != 2 {
 		t.Errorf("%d offers left within a gap of the second input", offers)
 	}
 }

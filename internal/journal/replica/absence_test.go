@@ -9,7 +9,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -195,7 +194,7 @@ func TestNodeThatIsHeardIsNotTakenForLost(t *testing.T) {
 	leader := c.leader(0).self
 	restarted := c.others(leader)[0]
 	c.sim.Filter = func(from, _ actor.Addr, msg any) bool {
-		return from.Node != leader || msg.(*meshpb.ReplicaMessage).GetReport() == nil
+		return from.Node != leader || direct(msg).GetReport() == nil
 	}
 	c.sim.Node(restarted).Crash()
 	c.start(restarted)

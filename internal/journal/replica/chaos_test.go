@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
@@ -75,7 +74,7 @@ func TestChaosOfLateMessages(t *testing.T) {
 			n.Start()
 			// A replica that only answers probes stays in the old term.
 			c.sim.Filter = func(from, to actor.Addr, msg any) bool {
-				return from.Node != late && to.Node != late || msg.(*meshpb.ReplicaMessage).GetRaft() == nil
+				return from.Node != late && to.Node != late || raftOf(msg) == nil
 			}
 			for range 10 {
 				c.on(c.pick(), 0, (*host).read)

@@ -13,6 +13,7 @@
 //   - absence.go, lost.go: how a replica can start although a voter is gone for good.
 //   - speed.go: followers replace a leader that is alive but slower than they are (cost.go), unless only from load (load.go).
 //   - moves.go: every rule that moves the lead waits longer while it moves often.
+//   - couriers.go: some followers get their entries through others, which spares the leader's link.
 //   - repair.go: an entry that cannot be read is fetched from a peer.
 //   - members.go: the leader moves towards the wanted replicas and preferred leader.
 //

@@ -86,16 +86,22 @@ func answersOwnCommit(m *raftpb.Message) bool {
 
 // slack returns how long a message may wait for company.
 func (g *Group) slack(p *peer, m *raftpb.Message) time.Duration {
-	repeats := false
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		// No route waits for a data lane's follower to learn of a commit, so the next entry may bring the news.
-		repeats = len(m.GetEntries()) == 0 && (g.CommitsEarly() || g.config.Lane != model.ControlLane)
+		return g.appendSlack(len(m.GetEntries()))
 	case raftpb.MsgAppResp:
-		repeats, p.confirmed = !m.GetReject() && m.GetIndex() == p.confirmed, m.GetIndex()
+		repeats := !m.GetReject() && m.GetIndex() == p.confirmed
+		if p.confirmed = m.GetIndex(); repeats {
+			return repeatsWithin
+		}
 	default:
 	}
-	if repeats {
+	return 0
+}
+
+// appendSlack lets the next entry bring the news of a commit, since no route waits for a data lane's follower to learn of one.
+func (g *Group) appendSlack(entries int) time.Duration {
+	if entries == 0 && (g.CommitsEarly() || g.config.Lane != model.ControlLane) {
 		return repeatsWithin
 	}
 	return 0

@@ -96,7 +96,7 @@ func TestALateWordFromAWipedLeaderCommitsNothing(t *testing.T) {
 		}
 		c.sim.Run(50 * ms)
 		c.sim.Filter = func(from, to actor.Addr, msg any) bool {
-			return from.Node != late && to.Node != late || msg.(*meshpb.ReplicaMessage).GetRaft() == nil
+			return from.Node != late && to.Node != late || raftOf(msg) == nil
 		}
 		c.sim.Node(leader).Crash()
 		c.sim.Node(leader).Disk().Wipe()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -17,7 +16,7 @@ import (
 func beginWithout(t *testing.T, replicas int) (c *cluster, behind model.NodeID) {
 	c, behind = newCluster(t, 1, replicas, 1), node(replicas)
 	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-		return to.Node != behind || msg.(*meshpb.ReplicaMessage).GetRaft() == nil
+		return to.Node != behind || raftOf(msg) == nil
 	}
 	c.settle(5*time.Second, c.others(behind)...)
 	return c, behind

@@ -97,6 +97,8 @@ type Group struct {
 	wanted     []model.NodeID
 	promotable func(model.NodeID) bool
 
+	allowsCouriers bool
+
 	now     time.Duration // read once for each call from the actor
 	alarm   time.Duration // the earliest timer that is set
 	due     time.Duration // the earliest that this Flush needs
@@ -175,9 +177,17 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 		g.now = g.env.Uptime()
 		g.receiveTestimony(from.Node, msg)
 	case *meshpb.ReplicaMessage:
-		if from.Node.Role() == model.Journal && from.Node != g.self && from.Port == actor.LanePort(g.config.Lane) {
+		if g.isReplica(from) {
 			g.now = g.env.Uptime()
+			if msg.Onward != nil {
+				g.passOn(msg.Onward, msg.GetRaft())
+			}
 			g.receive(g.peer(from.Node), msg)
+		}
+	case *meshpb.Onward:
+		if g.isReplica(from) {
+			g.now = g.env.Uptime()
+			g.receiveOnward(from.Node, msg)
 		}
 	case wal.Written:
 		g.now = g.env.Uptime()
@@ -195,6 +205,10 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 		return false
 	}
 	return true
+}
+
+func (g *Group) isReplica(from actor.Addr) bool {
+	return from.Node.Role() == model.Journal && from.Node != g.self && from == g.addressOf(from.Node)
 }
 
 // Flush sends, writes and applies whatever is ready, and does what has fallen due.

@@ -113,7 +113,7 @@ func TestNoVoteIsCastInATermThatAForgottenOneMayBeIn(t *testing.T) {
 	term, wiped, rival := leader.Term(), c.sim.Node(c.others(leader.self)[0]), c.others(leader.self)[1]
 	granted := false
 	c.sim.Filter = func(from, to actor.Addr, msg any) bool {
-		m := msg.(*meshpb.ReplicaMessage).GetRaft()
+		m := raftOf(msg)
 		granted = granted || from.Node == wiped.ID() && m.GetType() == int32(raftpb.MsgVoteResp) && !m.GetReject()
 		return m == nil || to.Node != wiped.ID() // so that it knows of no leader
 	}

@@ -51,6 +51,8 @@ type leadership struct {
 	openedAt             uint64 // the index of the last absence that it opened
 	pollAt, changesUntil time.Duration
 
+	couriers couriers
+
 	// leavers are removed, but still needed after a power cut.
 	leavers []model.NodeID
 
@@ -152,6 +154,7 @@ func (g *Group) checkLeadership() {
 	g.retrySnapshots()
 	g.trimReadAheads()
 	if g.Leading() {
+		g.planCouriers()
 		g.steer()
 		g.watchAbsences()
 	}

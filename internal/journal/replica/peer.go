@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 // peer is what a replica knows of another.
@@ -82,7 +81,7 @@ func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
 	if p.run != 0 {
 		m.Echo = int64(p.stamp + g.now - p.heardAt)
 	}
-	g.env.SendWithin(d, actor.Addr{Node: p.node, Port: actor.LanePort(g.config.Lane)}, m)
+	g.env.SendWithin(d, g.addressOf(p.node), m)
 }
 
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
@@ -104,7 +103,7 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		return // to forgetProgress's stand-in
 	}
 	p := g.peer(model.NodeID(m.GetTo()))
-	if g.shunsAbsent(p.node) && m.GetType() != raftpb.MsgHeartbeat {
+	if g.shunsAbsent(p.node) && m.GetType() != raftpb.MsgHeartbeat || g.lead.couriers.hold(p, m) {
 		return
 	}
 	switch m.GetType() {
@@ -188,9 +187,13 @@ func suitsAnyRun(m *meshpb.ReplicaMessage) bool {
 	return kind == raftpb.MsgPreVote || kind == raftpb.MsgVote || m.GetProbe() != nil || m.GetRepairRequest() != nil
 }
 
+func (g *Group) admits(from *peer, m *meshpb.RaftMessage) bool {
+	return wellFormed(m) && g.guard.admits(m) && !g.shunsAbsent(from.node)
+}
+
 func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 	wire := envelope.GetRaft()
-	if !wellFormed(wire) || !g.guard.admits(wire) || g.shunsAbsent(p.node) {
+	if !g.admits(p, wire) {
 		return
 	}
 	m := receivedMessage(p.node, g.self, wire)

@@ -49,6 +49,7 @@ func (g *Group) drain() {
 				g.sendRaft(m)
 			}
 		}
+		g.sendHeld()
 		for _, state := range ready.ReadStates {
 			g.confirmReads(state)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -47,7 +46,7 @@ func TestSlowNodeIsNotElectedWhileOthersCanBe(t *testing.T) {
 		term, start := old.Term(), c.sim.Now()
 		c.sim.Node(old.self).SendDelay = 200 * ms
 		c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-			vote := msg.(*meshpb.ReplicaMessage).GetRaft().GetType() == int32(raftpb.MsgVoteResp)
+			vote := raftOf(msg).GetType() == int32(raftpb.MsgVoteResp)
 			return !vote || to.Node == old.self || c.sim.Now() > start+700*ms
 		}
 		c.await(3*time.Second, "a new leader", func() bool { return c.leader(0) != nil && c.leader(0).Term() > term })
@@ -63,7 +62,7 @@ func TestSlowNodeIsElectedWhenItAloneCanBe(t *testing.T) {
 	others := c.others(slow.self)
 	c.sim.Node(slow.self).SendDelay = 200 * ms
 	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-		return to.Node == slow.self || msg.(*meshpb.ReplicaMessage).GetRaft().GetType() != int32(raftpb.MsgVoteResp)
+		return to.Node == slow.self || raftOf(msg).GetType() != int32(raftpb.MsgVoteResp)
 	}
 	term := slow.Term()
 	c.await(20*time.Second, "the slow node", func() bool { return slow.Leading() && slow.Term() > term })

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -99,7 +98,7 @@ func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
 func TestLeaderThatDoesNotHandOverIsDeposed(t *testing.T) {
 	c := realistic(t, 1, 2*ms)
 	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-		return to.Node != node(1) || msg.(*meshpb.ReplicaMessage).AsksIn == 0
+		return to.Node != node(1) || direct(msg).GetAsksIn() == 0
 	}
 	old := c.steadyLeader()
 	c.sim.Node(old.self).SendDelay = 20 * ms
@@ -176,13 +175,15 @@ func TestLaneGoesOnSoonAfterItsLeaderIsLostAndReturns(t *testing.T) {
 func TestLongestLogWinsAfterALeaderDies(t *testing.T) {
 	for _, planted := range []bool{false, true} {
 		c := realistic(t, 1, 2*ms)
+		c.steadyLeader().AllowCouriers(false) // or the fifth would share its entries with another
+		c.sim.Run(100 * ms)
 		for _, id := range []model.NodeID{node(2), node(3), node(4)} {
 			c.sim.Cut(node(1), id)
 		}
 		c.sim.Run(10 * ms)
 		c.sim.Node(node(1)).Crash()
 		c.sim.Filter = func(_, _ actor.Addr, msg any) bool {
-			return !planted || msg.(*meshpb.ReplicaMessage).GetReport() == nil
+			return !planted || direct(msg).GetReport() == nil
 		}
 		c.await(time.Second, "a new leader", func() bool { return c.leader(0) != nil })
 		if c.ledBy(node(5)) == planted {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 )
@@ -28,7 +29,7 @@ func newGrid(t *testing.T, journals, lanes int) *grid {
 	for i := 1; i <= journals; i++ {
 		nodes = append(nodes, &journalpb.JournalNode{Id: journal(i), ApiAddress: fmt.Sprintf("j%d:1", i), MeshAddress: fmt.Sprintf("j%d:2", i)})
 	}
-	g := &grid{T: t, topology: lane.FirstTopology(nodes[:3], lanes, 3)}
+	g := &grid{T: t, topology: lane.FirstTopology(nodes[:3], lanes, 3, rules.Latest())}
 	g.topology.Nodes = nodes
 	g.settle()
 	return g

@@ -47,10 +47,16 @@ func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 // The planted bug is a leader that never names itself, so that producers find it only by asking again.
 func TestProducersReachANewLeaderWithoutAskingAgain(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
-		if told, polled := untilFirstOffer(t, seed, true), untilFirstOffer(t, seed, false); told > 4*time.Millisecond || polled <= 4*time.Millisecond {
-			t.Errorf("seed %d: %v, and %v with the planted bug", seed, told, polled)
+	// Polling can be lucky, so the planted bug need show in only one seed.
+	var polled time.Duration
+	for seed := range uint64(3) {
+		if told := untilFirstOffer(t, seed, true); told > 4*time.Millisecond {
+			t.Errorf("seed %d: %v", seed, told)
 		}
+		polled = max(polled, untilFirstOffer(t, seed, false))
+	}
+	if polled <= 4*time.Millisecond {
+		t.Errorf("at most %v with the planted bug", polled)
 	}
 }
 

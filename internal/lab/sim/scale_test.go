@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
@@ -54,7 +55,7 @@ func measureWork(t *testing.T, lanes int) (w work) {
 		id := model.NodeOf(model.Journal, i+1)
 		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: id.String()}
 	}
-	topology := lane.FirstTopology(nodes, lanes, controlNodes)
+	topology := lane.FirstTopology(nodes, lanes, controlNodes, rules.Latest())
 	for _, node := range nodes {
 		net.Add(model.NodeID(node.Id), func(n *simnet.Node) {
 			running, err := server.Open(server.Config{ID: n.ID(), Topology: topology, Disk: n.Disk()})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -125,9 +126,9 @@ func (w *world) start() {
 	if w.skewed() {
 		lanes = skewedLanes
 	}
-	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas); w.grows() {
+	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas, rules.Latest()); w.grows() {
 		w.growth = newGrowth(w, nodes, lanes)
-		w.topology = lane.FirstTopology(nodes[:w.growth.founders], lanes, w.growth.founders)
+		w.topology = lane.FirstTopology(nodes[:w.growth.founders], lanes, w.growth.founders, rules.Latest())
 	}
 	w.journal = newJournal(w)
 	settings := lane.Settings{

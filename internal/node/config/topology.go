@@ -13,6 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -27,7 +28,8 @@ func (c *Cluster) Topology() *journalpb.Topology {
 			founders = append(founders, &journalpb.JournalNode{Id: uint32(ID(j.Name)), MeshAddress: j.Mesh, ApiAddress: j.API})
 		}
 	}
-	topology := lane.FirstTopology(founders, c.Lanes, c.Replicas)
+	founding, _ := rules.For(c.Semantics) // The first seal of an unknown version stops the node.
+	topology := lane.FirstTopology(founders, c.Lanes, c.Replicas, founding)
 	// A later release must not take its own version for the cluster's.
 	topology.Semantics = max(c.Semantics, 1)
 	return topology

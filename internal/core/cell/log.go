@@ -36,11 +36,16 @@ func (c *Cell) logRejection(r *reprisev1.Rejection) {
 	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Rejection{Rejection: r}})
 }
 
-func (c *Cell) logEscalation(e *reprisev1.Escalation) {
+// logPacked is log for a block to which one record has been added by hand.
+func (c *Cell) logPacked(block []byte) {
 	c.spend(fuelRare)
-	c.records = record.AppendEscalation(c.records, e)
+	c.records = block
 	c.observe()
 	c.pace()
+}
+
+func (c *Cell) logEscalation(e *reprisev1.Escalation) {
+	c.logPacked(record.AppendEscalation(c.records, e))
 }
 
 func (c *Cell) logSent(s *reprisev1.Sent) {
@@ -49,9 +54,7 @@ func (c *Cell) logSent(s *reprisev1.Sent) {
 }
 
 func (c *Cell) logProcess(kind reprisev1.ProcessEvent_Kind, p *process) {
-	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Process{Process: &reprisev1.ProcessEvent{
-		Kind: kind, Process: p.pid, Parent: p.parent, Domain: p.domain, Name: p.name,
-	}}})
+	c.logPacked(record.AppendProcess(c.records, &reprisev1.ProcessEvent{Kind: kind, Process: p.pid, Parent: p.parent, Domain: p.domain, Name: p.name}))
 }
 
 func (c *Cell) logJob(event *reprisev1.JobEvent) {
@@ -64,5 +67,5 @@ func (c *Cell) logReservation(kind reprisev1.ReservationEvent_Kind, r *reservati
 		Kind: kind, Job: uint64(c.id.Job()), Part: uint32(c.id.Part()), Id: r.id, Device: r.device(),
 		Start: int64(r.window.start), End: int64(r.window.end), Borrowed: r.window.borrowed, Reason: reason, Fault: fault,
 	}
-	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Reservation{Reservation: event}})
+	c.logPacked(record.AppendReservation(c.records, event))
 }

@@ -45,14 +45,24 @@ func AppendDelivery(block []byte, d *Delivery) []byte {
 // AppendEscalation adds an Escalation record to a block. A fault writes one for
 // each process in its scope, all at once.
 func AppendEscalation(block []byte, e *reprisev1.Escalation) []byte {
+	return appendWithText(block, KindEscalation, e.Error, e.Process, e.Fault, uint64(e.Action), uint64(e.Reason), e.Supervisor)
+}
+
+// AppendProcess adds a ProcessEvent record to a block.
+func AppendProcess(block []byte, e *reprisev1.ProcessEvent) []byte {
+	return appendWithText(block, KindProcess, e.Name, uint64(e.Kind), e.Process, e.Parent, uint64(e.Domain))
+}
+
+// appendWithText adds a record whose fields are some numbers and then a string.
+func appendWithText(block []byte, kind Kind, text string, numbers ...uint64) []byte {
 	head := make([]byte, 0, 80)
-	for i, v := range [...]uint64{e.Process, e.Fault, uint64(e.Action), uint64(e.Reason), e.Supervisor} {
+	for i, v := range numbers {
 		head = appendVarint(head, protowire.Number(i+1), v)
 	}
-	if e.Error != "" {
-		head = appendLength(head, 6, len(e.Error))
+	if text != "" {
+		head = appendLength(head, protowire.Number(len(numbers)+1), len(text))
 	}
-	return append(append(open(block, KindEscalation, len(head)+len(e.Error)), head...), e.Error...)
+	return append(append(open(block, kind, len(head)+len(text)), head...), text...)
 }
 
 // AppendReservation adds a ReservationEvent record to a block. An outage writes one for each window that it revokes.

@@ -28,6 +28,8 @@ func TestHandPackingEqualsProtobuf(t *testing.T) {
 			name, bits := strings.Repeat("n", length*6), make([]uint64, length)
 			e := &reprisev1.Escalation{Process: n, Fault: n, Action: reprisev1.Action(n), Reason: d.Error, Supervisor: n, Error: name}
 			same(AppendEscalation(nil, e), &reprisev1.Record{Kind: &reprisev1.Record_Escalation{Escalation: e}})
+			process := &reprisev1.ProcessEvent{Kind: reprisev1.ProcessEvent_Kind(n), Process: n, Parent: n, Domain: reprisev1.Domain(n), Name: name}
+			same(AppendProcess(nil, process), &reprisev1.Record{Kind: &reprisev1.Record_Process{Process: process}})
 			window := &reprisev1.ReservationEvent{
 				Kind: reprisev1.ReservationEvent_Kind(n), Job: n, Part: uint32(n), Id: n, Device: name,
 				Start: int64(n), End: int64(n), Borrowed: d.Noisy, Reason: d.Error, Fault: n,

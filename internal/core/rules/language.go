@@ -14,6 +14,9 @@ func (s Set) HasLinearAlgebra() bool { return s.Version() >= 2 }
 // DiscountsMix reports whether a call of mix on an int costs only its rounds, and not a call's usual price.
 func (s Set) DiscountsMix() bool { return s.Version() < 2 }
 
+// FlattensLoops reports whether a loop that unpacks what zip, enumerate or items gives is compiled to make no tuples.
+func (s Set) FlattensLoops() bool { return s.Version() >= 2 }
+
 // HasShortCuts reports whether small objects, simple keys, formats and sorts cost what their quick forms take.
 func (s Set) HasShortCuts() bool { return s.Version() >= 2 }
 

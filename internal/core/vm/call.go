@@ -74,15 +74,45 @@ func (m *Machine) callInstruction(t *Thread, f *frame, in *instruction, regs []V
 	m.forgetCall()
 }
 
-// callFunction makes a call if it is one of a function whose arguments need no binding.
+// callFunction makes a call if it is one of a function, with no * or ** on either side, and cannot fail to bind.
 // The new frame starts at the first argument, so none is copied.
 func (m *Machine) callFunction(t *Thread, f *frame, in *instruction, regs []Value) (called bool) {
 	site, callee := &f.fn.proto.program.sites[in.c], regs[in.b]
-	if !callee.is(KindFunction) || callee.function().proto.arity != site.positional || !site.plain() || len(site.operands) > 0 {
+	if !callee.is(KindFunction) || site.star || site.starStar || len(site.operands) > 0 {
 		return false
 	}
-	m.fuel += fuelCall
-	m.push(t, callee.function(), int(f.base+in.b+1), site.positional)
+	fn, base := callee.function(), int(f.base+in.b+1)
+	p := fn.proto
+	if p.arity == site.positional && len(site.names) == 0 {
+		m.fuel += fuelCall
+		m.push(t, fn, base, site.positional)
+		return true
+	}
+	if p.arity < site.positional || p.arity > maxOperands {
+		return false
+	}
+	var room [maxOperands]Value
+	rest, fuel := room[site.positional:p.arity], 2*fuelCall+int64(p.arity)*fuelProbe
+	for i, name := range site.names {
+		slot := slices.Index(p.locals[site.positional:p.arity], name)
+		if slot < 0 || !rest[slot].IsAbsent() {
+			return false
+		}
+		rest[slot], fuel = regs[int(in.b)+1+site.positional+i], fuel+nameFuel(p.arity, name)
+	}
+	for i := range rest {
+		if rest[i].IsAbsent() && p.defaults > 0 {
+			rest[i] = fn.elems[site.positional+i]
+		}
+	}
+	if slices.Contains(rest, Value{}) || slices.Contains(regs[in.b+1:][:site.positional], Value{}) {
+		return false
+	}
+	m.fuel += fuel
+	m.push(t, fn, base, site.positional)
+	for i, v := range rest {
+		t.stack[base+site.positional+i].set(v)
+	}
 	return true
 }
 
@@ -165,9 +195,12 @@ func (m *Machine) addKeywords(a *arguments, keywords Value) {
 }
 
 func (m *Machine) findName(names []string, name string) int {
-	m.charge(fuelProbe + product(len(names), 1+int64(len(name))/16))
+	m.charge(nameFuel(len(names), name))
 	return slices.Index(names, name)
 }
+
+// nameFuel pays for finding a name among so many.
+func nameFuel(among int, name string) int64 { return fuelProbe + product(among, 1+int64(len(name))/16) }
 
 // bind fills slots, one for each of params, from a. The first byPosition
 // parameters take positional arguments. It returns the arguments left over.
@@ -255,7 +288,7 @@ func (m *Machine) push(t *Thread, fn *function, base, args int) {
 		raise(CodeDepth, "more than %d nested calls; use a loop", MaxCallDepth)
 	}
 	top := base + fn.proto.registers
-	m.fuel += int64(fn.proto.registers+len(t.stack)-base) / 2 // clearing them, now and on return
+	m.fuel += t.clearingFuel(fn.proto, base)
 	if top > int(t.peak) {
 		m.alloc(int64(top-int(t.peak))*valueBytes + frameBytes)
 		t.peak = int32(top)
@@ -266,6 +299,11 @@ func (m *Machine) push(t *Thread, fn *function, base, args int) {
 		t.frames = t.first[:0]
 	}
 	t.frames = append(t.frames, frame{fn: fn, base: int32(base)})
+}
+
+// clearingFuel pays for clearing the registers of a new frame, now and on return.
+func (t *Thread) clearingFuel(p *proto, base int) int64 {
+	return int64(p.registers+len(t.stack)-base) / 2
 }
 
 // forget is clear for a few registers, where that would take longer to call than to run.

@@ -317,8 +317,12 @@ func (f *functionCompiler) call(e *syntax.CallExpr, dst int32) {
 		}
 		evaluate(arg, f.temps(1))
 	}
+	f.emitCall(e.Lparen, op, dst, base, site)
+}
+
+func (f *functionCompiler) emitCall(pos syntax.Position, op opcode, dst, base int32, site callSite) {
 	f.program.sites = append(f.program.sites, site)
-	f.emitAt(e.Lparen, op, dst, base, int32(len(f.program.sites)-1))
+	f.emitAt(pos, op, dst, base, int32(len(f.program.sites)-1))
 }
 
 func isNamedOrStarred(arg syntax.Expr) bool {

@@ -168,6 +168,10 @@ func (f *functionCompiler) repeat(body func(), test func() jumps) {
 func (f *functionCompiler) forLoop(pos syntax.Position, vars, iterable syntax.Expr, body func()) {
 	iterator := f.temps(2)
 	defer f.release(iterator)
+	if targets, _ := elementsOf(vars); f.flatRows(iterable, len(targets), pos, iterator) {
+		f.flatLoop(pos, targets, iterator, body)
+		return
+	}
 	f.expression(iterable, iterator)
 	f.emitAt(pos, opIterate, iterator, iterator, 0)
 	element, direct := localOf(vars)

@@ -107,6 +107,46 @@ func (m *Machine) sequenceOf(kind Kind, elems ...Value) Value {
 	return finished(v)
 }
 
+// tupleOf is sequenceOf for a tuple, and quicker for a pair.
+func (m *Machine) tupleOf(elems ...Value) Value {
+	if len(elems) != 2 {
+		return m.sequenceOf(KindTuple, elems...)
+	}
+	m.alloc(objectBytes + 2*valueBytes)
+	x, y := elems[0], elems[1]
+	var p *pair
+	if x.holdsLittle() && y.holdsLittle() {
+		p = m.blankPair()
+	} else {
+		p = new(pair)
+	}
+	p.both[0], p.both[1], p.elems = x, y, p.both[:]
+	if x.immutable() && y.immutable() {
+		p.header = frozenBit
+	}
+	return object(KindTuple, p)
+}
+
+// pair is a tuple of two.
+type pair struct {
+	sequence
+	both [2]Value
+}
+
+// holdsLittle reports whether v keeps no more memory alive than a short string does.
+func (v Value) holdsLittle() bool { return v.isNumber() || v.n&(heapBit|constBit) == 0 }
+
+// blankPair cuts a pair from a block, as an allocation takes longer than all else that is done with most
+// pairs. One that lives keeps its whole block alive, so blocks are small, and their pairs hold little.
+func (s *Scratch) blankPair() *pair {
+	if len(s.pairs) == 0 {
+		s.pairs = new([4]pair)[:]
+	}
+	p := &s.pairs[0]
+	s.pairs = s.pairs[1:]
+	return p
+}
+
 // finished seals v if it is a tuple.
 func finished(v Value) Value {
 	if v.Kind() == KindTuple {
@@ -118,7 +158,7 @@ func finished(v Value) Value {
 func (m *Machine) appendTo(list *sequence, elems ...Value) {
 	n := int64(len(elems))
 	m.reserve(n * valueBytes)
-	m.charge(n * 2 * valueBytes / bytesPerFuel) // growing copies each element about once more
+	m.charge(n * fuelAppend)
 	if list.elems == nil && n == 1 {
 		list.elems = new([2]Value)[:0]
 	}
@@ -152,6 +192,17 @@ func (m *Machine) newRecord(shape *Shape) Value {
 func (m *Machine) newDict(kind Kind) Value {
 	m.alloc(dictBytes)
 	return object(kind, new(dict))
+}
+
+// newSmallDict has room for its first entries in the same allocation. A literal is about to fill those.
+func (m *Machine) newSmallDict() Value {
+	m.alloc(dictBytes)
+	d := new(struct {
+		dict
+		room [smallDict / 2]entry
+	})
+	d.entries = d.room[:0]
+	return object(KindDict, d)
 }
 
 func (m *Machine) newRange(s span) Value {

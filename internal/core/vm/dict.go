@@ -83,6 +83,13 @@ func (m *Machine) reindex(d *dict, entries []entry) {
 	d.entries, d.index = entries, index
 }
 
+// leaveRoom comes when a dict has done with some entries. If they lie in its own allocation, they must keep nothing alive.
+func leaveRoom(old []entry) {
+	if cap(old) == smallDict/2 {
+		clear(old)
+	}
+}
+
 func missCost(entries int) int64 { return int64(count(entries > cachedDict)) * 2 * fuelCacheMiss }
 
 // find returns the position of key in d.entries, or -1.
@@ -134,12 +141,13 @@ func (m *Machine) put(d *dict, key, value Value) bool {
 // insert adds an entry whose key is new.
 func (m *Machine) insert(d *dict, e entry) {
 	m.reserve(entryBytes)
-	m.charge(m.price(fuelObject+entryBytes/bytesPerFuel, 2*fuelVisit))
+	m.charge(m.price(fuelObject+entryBytes/bytesPerFuel, fuelInsert))
 	entries := d.entries
 	if entries == nil {
 		entries = new([smallDict / 2]entry)[:0]
 	} else if len(entries) == cap(entries) {
 		entries = Grow(m, entries, 1)
+		leaveRoom(d.entries)
 	}
 	entries = append(entries, e)
 	if indexSize(len(entries)) != len(d.index) {
@@ -212,7 +220,10 @@ func (d *dict) unindex(i int) (probes int64) {
 	return probes
 }
 
-func (d *dict) clear() { *d = dict{header: d.header, version: d.version + 1} }
+func (d *dict) clear() {
+	leaveRoom(d.entries)
+	*d = dict{header: d.header, version: d.version + 1}
+}
 
 // cloneDict returns an unfrozen shallow copy of a dict or set.
 func (m *Machine) cloneDict(v Value) Value {

@@ -45,7 +45,7 @@
 // # Speed
 //
 // The inner loop runs a second form of the bytecode (see quicken.go), which is
-// never saved. Warm lets a host use the processor better, and changes no result.
+// never saved. It charges exactly what the general cases would. Warm lets a host use the processor better, and changes no result.
 //
 // # Errors
 //

@@ -3,11 +3,12 @@ package vm
 // interpret runs t until it stops or the machine's fuel account reaches end.
 func (m *Machine) interpret(t *Thread, end int64) (result Value) {
 	for t.status == Paused {
-		f := &t.frames[len(t.frames)-1]
-		regs := t.stack[f.base:]
-		switch in := m.runFrame(t, f, regs, end); {
-		case in == nil:
-			return result
+		in := m.runFrames(t, end)
+		if in == nil {
+			break
+		}
+		f := t.last()
+		switch regs := t.stack[f.base:]; {
 		case in.op == opReturn:
 			if result = m.leave(t, read(regs, f.fn.proto.constants, in.b)); t.status == Done {
 				return result
@@ -20,13 +21,17 @@ func (m *Machine) interpret(t *Thread, end int64) (result Value) {
 	return result
 }
 
-// runFrame runs until a return, or a call that may push a frame. It returns that instruction,
-// already fetched and paid for, or nil when the fuel is spent or the thread has blocked.
-func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instruction {
-	p := f.fn.proto
-	w := operandsOf(regs, p.constants)
+// runFrames runs until a call or return that the inner loop cannot make. It returns that
+// instruction, already fetched and paid for, or nil when the fuel is spent or the thread has blocked.
+func (m *Machine) runFrames(t *Thread, end int64) *instruction {
+	f := t.last()
+	p, regs := f.fn.proto, t.stack[f.base:]
 	for last := &p.quick[f.pc]; t.status == Paused; m.settle() {
-		fetched, left, stopped := m.runQuick(f.fn, w, last, end-m.fuel)
+		fetched, left, stopped := m.runQuick(operandsOf(regs, p.constants), last, end-m.fuel)
+		if m.movedFrame {
+			f, m.movedFrame = t.last(), false
+			p, regs = f.fn.proto, t.stack[f.base:]
+		}
 		if last, f.pc, m.fuel = fetched, fetched.next, end-left; !stopped {
 			break
 		}
@@ -34,7 +39,7 @@ func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instru
 			m.formatTuple(f, regs)
 			last = &p.quick[f.pc]
 			continue
-		} else if fetched.cut != noCut && m.takeShortCut(fetched, w, p.program.methods) {
+		} else if fetched.cut != noCut && m.takeShortCut(fetched, operandsOf(regs, p.constants), p.program.methods) {
 			m.fuel += fuelShortCut
 			continue
 		}
@@ -50,6 +55,10 @@ func (m *Machine) runFrame(t *Thread, f *frame, regs []Value, end int64) *instru
 			if !m.callPlain(in, p, regs) {
 				return in
 			}
+		case opList:
+			regs[in.a] = m.sequenceOf(KindList, regs[in.b:in.b+in.c]...)
+		case opTuple:
+			regs[in.a] = m.tupleOf(regs[in.b : in.b+in.c]...)
 		default:
 			m.execute(f, in, regs)
 			last = &p.quick[f.pc]
@@ -65,7 +74,7 @@ func read(regs, constants []Value, operand int32) Value {
 	return constants[^operand]
 }
 
-// execute handles every case that runQuick leaves, but calls and returns.
+// execute handles every case that runQuick leaves, but those of runFrames.
 func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 	p := f.fn.proto
 	value := func(operand int32) Value { return read(regs, p.constants, operand) }
@@ -110,12 +119,12 @@ func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 		if v, ok := m.next(regs[in.b], &at); ok {
 			regs[in.b+1], regs[in.c], f.pc = Int(int64(at)), v, in.a
 		}
-	case opList:
-		regs[in.a] = m.sequenceOf(KindList, regs[in.b:in.b+in.c]...)
-	case opTuple:
-		regs[in.a] = m.sequenceOf(KindTuple, regs[in.b:in.b+in.c]...)
 	case opDict:
-		regs[in.a] = m.newDict(KindDict)
+		if p.quick[f.pc].k != 0 {
+			regs[in.a] = m.newSmallDict()
+		} else {
+			regs[in.a] = m.newDict(KindDict)
+		}
 	case opAppend:
 		m.appendTo(mutable(expect(regs[in.a], KindList)).seq(), value(in.b))
 	case opToTuple:

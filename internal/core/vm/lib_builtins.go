@@ -171,20 +171,16 @@ func builtinEnumerate(m *Machine, c *Call) Value {
 	start := c.intOr(1, 0)
 	v := m.collect(KindList, c.Arg(0))
 	for i, e := range v.seq().elems {
-		v.seq().elems[i] = m.sequenceOf(KindTuple, Int(intOp(opAdd, start, int64(i))), e)
+		v.seq().elems[i] = m.tupleOf(Int(intOp(opAdd, start, int64(i))), e)
 	}
 	return v
 }
 
 func builtinZip(m *Machine, c *Call) Value {
-	columns, rows := c.Rest(), 0
+	columns := c.Rest()
 	m.alloc(product(len(columns), 8))
 	cursors := make([]cursor, len(columns))
-	for i, column := range columns {
-		if cursors[i] = startCursor(column); i == 0 || column.Len() < rows {
-			rows = column.Len()
-		}
-	}
+	rows := startColumns(columns, cursors)
 	v := m.newSequence(KindList, rows)
 	for i := range rows {
 		row := m.newSequence(KindTuple, len(columns))
@@ -195,6 +191,16 @@ func builtinZip(m *Machine, c *Call) Value {
 		v.seq().elems[i] = sealed(row)
 	}
 	return v
+}
+
+// startColumns sets a cursor for each iterable, and returns the length of the shortest.
+func startColumns(columns []Value, cursors []cursor) (rows int) {
+	for i, column := range columns {
+		if cursors[i] = startCursor(column); i == 0 || column.Len() < rows {
+			rows = column.Len()
+		}
+	}
+	return rows
 }
 
 // onlyKeyword returns the one keyword argument that a variadic function allows.
@@ -366,8 +372,11 @@ func builtinSum(m *Machine, c *Call) Value {
 	}
 	total := c.Arg(1).or(Int(0))
 	for e := range m.each(c.Arg(0)) {
-		m.charge(fuelSlowPath)
-		total = m.binary(opAdd, total, e)
+		if m.charge(fuelSlowPath); total.isFloat() && e.isFloat() {
+			total = Float(total.float() + e.float())
+		} else {
+			total = m.binary(opAdd, total, e)
+		}
 	}
 	return total
 }

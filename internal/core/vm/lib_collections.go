@@ -92,7 +92,7 @@ func dictMethods() []definition {
 			return m.get(c.receiver.dict(), c.Arg(0)).or(c.Arg(1)).or(None)
 		}},
 		{"items", "", func(m *Machine, c *Call) Value {
-			return m.listEntries(c, func(key, value Value) Value { return m.sequenceOf(KindTuple, key, value) })
+			return m.listEntries(c, func(key, value Value) Value { return m.tupleOf(key, value) })
 		}},
 		{"keys", "", func(m *Machine, c *Call) Value {
 			return m.listEntries(c, func(key, _ Value) Value { return key })

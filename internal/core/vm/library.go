@@ -25,7 +25,7 @@ var (
 
 // libraryValue returns what a name means under some rules, or the absent Value.
 func libraryValue(set rules.Set, name string) Value {
-	if owner, _, _ := strings.Cut(name, "."); algebraic[owner] && !set.HasLinearAlgebra() {
+	if owner, _, _ := strings.Cut(name, "."); algebraic[owner] && !set.HasLinearAlgebra() || strings.HasPrefix(name, flatPrefix) && !set.FlattensLoops() {
 		return Value{}
 	}
 	return library[name]
@@ -162,6 +162,7 @@ func init() {
 	maths.define("nan", Float(math.NaN()))
 	library["_MIX_SLICE"] = Int(mixSlice)
 	defineAlgebra()
+	defineFlatLoops()
 	describeBuiltins()
 	loadPrelude()
 }

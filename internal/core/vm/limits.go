@@ -56,8 +56,9 @@ const (
 	fuelCacheMiss   = 100 // touching a table too large for the cache
 	fuelError       = 3000
 	fuelFloatText   = 150
-	bytesPerFuel    = 2 // allocating, copying, comparing or hashing
-	fuelNewWord     = 2 // an element of a new array of up to cachedWords
+	bytesPerFuel    = 2                             // allocating, copying, comparing or hashing
+	fuelNewWord     = 2                             // an element of a new array of up to cachedWords
+	fuelAppend      = 2 * valueBytes / bytesPerFuel // growing copies each element about once more
 	cachedWords     = 8 << 10
 	wordsPerFuel    = 2 // adding up
 )

@@ -55,13 +55,14 @@ type Machine struct {
 	threshold int64 // the value of used beyond which a census is due
 
 	// Scratch space.
-	running  *Thread
-	opStart  int64  // fuel when the current operation began
-	patience int64  // the fuel that an operation uses before it next yields
-	paced    int64  // see Pace
-	garbage  int64  // the part of used that Weigh found dead
-	nextMark header // above every mark in every object
-	warmed   uint64 // keeps the compiler from dropping the reads of Warm
+	running    *Thread
+	movedFrame bool   // see runQuick
+	opStart    int64  // fuel when the current operation began
+	patience   int64  // the fuel that an operation uses before it next yields
+	paced      int64  // see Pace
+	garbage    int64  // the part of used that Weigh found dead
+	nextMark   header // above every mark in every object
+	warmed     uint64 // keeps the compiler from dropping the reads of Warm
 	*Scratch
 }
 

@@ -37,6 +37,9 @@ func (m *Machine) reserve(bytes int64) {
 	}
 }
 
+// hasRoom reports whether a few bytes can be added to used with no check or census.
+func (m *Machine) hasRoom(bytes int64) bool { return m.used+bytes <= min(m.limit, m.threshold) }
+
 // reserveMuch is the part of reserve that is not inlined.
 func (m *Machine) reserveMuch(bytes int64) {
 	if bytes > m.limit || m.used+bytes > m.threshold+m.limit {

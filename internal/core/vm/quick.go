@@ -5,13 +5,13 @@ import "math"
 // maxQuickSum is the longest array that the inner loop adds up.
 const maxQuickSum = 1 << 12
 
-// runQuick is the inner loop, which stays in one frame and executes the common cases,
-// starting after the given instruction. It returns the last one that it fetched and paid
-// for, the fuel that is left, and whether that instruction has yet to be executed.
+// runQuick is the inner loop, which executes the common cases of the running thread, starting
+// after the given instruction. It returns the last one that it fetched and paid for, the fuel that is
+// left, and whether that instruction has yet to be executed. It sets m.movedFrame if it calls or returns.
 //
 // It must call nothing that is not inlined. Go has no registers that survive a call,
 // so a single one would make every instruction save the loop's variables.
-func (m *Machine) runQuick(fn *function, w operands, in *quick, left int64) (_ *quick, _ int64, stopped bool) {
+func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64, stopped bool) {
 	for left > 0 {
 		in = in.plus(quickSize)
 		left -= int64(in.fuel)
@@ -39,6 +39,7 @@ func (m *Machine) runQuick(fn *function, w operands, in *quick, left int64) (_ *
 				continue
 			}
 		case quickGetFree:
+			fn := m.running.last().fn
 			if v := fn.elems[fn.proto.defaults+int(in.b)]; v.is(kindCell) && !v.seq().elems[0].IsAbsent() {
 				w.register(in.a).set(v.seq().elems[0])
 				continue
@@ -147,10 +148,20 @@ func (m *Machine) runQuick(fn *function, w operands, in *quick, left int64) (_ *
 					in = in.plus(in.a)
 				}
 				continue
+			} else if x := w.value(in.b); x.isSequence() {
+				if left -= fuelSlowPath; len(x.seq().elems) > 0 {
+					in = in.plus(in.a)
+				}
+				continue
 			}
 		case quickJumpIfNot:
 			if truth, ok := w.value(in.b).plainTruth(); ok {
 				if !truth {
+					in = in.plus(in.a)
+				}
+				continue
+			} else if x := w.value(in.b); x.isSequence() {
+				if left -= fuelSlowPath; len(x.seq().elems) == 0 {
 					in = in.plus(in.a)
 				}
 				continue
@@ -226,6 +237,7 @@ func (m *Machine) runQuick(fn *function, w operands, in *quick, left int64) (_ *
 				w.register(in.a).set(x.seq().elems[in.k])
 				continue
 			}
+			fallthrough
 		case quickIndex:
 			switch x, i := w.value(in.b), w.value(in.c); {
 			case !i.isInt():
@@ -234,6 +246,18 @@ func (m *Machine) runQuick(fn *function, w operands, in *quick, left int64) (_ *
 				continue
 			case x.isArray() && i.n < uint64(x.arrayLen()):
 				w.register(in.a).set(element(x.tag(), *x.word(i.n)))
+				continue
+			case x.isSequence() && i.int() < 0 && ^i.n < uint64(len(x.seq().elems)):
+				left -= fuelSlowPath
+				w.register(in.a).set(x.seq().elems[int64(len(x.seq().elems))+i.int()])
+				continue
+			case x.is(KindString) && i.int() < 0 && ^i.n < x.n&lengthMask:
+				left -= fuelSlowPath
+				w.register(in.a).set(oneByte(x.text()[x.n&lengthMask+i.n]))
+				continue
+			case x.is(KindString) && i.n < x.n&lengthMask && in.cut != noCut:
+				left -= fuelShortCut
+				w.register(in.a).set(oneByte(x.text()[i.n]))
 				continue
 			}
 		case quickIndexText:
@@ -256,13 +280,117 @@ func (m *Machine) runQuick(fn *function, w operands, in *quick, left int64) (_ *
 		case quickAttr, quickPeek:
 			if x := w.value(in.b); x.is(KindStruct) {
 				shape := x.record().shape
-				if i := shape.findKey(in.k); i >= 0 && (byte(in.k) <= keyedBytes || sameName(shape.names[i], fn.proto.program.names[in.c])) {
+				if i := shape.findKey(in.k); i >= 0 && (byte(in.k) <= keyedBytes || sameName(shape.names[i], m.running.last().fn.proto.program.names[in.c])) {
 					v := x.record().elems[i]
 					if w.register(in.a).set(v); in.op == quickAttr {
 						share(v)
 					}
 					continue
 				}
+			}
+
+		// These pay what the general cases charge.
+		case quickIterate:
+			over, length := w.value(in.b), 0
+			if over.is(KindList) {
+				length = len(over.seq().elems)
+			} else if !over.is(KindRange) && !over.is(KindTuple) {
+				break
+			}
+			left -= fuelSlowPath
+			w.register(in.a).set(over)
+			w.register(in.a + valueSize).set(Int(int64(length) << 32))
+			continue
+		case quickUnpack:
+			if x := w.value(in.b); x.isSequence() && len(x.seq().elems) == int(in.c) {
+				left -= fuelSlowPath + int64(in.c)
+				for i, e := range x.seq().elems {
+					w.register(in.a + int32(i)*valueSize).set(e)
+				}
+				continue
+			}
+		case quickAppend:
+			list, x := w.value(in.b), w.value(in.c)
+			if !list.is(KindList) || list.seq().frozen() || x.isArray() || !m.hasRoom(valueBytes) {
+				break
+			}
+			if s := list.seq(); len(s.elems) < cap(s.elems) {
+				left -= fuelShortCut + fuelAppend
+				m.used += valueBytes
+				s.elems = s.elems[:len(s.elems)+1]
+				s.elems[len(s.elems)-1] = x
+				w.register(in.a).set(None)
+				continue
+			}
+		case quickCollect:
+			list := *w.register(in.a)
+			if !list.is(KindList) || list.seq().frozen() || !m.hasRoom(valueBytes) {
+				break
+			}
+			if s := list.seq(); len(s.elems) < cap(s.elems) {
+				left -= fuelShortCut + fuelAppend
+				m.used += valueBytes
+				s.elems = s.elems[:len(s.elems)+1]
+				s.elems[len(s.elems)-1] = w.value(in.b)
+				continue
+			}
+		case quickPutText:
+			x, key := w.value(in.a), w.value(in.b)
+			if !x.is(KindDict) || x.dict().frozen() || len(x.dict().entries) >= smallDict {
+				break
+			}
+			d := x.dict()
+			if e := d.firstWithHash(uint32(in.k)); e != nil && e.key == key && in.cut.work() == cutSetIndex {
+				left -= fuelShortCut + fuelConstantKey
+				e.value.set(w.value(in.c))
+				continue
+			} else if e == nil && len(d.entries) < cap(d.entries) && m.hasRoom(entryBytes) {
+				left -= fuelShortCut + fuelConstantKey + fuelInsert
+				m.used, d.live, d.version, d.entries = m.used+entryBytes, d.live+1, d.version+1, d.entries[:len(d.entries)+1]
+				e = &d.entries[len(d.entries)-1]
+				e.key, e.value, e.hash = key, w.value(in.c), uint32(in.k)
+				continue
+			}
+		case quickHasText:
+			if x := w.value(in.c); x.is(KindDict) && x.dict().index == nil {
+				if e := x.dict().firstWithHash(uint32(in.k)); e == nil || e.key == w.value(in.b) {
+					left -= fuelShortCut + fuelConstantKey
+					w.register(in.a).set(Bool(e != nil))
+					continue
+				}
+			}
+		case quickCall:
+			callee, t := *w.register(in.b), m.running
+			if !callee.is(KindFunction) || len(t.frames) >= min(cap(t.frames), MaxCallDepth) {
+				break
+			}
+			p, caller := callee.function().proto, t.last()
+			base := int(caller.base + in.d)
+			top := base + p.registers
+			if p.arity != int(in.c) || top > min(int(t.peak), cap(t.stack)) || !w.serves(p) {
+				break
+			}
+			left -= fuelSlowPath + fuelCall + t.clearingFuel(p, base)
+			forget(t.stack[base+p.arity:])
+			caller.pc, t.stack, t.frames = in.next, t.stack[:top], t.frames[:len(t.frames)+1]
+			*t.last() = frame{fn: callee.function(), base: int32(base)}
+			w.registers, in, m.movedFrame = t.registersAt(int32(base)), &p.quick[0], true
+			continue
+		case quickReturn:
+			t := m.running
+			if len(t.frames) < 2 {
+				break
+			}
+			result, caller := w.value(in.b), &t.frames[len(t.frames)-2]
+			p := caller.fn.proto
+			if top := int(caller.base) + p.registers; top <= cap(t.stack) && w.serves(p) {
+				left -= fuelSlowPath
+				forget(t.stack[t.last().base:])
+				t.last().fn = nil
+				t.stack, t.frames = t.stack[:top], t.frames[:len(t.frames)-1]
+				w.registers, in, m.movedFrame = t.registersAt(caller.base), &p.quick[caller.pc], true
+				w.register(in.a).set(result)
+				continue
 			}
 
 		case quickLenOfAny:

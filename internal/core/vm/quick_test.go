@@ -31,6 +31,7 @@ func TestTheInnerLoopAgreesWithTheGeneralCases(t *testing.T) {
 		"note(mix(X))", "note(X.sum())", "note(X.f)", "note(X.long_name_a)", "note(X.long_name_b)", "note(X[Y])",
 		"X[Y] = 7; note(x)", "X[1] = Y; note(x)", "X.add_at(Y, 7); note(x)", "X.add_at(1, Y); note(x)", "note(mix(X, Y % 100))",
 		"note(X.get(Y))", "note(X.get(1, Y))", "X.append(Y); note(x)", "note(str(X))", "note(X in Y)", "note(X['a'])", "note({X: 1, Y: 2})",
+		"a, b = X; note((a, b))", "X['a'] = Y; X['new'] = 2; note(x)", "note(('a' in X, 'z' in X))",
 	}
 	for _, op := range strings.Fields("+ - / // % & | ^ << >>") {
 		bodies = append(bodies, "note(X "+op+" Y)")

@@ -61,6 +61,14 @@ const (
 	quickSetIndex
 	quickAttr
 	quickPeek
+	quickIterate
+	quickUnpack
+	quickAppend  // list.append(x)
+	quickCollect // the same in a comprehension
+	quickPutText // these two are for a small dict and a constant key
+	quickHasText
+	quickCall // of a function with c arguments, which start d registers into the frame
+	quickReturn
 	// The rest are calls of builtins.
 	quickLen
 	quickLenOfAny // strings and dicts too
@@ -79,6 +87,7 @@ var plainQuick = [opCount]quickOp{
 	opFloorDiv: quickFloorDiv, opMod: quickMod, opAnd: quickAnd, opOr: quickOr, opOrInPlace: quickOr, opXor: quickXor,
 	opShl: quickShl, opShr: quickShr, opNeg: quickNeg, opNot: quickNot, opJump: quickJump, opJumpIf: quickJumpIf,
 	opJumpIfNot: quickJumpIfNot, opNext: quickNext, opIndex: quickIndex, opSetIndex: quickSetIndex, opAttr: quickAttr, opPeek: quickPeek,
+	opIterate: quickIterate, opReturn: quickReturn,
 }
 
 // operands is the registers of a frame and the constants of its program.
@@ -88,6 +97,15 @@ func (w operands) register(offset int32) *Value { return (*Value)(unsafe.Add(w.r
 
 func operandsOf(regs, constants []Value) operands {
 	return operands{unsafe.Pointer(unsafe.SliceData(regs)), unsafe.Pointer(unsafe.SliceData(constants))}
+}
+
+// serves reports whether a function has these constants, as all of one program do.
+func (w operands) serves(p *proto) bool {
+	return w.constants == unsafe.Pointer(unsafe.SliceData(p.constants))
+}
+
+func (t *Thread) registersAt(base int32) unsafe.Pointer {
+	return unsafe.Pointer(unsafe.SliceData(t.stack[base:]))
 }
 
 // value reads a register, or with a negative offset, a constant.
@@ -186,6 +204,10 @@ func (f quickener) instruction(in instruction) quick {
 	case in.op == opAttr || in.op == opPeek:
 		name := f.program.names[in.c]
 		q.k, q.fuel = fieldKey(name), uint8(len(name)/bytesPerFuel)
+	case in.op == opUnpack && in.c > 0 && in.c <= maxInlineElements:
+		return quick{op: quickUnpack, a: min(f.register(in.a), f.register(in.a+in.c-1)), b: f.value(in.b), c: in.c}
+	case in.op == opDict:
+		return quick{k: uint64(count(f.fillsSmallDict(in.a)))}
 	case q.op == quickNever:
 		return q
 	}
@@ -205,14 +227,29 @@ func (f quickener) instruction(in instruction) quick {
 	return q
 }
 
-// call recognises the builtins that take a few cycles, far fewer than calling them.
+// fillsSmallDict guesses whether the instructions that follow put one to four entries into the dict in a register.
+func (f quickener) fillsSmallDict(register int32) bool {
+	entries := 0
+	for _, in := range f.code[f.pc+1 : min(int(f.pc)+48, len(f.code))] {
+		if in.op == opDict && in.a == register {
+			break
+		}
+		entries += count(in.op == opPutNew && in.a == register)
+	}
+	return entries > 0 && entries <= smallDict/2
+}
+
+// call recognises plain calls of functions, and the builtins that take a few cycles, far fewer than calling them.
 func (f quickener) call(in instruction) quick {
 	site := &f.program.sites[in.c]
+	q := quick{a: f.register(in.a)} // a return needs that of every call
+	if in.op == opCall && len(site.operands) == 0 && site.plain() {
+		q.op, q.b, q.c, q.d = quickCall, f.register(in.b), int32(site.positional), in.b+1
+	}
 	if len(site.operands) == 0 || in.op == opCall {
-		return quick{}
+		return q
 	}
 	operand := func(i int) int32 { return f.value(site.operands[i]) }
-	q := quick{a: f.register(in.a)}
 	// An array that is made for the call must be freed by it, and one that is peeked at, forgotten.
 	made := func(i int) bool { return site.fresh>>i&1 != 0 }
 	peeked := func(i int) bool { return site.peeked>>i&1 != 0 }

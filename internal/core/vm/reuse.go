@@ -32,6 +32,7 @@ type Scratch struct {
 	copies   []Value
 	buffer   []byte
 	chunk    []byte // what is left of the latest; see blankText
+	pairs    []pair // likewise; see blankPair
 	text     []byte // lent to a printer
 
 	spareStructs [maxSpareFields + 1][]*record
@@ -111,7 +112,7 @@ func share(v Value) {
 // ResumeWithStruct is Resume with a new struct, as from Machine.Struct. The
 // caller gives up the fields: nothing else may refer to a mutable one.
 func (m *Machine) ResumeWithStruct(t *Thread, shape *Shape, fields ...Value) {
-	f := &t.frames[len(t.frames)-1]
+	f := t.last()
 	if p := f.fn.proto; t.status != Blocked || !p.program.sites[p.code[f.pc-1].c].private {
 		m.Resume(t, m.Struct(shape, fields...))
 		return

@@ -134,7 +134,7 @@ func TestSemanticsAreFixed(t *testing.T) {
 		sources = append(sources, generateProgram(seed))
 	}
 	wantDigest(t, rules.Set{}, sources, "6156c6e699eb283a6760bf65c811c075c810acf696e5ca068809a4ca51649cc5")
-	wantDigest(t, must(rules.For(2)), slices.Concat(sources, laterPrograms(t), []string{algebraAtRandom}), "54c58c01cdb706593969b407e268bc78dc2a5d8cfca29242b7def5052d84be8f")
+	wantDigest(t, must(rules.For(2)), slices.Concat(sources, laterPrograms(t), []string{algebraAtRandom}), "6e58263307b1a4507e494eb374d8f7acb2113ef59b328bdb90aea44cc469d790")
 }
 
 const algebraAtRandom = `

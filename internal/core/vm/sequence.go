@@ -3,6 +3,7 @@ package vm
 import (
 	"iter"
 	"strings"
+	"unsafe"
 )
 
 func (s span) at(i int64) int64 { return s.start + i*s.step }
@@ -53,7 +54,10 @@ func startCursor(v Value) cursor {
 }
 
 func (m *Machine) next(v Value, at *cursor) (Value, bool) {
-	if kind := v.Kind(); kind == KindRange {
+	if v.is(KindList) && int(*at>>32) == len(v.seq().elems) && uint32(*at) < uint32(*at>>32) {
+		*at++
+		return v.seq().elems[uint32(*at)-1], true
+	} else if kind := v.Kind(); kind == KindRange {
 		*at++
 		return Int(v.span().at(int64(*at - 1))), int64(*at) <= v.span().count
 	} else if startCursor(v)>>32 != *at>>32 {
@@ -152,6 +156,11 @@ var everyByte = func() string {
 	}
 	return b.String()
 }()
+
+// oneByte returns a string of one byte.
+func oneByte(b byte) Value {
+	return Value{unsafe.Add(unsafe.Pointer(unsafe.StringData(everyByte)), b), uint64(KindString)<<kindShift | 1}
+}
 
 // checkIndex turns an index, which may count from the end, into a position.
 func checkIndex(v, index Value) int {

@@ -29,8 +29,13 @@ const (
 
 func (c shortCut) work() shortCut { return c & (cutHashed - 1) }
 
-// fuelShortCut takes the place of fuelSlowPath, and of fuelCall too.
-const fuelShortCut = 4
+const (
+	// fuelShortCut takes the place of fuelSlowPath, and of fuelCall too.
+	fuelShortCut = 4
+	// fuelConstantKey takes the place of hashing.
+	fuelConstantKey = fuelInstruction
+	fuelInsert      = 2 * fuelVisit
+)
 
 var plainCuts = [opCount]shortCut{
 	opIndex: cutIndex, opSetIndex: cutSetIndex, opPutNew: cutPutNew, opIn: cutIn, opAdd: cutAdd, opAddInPlace: cutAdd, opAppend: cutAppend,
@@ -53,6 +58,10 @@ func (f quickener) addShortCut(q *quick, in instruction) {
 	}
 	kinds := opTable[in.op]
 	q.a, q.b, q.c = f.operand(kinds[0], in.a), f.operand(kinds[1], in.b), f.operand(kinds[2], in.c)
+	if in.op == opAppend {
+		q.op = quickCollect
+		q.d, q.c = f.collectsAllOf()
+	}
 	key := in.b
 	if q.cut == cutIndex {
 		key = in.c
@@ -60,8 +69,13 @@ func (f quickener) addShortCut(q *quick, in instruction) {
 	if q.cut < cutAdd && key < 0 && f.program.constants[^key].isShortString() {
 		q.k, _ = simpleHash(f.program.constants[^key])
 		q.cut |= cutHashed
-		if in.op == opIndex {
+		switch in.op {
+		case opIndex:
 			q.op = quickIndexText
+		case opIn:
+			q.op = quickHasText
+		default:
+			q.op, q.fuel = quickPutText, extraFuel[q.op]
 		}
 	}
 }
@@ -79,7 +93,7 @@ func (f quickener) addCallShortCut(q *quick, in instruction) {
 	}
 	switch n := len(operands); {
 	case name == ".append" && n == 2:
-		q.cut = cutAppend
+		q.op, q.cut = quickAppend, cutAppend
 	case name == ".get" && (n == 2 || n == 3):
 		q.cut = cutGet
 	case name == "str" && n == 1:
@@ -100,10 +114,37 @@ func (f quickener) addCallShortCut(q *quick, in instruction) {
 	}
 }
 
+// collectsAllOf finds the iterator of the loop that ends with this instruction, and how many elements it takes in a round.
+// That is 0 unless the instruction runs in every round.
+func (f quickener) collectsAllOf() (iterator, each int32) {
+	const longestBody = 64
+	end := f.code[f.pc+1] // there is one, as code ends with a return
+	if end.op != opNext || end.a > f.pc || end.a < f.pc-longestBody {
+		return 0, 0
+	}
+	for _, in := range f.code[max(end.a, 0) : f.pc+2] {
+		if opTable[in.op][0] == aTarget && in.a == f.pc+1 {
+			return 0, 0
+		}
+		each += int32(count(in.op == opNext && in.b == end.b))
+	}
+	return f.operand(aPair, end.b), each
+}
+
+// makeRoomForLoop spares a comprehension the growing of its list. Spare capacity changes no result.
+func makeRoomForLoop(q *quick, w operands) {
+	const mostAhead = 1024
+	if list := *w.register(q.a); q.c > 0 && list.is(KindList) && list.seq().elems == nil {
+		if rounds := w.register(q.d).Len() / int(q.c); rounds > 0 {
+			list.seq().elems = make([]Value, 0, min(rounds, mostAhead))
+		}
+	}
+}
+
 // locateIn is locate, which spares the hashing of a constant.
 func (m *Machine) locateIn(q *quick, d *dict, key Value) (position int, hash uint32) {
 	if q.cut&cutHashed != 0 {
-		return m.findSimple(d, key, uint32(q.k), fuelInstruction), uint32(q.k)
+		return m.findSimple(d, key, uint32(q.k), fuelConstantKey), uint32(q.k)
 	}
 	return m.locate(d, key)
 }
@@ -121,7 +162,7 @@ func (m *Machine) takeShortCut(q *quick, w operands, methods []*methodTable) (do
 			}
 			result = x.dict().entries[i].value
 		} else if x.is(KindString) && key.isInt() && key.n < x.n&lengthMask {
-			result = textValue(KindString, everyByte[x.text()[key.n]:][:1])
+			result = oneByte(x.text()[key.n])
 		} else {
 			return false
 		}
@@ -159,6 +200,7 @@ func (m *Machine) takeShortCut(q *quick, w operands, methods []*methodTable) (do
 		result = m.percent(format.text(), w.value(q.c))
 	case cutAppend:
 		if q.k == 0 { // in a comprehension, and no call
+			makeRoomForLoop(q, w)
 			return m.appendOne(*w.register(q.a), w.value(q.b))
 		}
 		if x := w.value(q.c); q.cut&cutLent != 0 && x.isArray() || !m.appendOne(w.value(q.b), x) {

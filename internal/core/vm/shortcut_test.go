@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -39,10 +40,88 @@ def main():
   note(["%s" % ((1, 2),), "%s%%" % ({},), "" % (), "%d-%d" % ((1, 2) if texts else (3, 4)), "%d-%d" % ((1, 2) if not texts else (3, 4))])
 `
 
+// loops has calls and flat loops of every form.
+const loops = `
+def pairs():
+  return [(1, 2), [3, 4], {5: 0, 6: 0}]
+
+def bound(a, b = 2, c = [3]):
+  return (a, b, c)
+
+def deep(n):
+  return deep(n - 1) + 1 if n else wait(0)
+
+def main():
+  d, seen = {"a": 1, "b": [2], "gone": 0, "c": 3}, {}
+  d.pop("gone")
+  for k, v in d.items():
+    d[k + k] = v
+    if k == "b":
+      continue
+    note((k, v))
+  for seen["k"], (x, y) in {1: (2, 3), 4: [5, 6]}.items():
+    note((seen, x, y))
+  note([(k, v) for source in ({}, struct(items = pairs), d) for k, v in source.items() if k != 3])
+  columns = [[1, 2, 3], (4.5, "x"), range(7, 99), d, set([8, 9]), floats([0.5, 1.5, 2.5]), []]
+  for a in columns:
+    note([(i, x) for i, x in enumerate(a, -2)] + [{x: i for i, x in enumerate(a)}])
+    for b in columns:
+      note([(x, y, z) for x, y, z in zip(a, b, a)])
+      for a, b in zip(a, b):
+        note([lambda: (a, b)][0]())
+        break
+      a = columns[0]
+  for zip_, x in enumerate([1], 9223372036854775807):
+    note(zip_)
+  for _ in range(3):
+    note([bound(1), bound(1, 5), bound(1, c = 7), bound(c = 1, a = 2, b = 3), deep(40), sorted([2, 1], key = lambda x: bound(x))])
+    note([{"k": 1, "l": i, "m": 2, "n": 3, "o": 4, "p": 5, "q": 6, "r": 7, "s": 8} for i in range(2)])
+`
+
+// What the inner loop does for an instruction must cost and leave exactly what its general case would.
+func TestTheInnerLoopLeavesTheSameFuelAndState(t *testing.T) {
+	sources := []string{awkward, loops}
+	for seed := range uint64(60) {
+		sources = append(sources, generateProgram(seed))
+	}
+	for i, source := range sources {
+		general := mustCompile(t, source)
+		for _, f := range general.protos {
+			for i := range f.quick {
+				if q := &f.quick[i]; q.op >= quickIterate && q.op <= quickReturn {
+					q.op = quickNever
+				}
+			}
+		}
+		limit := int64(i % 2 * 20_000) // which brings many a census
+		a, b := newRunner(t, mustCompile(t, source), limit), newRunner(t, general, limit)
+		for fuel, more := int64(1), true; more; fuel = fuel*7%4001 + 1 {
+			more = a.step(fuel)
+			if b.step(fuel); !bytes.Equal(a.save(), b.save()) || a.m.Fuel() != b.m.Fuel() {
+				t.Fatalf("the states differ at %d and %d fuel in\n%s", a.m.Fuel(), b.m.Fuel(), source)
+			}
+		}
+	}
+}
+
+func TestFlatLoopsFailAsTheOthersDo(t *testing.T) {
+	for _, iterable := range []string{
+		"zip([1], 2)", "zip('a', [1])", "enumerate(3)", "enumerate([1], 'a')", "enumerate([1, 2], 9223372036854775807)",
+		"[].items()", "struct(items = lambda: 1).items()", "struct(items = lambda: [(1, 2, 3)]).items()",
+	} {
+		source := "def main():\n  for a, b in " + iterable + ": pass"
+		got, want := runSource(t, source).err, newRunner(t, mustCompileUnder(t, rules.Set{}, source), 0).run(testBudget).err
+		if got == nil || want == nil || got.Error() != want.Error() {
+			t.Errorf("%s: got %v, want %v", iterable, got, want)
+		}
+	}
+}
+
 func TestShortCutsChangeNoResult(t *testing.T) {
 	speed := string(must(os.ReadFile("testdata/speed.star")))
 	sources := []string{awkward, speed + `
-note([arithmetic(99), calls(9), shot_counts(999), circuit_text(200), records(99), grouping(999), int_keys(999), parsing(1000), slicing(1000), ranking(10000)])`}
+note([arithmetic(99), calls(9), shot_counts(999), circuit_text(200), records(99), grouping(999), int_keys(999), parsing(1000), slicing(1000), ranking(10000)])
+note([matrices(64000), search(10000), descent(99), expectation(640), edit_distance(14400), trees(8191), keywords(99), stack(4000)])`, loops}
 	for seed := range uint64(100) {
 		sources = append(sources, reuseProgram(seed))
 	}

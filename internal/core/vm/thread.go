@@ -34,6 +34,8 @@ type frame struct {
 	base int32 // where its registers start in the stack
 }
 
+func (t *Thread) last() *frame { return &t.frames[len(t.frames)-1] }
+
 // Status returns the state of t.
 func (t *Thread) Status() Status { return t.status }
 
@@ -113,7 +115,7 @@ func (m *Machine) Resume(t *Thread, v Value) {
 
 // deliver stores the result of the call that the last frame is making.
 func (t *Thread) deliver(v Value) {
-	f := &t.frames[len(t.frames)-1]
+	f := t.last()
 	t.stack[f.base+f.fn.proto.code[f.pc-1].a] = v
 }
 

@@ -46,6 +46,7 @@ type heldOffer struct {
 	offer   *meshpb.Offer
 	epoch   model.Epoch
 	expires time.Duration
+	queue   queue
 	// named says that it is among the unordered.
 	named bool
 }
@@ -85,7 +86,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 	default:
 		l.announceCancel(offer.Inputs)
 		l.noteRushes(from.Node, offer.Inputs)
-		l.admitOrHold(heldOffer{from: from, offer: offer, epoch: epoch, expires: l.env.Uptime() + holdFor})
+		l.admitOrHold(heldOffer{from: from, offer: offer, epoch: epoch, queue: l.queueOf(from, offer.Inputs), expires: l.env.Uptime() + holdFor})
 	}
 }
 
@@ -110,7 +111,7 @@ func submissionIn(inputs []byte) *journalpb.Submit {
 func (l *leader) admitOrHold(h heldOffer) {
 	// A gateway's offers belong to different clients, so they do not queue behind each other.
 	ordered := h.from.Node.Role() != model.Journal
-	if h.epoch <= l.epoch && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(l.queueOf(h.from, h.offer.Inputs)) {
+	if h.epoch <= l.epoch && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue) {
 		delete(l.held.unordered, offerName{h.from, h.offer.Id})
 		l.admit(h.from, h.offer)
 		return

@@ -17,8 +17,8 @@ const (
 	requestsBacklog, crossingsBacklog = 3072, 2048
 	// A crossing counts once more for each workBytes, which hold about two bookings.
 	workBytes = 64
-	// A grid that has not executed a seal after lostAfter more has trouble of its own. The other hosts may be well, so it sets no pace.
-	lostAfter = 30
+	// A grid that has not executed a seal after lostAfter more has trouble of its own. The other hosts may be well, so its backlog does not count.
+	lostAfter = 50
 )
 
 // A queue is the offers that share a bound.
@@ -55,7 +55,6 @@ type gridWork struct {
 	// sealed is that of earlier epochs which the grid had not executed when this one began, and backlog is its sum.
 	sealed  []sealedWork
 	backlog int
-	lost    bool
 }
 
 type sealedWork struct {
@@ -76,11 +75,8 @@ func (l *leader) spent(q queue) bool {
 		bound = crossingsBacklog
 	}
 	scale := int(max(cmp.Or(l.Epoch, DefaultEpoch)/DefaultEpoch, 1))
-	switch {
-	case q == unpaced || w.taken[q] < steadyWork*scale || w.lost && q == crossings:
+	if q == unpaced || w.taken[q] < steadyWork*scale {
 		return false
-	case w.lost:
-		return w.taken[q] >= burstWork/4*scale
 	}
 	return w.taken[q] >= burstWork*scale || w.backlog+w.taken[requests]+w.taken[crossings] >= bound*scale
 }
@@ -92,7 +88,9 @@ func (w *gridWork) beginEpoch(seal, gridAt model.Epoch) {
 		w.sealed = append(w.sealed[max(0, len(w.sealed)-2*lostAfter):], sealedWork{seal, work})
 	}
 	w.sealed = slices.DeleteFunc(w.sealed, func(s sealedWork) bool { return s.seal <= gridAt })
-	w.taken, w.backlog, w.lost = [queues]int{}, 0, len(w.sealed) > 0 && seal-w.sealed[0].seal > lostAfter
+	if w.taken, w.backlog = [queues]int{}, 0; len(w.sealed) > 0 && seal-w.sealed[0].seal > lostAfter {
+		return
+	}
 	for _, s := range w.sealed {
 		w.backlog += s.work
 	}

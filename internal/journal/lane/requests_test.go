@@ -21,19 +21,19 @@ const firstCrossing = 1 << 30
 var pacedGateway, pacedWorker = actor.Addr{Node: model.NodeOf(model.Journal, 1)}, actor.Addr{Node: model.NodeOf(model.Worker, 1)}
 
 func newPacedLane() *pacedLane {
-	return &pacedLane{leader: &leader{Lane: &Lane{Config: Config{ID: model.ControlLane}, env: actortest.NewEnv(pacedGateway)}}}
+	return &pacedLane{leader: &leader{Lane: &Lane{Config: Config{ID: model.ControlLane}, env: actortest.NewEnv(pacedGateway)}, pace: newPace(model.ControlLane)}}
 }
 
 func (l *pacedLane) request(id uint64, yields bool) {
 	input := (&model.Input{Kind: model.KindControl, Cell: model.Grid, Source: model.SourceOf(pacedGateway.Node, 0)}).Append(nil)
-	l.admitOrHold(heldOffer{from: pacedGateway, offer: &meshpb.Offer{Id: id, Inputs: input, Yields: yields}})
+	l.admitOrHold(heldOffer{from: pacedGateway, queue: requests, offer: &meshpb.Offer{Id: id, Inputs: input, Yields: yields}})
 }
 
 func (l *pacedLane) cross(count int) {
 	for range count {
 		l.crossed++
 		input := (&model.Input{Kind: model.KindCrossing, Cell: model.Grid, Source: uint64(model.CellOf(1, 0, 1))}).Append(nil)
-		l.admitOrHold(heldOffer{from: pacedWorker, offer: &meshpb.Offer{Id: firstCrossing + l.crossed, Inputs: input}})
+		l.admitOrHold(heldOffer{from: pacedWorker, queue: crossings, offer: &meshpb.Offer{Id: firstCrossing + l.crossed, Inputs: input}})
 	}
 }
 
@@ -112,9 +112,9 @@ func TestRequestsPassCrossingsWhichKeepTheirOrder(t *testing.T) {
 
 func TestAGridHostThatHasStoppedHoldsNoCrossingsForLong(t *testing.T) {
 	l := newPacedLane()
-	for range 3 * lostAfter {
+	for range 4 * lostAfter {
 		l.cross(300)
-		if l.epoch(0); l.leader.epoch > lostAfter+1 && len(l.held.offers) > 0 {
+		if l.epoch(0); l.leader.epoch > 3*lostAfter/2 && len(l.held.offers) > 0 {
 			t.Fatalf("%d offers are held in epoch %d", len(l.held.offers), l.leader.epoch)
 		}
 	}

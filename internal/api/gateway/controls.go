@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -13,6 +15,25 @@ import (
 
 // promptControls of one caller at a time take their turn in the control lane. The rest of a burst yields to other callers.
 const promptControls = 16
+
+// Starting a job takes about 300 µs of the cluster's cores, so one researcher's burst could take all of a small
+// cluster's. Past startsAtOnce, it goes at startsPerSecond. Both are for each data lane, which stands for the cluster's size.
+const startsAtOnce, startsPerSecond, startWeight = 512, 8000, model.MaxLanes + 1
+
+func newStartPace() *rate.Limiter {
+	return rate.NewLimiter(startsPerSecond*startWeight, startsAtOnce*startWeight)
+}
+
+// awaitStart returns when the caller may start another job of a burst. Operators need not wait.
+func (d *door) awaitStart(ctx context.Context, caller access.Caller, lanes int) error {
+	if caller.Operator {
+		return nil
+	}
+	d.mu.Lock()
+	starts := d.allowanceOf(caller).starts
+	d.mu.Unlock()
+	return awaitWeight(ctx, starts, startWeight/max(lanes, 1))
+}
 
 // savingControls counts each caller's control requests that are not saved yet.
 type savingControls struct {
@@ -58,7 +79,13 @@ func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Contr
 	}
 	user := access.CallerOf(ctx).User
 	defer g.saving.add(user, -1)
-	epoch, err := g.uplink.SaveControls(ctx, packed, g.saving.add(user, 1) > promptControls)
+	yields := g.saving.add(user, 1) > promptControls
+	if yields && controls[0].GetSubmit() != nil {
+		if err := g.door.awaitStart(ctx, access.CallerOf(ctx), len(g.uplink.Topology().Lanes)-1); err != nil {
+			return 0, err
+		}
+	}
+	epoch, err := g.uplink.SaveControls(ctx, packed, yields)
 	if err == nil {
 		g.saving.savedAt.Store(new(time.Now()))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 )
@@ -73,9 +74,11 @@ type door struct {
 
 // allowance is what one researcher may still spend, and how soon it may enter the lanes.
 type allowance struct {
-	buckets [flows]*rate.Limiter
-	pace    *rate.Limiter
-	share   *share
+	buckets      [flows]*rate.Limiter
+	pace, starts *rate.Limiter
+	// refusedUntil is when the last request of messages that was refused could be sent again.
+	refusedUntil time.Time
+	share        *share
 }
 
 func newDoor() *door {
@@ -86,7 +89,7 @@ func newDoor() *door {
 func (d *door) allowanceOf(caller access.Caller) *allowance {
 	a, ok := d.allowances.Get(caller.User)
 	if !ok {
-		a = &allowance{pace: newPace(), share: newShare()}
+		a = &allowance{pace: newPace(), starts: newStartPace(), share: newShare()}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
 		}
@@ -138,18 +141,39 @@ func (d *door) spend(caller access.Caller, f flow, n, bytes int) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	buckets := &d.allowanceOf(caller).buckets
+	a := d.allowanceOf(caller)
+	buckets := &a.buckets
 	var costs [flows]int
 	costs[f], costs[inputBytes] = n, bytes
 	now := time.Now()
 	for f, cost := range costs {
 		if lack := float64(cost) - buckets[f].TokensAt(now); lack > 0 {
 			wait := time.Duration(lack / float64(rates[f].perSecond) * float64(time.Second))
-			return overloaded(max(wait, busyHint), fmt.Errorf("%s is past the limit of %d %s a second", caller.User, rates[f].perSecond, rates[f].what))
+			if flow(f) == messages {
+				a.refusedUntil = now.Add(wait)
+			}
+			return pastRate(caller, flow(f), wait)
 		}
 	}
 	for f, cost := range costs {
 		buckets[f].AllowN(now, cost)
+	}
+	return nil
+}
+
+func pastRate(caller access.Caller, f flow, wait time.Duration) error {
+	return overloaded(max(wait, busyHint), fmt.Errorf("%s is past the limit of %d %s a second", caller.User, rates[f].perSecond, rates[f].what))
+}
+
+// refuseUnread turns away the messages of a researcher who has just been refused. Decoding them only to refuse them was most of a flood's cost.
+func (d *door) refuseUnread(caller access.Caller, r *http.Request) error {
+	if caller.Operator || r.URL.Path != reprisev1connect.RepriseServiceSendProcedure {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if wait := time.Until(d.allowanceOf(caller).refusedUntil); wait > 0 {
+		return pastRate(caller, messages, wait)
 	}
 	return nil
 }
@@ -161,7 +185,11 @@ func (d *door) guard(next http.Handler) http.Handler {
 		if !claim(w, r, &caller) {
 			return
 		}
-		if err := d.hold(caller, openRequests, 1); err != nil {
+		err := d.refuseUnread(caller, r)
+		if err == nil {
+			err = d.hold(caller, openRequests, 1)
+		}
+		if err != nil {
 			refuseHTTP(w, r, err)
 			return
 		}

@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -66,4 +71,40 @@ func TestRequestInPiecesArrivesWholeAndOnce(t *testing.T) {
 	if result := finished(t, ada, job.Id); result != fmt.Sprint(len(req.Messages)) {
 		t.Errorf("%s of %d messages arrived in order", result, len(req.Messages))
 	}
+}
+
+func TestABurstOfStartsIsPacedByTheClustersSize(t *testing.T) {
+	const jobs = 4096
+	for lanes, want := range map[int]time.Duration{1: (jobs - startsAtOnce) * time.Second / startsPerSecond, 8: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			d, began := newDoor(), time.Now()
+			for range jobs {
+				if err := d.awaitStart(t.Context(), access.Caller{User: "ada"}, lanes); err != nil {
+					t.Fatal(err)
+				}
+			}
+			took := time.Since(began)
+			if err := d.awaitStart(t.Context(), access.Caller{User: "bob"}, lanes); err != nil || time.Since(began) != took || (took-want).Abs() > time.Millisecond {
+				t.Errorf("with %d lanes the burst took %v, want %v, and another researcher waited %v: %v", lanes, took, want, time.Since(began)-took, err)
+			}
+		})
+	}
+}
+
+func TestMessagesAfterARefusalAreTurnedAwayUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, ada, bob := newDoor(), access.Caller{User: "ada"}, access.Caller{User: "bob"}
+		send := httptest.NewRequestWithContext(t.Context(), http.MethodPost, reprisev1connect.RepriseServiceSendProcedure, nil)
+		cancel := httptest.NewRequestWithContext(t.Context(), http.MethodPost, reprisev1connect.RepriseServiceCancelProcedure, nil)
+		if d.spend(ada, messages, rates[messages].burst, 0) != nil || d.refuseUnread(ada, send) != nil || d.spend(ada, messages, rates[messages].perSecond/4, 0) == nil {
+			t.Fatal("the burst was refused, or what came after it was not")
+		}
+		if err := d.refuseUnread(ada, send); connect.CodeOf(err) != connect.CodeResourceExhausted || d.refuseUnread(bob, send) != nil || d.refuseUnread(ada, cancel) != nil {
+			t.Errorf("the next messages gave %v, or other calls were refused", err)
+		}
+		time.Sleep(time.Second / 4)
+		if err := d.refuseUnread(ada, send); err != nil {
+			t.Errorf("after the wait: %v", err)
+		}
+	})
 }

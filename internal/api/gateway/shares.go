@@ -163,7 +163,8 @@ func (i shares) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		// The turn lasts until the answer is paid for, or more would be made meanwhile.
 		t.lease.Stop()
-		return response, awaitWeight(ctx, s.pace, weight*proto.Size(response.Any().(proto.Message)))
+		// That holds even if its caller has left, as one does who has had it from another node.
+		return response, awaitWeight(context.WithoutCancel(ctx), s.pace, weight*proto.Size(response.Any().(proto.Message)))
 	}
 }
 

@@ -38,6 +38,9 @@ leader four times a second, and correct their offset only as far as the round tr
 The agent at first followed its wall clock until the first answer came. In 5 of 917 seeds the simulator's check fired, and in the two that we read, clocks had
 jumped in the first 200 ms, between an agent's first schedule and that answer. The clock is now fixed at the first schedule, and 1,500 seeds pass.
 
+A new leader can be behind the time that its predecessor told, and the agent then stepped back too. In one seed a window that had ended took results
+again, after the next window's. An agent's time now stands still until it has made up for such a step.
+
 ## Measured
 
 One run of `reprise audit`, on a machine with a load average of 25 to 45. The longest route was 15 ms with all clocks a year ahead, 65 ms with all an hour

@@ -211,7 +211,7 @@ func (a *Agent) startedAt() model.Time { return a.now() - model.Time(a.env.Uptim
 
 // wakeAt sets an alarm, unless an earlier one is pending.
 func (a *Agent) wakeAt(now, at model.Time) {
-	wait := max(time.Duration(at-now), time.Microsecond)
+	wait := max(time.Duration(at-now), time.Microsecond) + a.standstill()
 	due := a.env.Uptime() + wait
 	// Two readings of one deadline differ by the time between the two clocks' calls.
 	const slack = 100 * time.Microsecond

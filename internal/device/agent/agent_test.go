@@ -164,6 +164,19 @@ func TestClockSteppingBackReopensNothing(t *testing.T) {
 	w.checkJournal("1:1 1:closed")
 }
 
+// Otherwise a window that has ended, but whose close must wait, would take results after those of the next.
+func TestADriversTimeStandsStillInPlaceOfAStepBack(t *testing.T) {
+	w := newWorld(t, 1)
+	w.runTo(70 * ms)
+	w.tellTime(800 * ms)
+	w.runTo(400 * ms)
+	w.tellTime(0)
+	w.runTo(2000 * ms)
+	if polls := w.driver.polls; !slices.IsSorted(polls) || polls[len(polls)-1] > at(2000*ms) || polls[len(polls)-1] < at(1700*ms) {
+		t.Errorf("the driver was polled at %v", polls)
+	}
+}
+
 func TestStepsOfTheWallClockMoveNoWindow(t *testing.T) {
 	w := newWorld(t, 1)
 	w.grant(1, 0, 200*ms, 300*ms)

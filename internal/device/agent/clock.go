@@ -10,6 +10,9 @@ import (
 // plausibleLag is more than an idle cluster's latest seal can be old.
 const plausibleLag = time.Second
 
+// longestStandstill is more than a new leader can be behind the time that its predecessor told. A larger step back is to another history.
+const longestStandstill = 10 * time.Second
+
 // clock is logical time as the agent knows it. Windows are stated in that, so the agent's wall clock is only its first guess.
 type clock struct {
 	// Once it is set, offset is logical time less the uptime.
@@ -17,6 +20,8 @@ type clock struct {
 	offset model.Time
 	// asking says that the latest question has had no answer.
 	asking bool
+	// floor is where time stands until it has made up for a step back. A window that has ended must not open again.
+	floor model.Time
 }
 
 // now is the time by which windows open and end.
@@ -24,7 +29,12 @@ func (a *Agent) now() model.Time {
 	if !a.clock.set {
 		return a.env.Now()
 	}
-	return a.clock.offset + model.Time(a.env.Uptime())
+	return max(a.clock.floor, a.clock.offset+model.Time(a.env.Uptime()))
+}
+
+// standstill returns how much longer time stands.
+func (a *Agent) standstill() time.Duration {
+	return max(0, time.Duration(a.clock.floor-a.clock.offset)-a.env.Uptime())
 }
 
 func (a *Agent) askTime() {
@@ -47,7 +57,11 @@ func (a *Agent) setTime(m *meshpb.Time) {
 		offset = a.env.Now() - model.Time(a.env.Uptime())
 	}
 	least, most := model.Time(m.GetTime())-model.Time(a.env.Uptime()), model.Time(m.GetTime()-m.GetQuestion().GetAsked())
-	a.clock = clock{set: true, offset: min(max(offset, least), most)}
+	next := clock{set: true, offset: min(max(offset, least), most)}
+	if back := time.Duration(a.now()-next.offset) - a.env.Uptime(); a.clock.set && back <= longestStandstill {
+		next.floor = a.now()
+	}
+	a.clock = next
 	a.due = a.due || a.clock.offset != offset
 }
 

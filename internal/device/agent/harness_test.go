@@ -219,6 +219,8 @@ func (w *world) checkStarted(want ...string) {
 // Each command takes commandTime. With a period, device 0 also runs freely,
 // and tags each result with its time in milliseconds.
 type scriptedDriver struct {
+	// polls are the times that it was given.
+	polls   []model.Time
 	t       testing.TB
 	open    [2]*agent.Window
 	running []runningCommand
@@ -270,6 +272,7 @@ func (d *scriptedDriver) Start(now model.Time, c *agent.Command) {
 }
 
 func (d *scriptedDriver) Poll(now model.Time, report agent.Reporter) agent.Progress {
+	d.polls = append(d.polls, now)
 	for _, tell := range d.news {
 		tell(report)
 	}

@@ -59,8 +59,9 @@ type Manager struct {
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
-	closing  []actor.Port
-	enlistAt time.Duration
+	closing    []actor.Port
+	enlistAt   time.Duration
+	enlistedIn uint64 // the term of the control lane
 	// enlisted says that the last Enlist was answered.
 	enlisted bool
 	// news says that a copy has moved on since the last hello.
@@ -196,7 +197,10 @@ func (m *Manager) copies() (n int) {
 func (m *Manager) tick() {
 	// A worker without lanes keeps asking, in case the roster that gave it some was lost.
 	m.overload.due = true
-	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted || len(m.lanes) == 0 {
+	// A new leader of the control lane has no roster, and can staff no new lane without one.
+	term := m.producer.Term(model.ControlLane)
+	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted || len(m.lanes) == 0 || term != m.enlistedIn {
+		m.enlistedIn = term
 		if !m.enlisted && m.enlistAt > 0 {
 			m.producer.Suspect(model.ControlLane)
 			m.producer.Refresh()

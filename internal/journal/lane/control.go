@@ -188,6 +188,7 @@ func (c *controlDuties) tick() {
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
 	c.room, c.crowding = c.roster.Room(c.topology.Drained), c.roster.Crowding()
 	if c.rosterWait > 0 {
+		c.staffNewLanes()
 		if c.rosterWait--; c.rosterWait == 0 {
 			c.adoptLoans()
 		}

@@ -27,6 +27,8 @@ type Config struct {
 	ClusterKey ed25519.PublicKey `json:"cluster_key"`
 	// FormerClusterKeys verify what the cluster signed before its key was replaced, the latest first.
 	FormerClusterKeys []ed25519.PublicKey `json:"former_cluster_keys,omitempty"`
+	// Pinned keeps a client to Endpoints. Otherwise it follows the cluster as journal nodes come and go.
+	Pinned bool `json:"-"`
 }
 
 // ClusterKeys returns every key whose signature counts as the cluster's, the present one first.

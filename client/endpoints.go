@@ -50,7 +50,7 @@ func (c *cluster) learn(header string) {
 	digits, list, _ := strings.Cut(header, " ")
 	version, err := strconv.ParseUint(digits, 10, 64)
 	known := c.endpoints.Load()
-	if err != nil || version <= known.version {
+	if err != nil || c.config.Pinned || version <= known.version {
 		return
 	}
 	urls := strings.Fields(list)

@@ -127,8 +127,12 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 	c.gateways = append(c.gateways, g)
 	served := make(chan error, 1)
 	go func() { served <- g.Serve(apiPort, must(credentials.APIServer(must(c.ca.IssueAPI())))) }()
+	// A call that waits for what an earlier failure has prevented must end too.
+	stop := sync.OnceValue(g.Close)
+	watchdog := time.AfterFunc(5*time.Minute, func() { c.t.Errorf("the test hangs, so %s stops: %v", id, stop()) })
 	c.t.Cleanup(func() {
-		if err := errors.Join(g.Close(), <-served, history.Close()); err != nil {
+		watchdog.Stop()
+		if err := errors.Join(stop(), <-served, history.Close()); err != nil {
 			c.t.Error(err)
 		}
 	})

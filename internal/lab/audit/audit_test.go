@@ -26,9 +26,9 @@ var small = Scenario{
 	Name: "small", Size: load.Size{Slots: 6, Messages: 100, Results: 20, Holders: 20, Windows: 5, Idlers: 20, Bulk: 40_000},
 	Hold: time.Second, Revoked: 100, Records: 700, MemoryMiB: 2048, Flood: 500,
 	Faults: []string{
-		"outage", "isolate:leader", "pause:provider", "cut-link:data-leader", "stall-telemetry", "forget-rolled-back", "wipe-workers",
+		"outage", "revoke:leader", "isolate:leader", "pause:provider", "cut-link:data-leader", "stall-telemetry", "forget-rolled-back", "wipe-workers",
 		"overlapping-outages", "flip:follower", "blink:data-leader", "kill:provider", "restart-clocks-ahead", "clocks-ahead", "cut-workers:data-leader",
-		"gone-in-power-cut", "cut-peers:data-leader", "revoke:leader",
+		"gone-in-power-cut", "cut-peers:data-leader",
 	},
 	Hostile: slices.DeleteFunc(slices.Clone(trials.Programs), func(p trials.Program) bool {
 		return !p.Starved && !slices.Contains([]string{"recursion", "huge_repeat", "cyclic_value", "colliding_keys", "hoard", "large_result"}, p.Name)

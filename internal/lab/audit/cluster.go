@@ -62,7 +62,7 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 	}
 	for i, endpoint := range settings.Endpoints {
 		alone := settings
-		alone.Endpoints = []string{endpoint}
+		alone.Endpoints, alone.Pinned = []string{endpoint}, true
 		direct, err := client.New(alone)
 		if err != nil {
 			return err

@@ -78,7 +78,9 @@ def test_a_continuation_borrows_and_then_books(vqe):
     assert [(c.value, c.settings) for c in commands[:6]] == [(c.value, c.settings) for c in vqe.commands()][:6]
     assert [record.fields["from_command"] for record in job.records("borrowed")] == [1, 2, 3, 4, 5, 6]
     assert job.replay().identical
-    assert "continues" in [setting.name for setting in job.diff(vqe).settings]
+    comparison = job.diff(vqe)
+    assert "continues" in [setting.name for setting in comparison.settings]
+    assert any("outcome of command 7" in d.event.text for d in comparison.differences if d.event)
 
 
 def test_each_outcome_has_its_settings_and_why_cuts_nothing(client, admin, noiseless):

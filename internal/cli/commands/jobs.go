@@ -68,7 +68,11 @@ func newJobsCommand() *cobra.Command {
 		}
 		rows := newTable("JOB", "NAME", "OWNER", "STATE", "SUBMITTED", "TOOK", "NOTE")
 		for _, job := range jobs {
-			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.Name(job.State), job.SubmittedAt, took(job), cmp.Or(format.Name(job.Reason), job.WaitingFor))
+			note := cmp.Or(format.Name(job.Reason), job.WaitingFor)
+			if first := job.Spec.GetContinues(); note == "" && first != 0 {
+				note = fmt.Sprint("continues job ", first)
+			}
+			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.Name(job.State), job.SubmittedAt, took(job), note)
 		}
 		if next != 0 {
 			defer r.note("For older jobs, add --before %d", next)

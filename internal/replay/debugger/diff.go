@@ -151,6 +151,15 @@ func (c *comparer) drop(p *pairing, n int) {
 
 var errEnough = errors.New("no more records are wanted")
 
+// comparedKinds returns the kinds that were asked for, or nil for all. A job that borrows its outcomes has other
+// records than the one that paid for them, of windows, commands and settings. Only what its processes got can be compared.
+func comparedKinds(asked []string, jobs [2]*reprisev1.Job) []string {
+	if len(asked) > 0 || jobs[0].GetSpec().GetContinues() == 0 && jobs[1].GetSpec().GetContinues() == 0 {
+		return asked
+	}
+	return []string{"delivery", "telemetry", "rejection", "escalation", "process", "job"}
+}
+
 // entries yields a job's records of those kinds, and then sets failed.
 func (s *Session) entries(ctx context.Context, job *reprisev1.Job, kinds []string, failed *error) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
@@ -179,7 +188,7 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 		return nil, err
 	}
 	jobs, c := [2]*reprisev1.Job{job, other}, &comparer{threads: map[thread]*pairing{}}
-	exhausted, err := s.compare(ctx, c, jobs, request.Kinds)
+	exhausted, err := s.compare(ctx, c, jobs, comparedKinds(request.Kinds, jobs))
 	if err != nil {
 		return nil, err
 	}

@@ -52,9 +52,10 @@ func (l *Lane) File(number uint64) ([]byte, error) {
 	return file, nil
 }
 
-// Evict deletes the index files of the first count segments, which are in the archive.
+// Evict deletes the index files of the first count segments, which are in the archive. It spares that of
+// the last closed one, from which the index goes on after a restart, even if the archive is then down or damaged.
 func (l *Lane) Evict(count uint64) error {
-	kept := l.fileName(count)
+	kept := l.fileName(min(count, max(l.Closed(), 1)-1))
 	names, err := l.FS.List(path.Dir(kept))
 	for _, name := range names {
 		if name = path.Join(path.Dir(kept), name); name < kept {

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -10,12 +11,27 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
 // Read implements cluster.Node.
 func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit cluster.Emit) error {
+	err := k.read(ctx, request, emit)
+	if !errors.Is(err, history.ErrBehind) {
+		return err
+	}
+	// Readers wait for as long as a replica is behind, which one that has stopped indexing may be for good.
+	if r := k.replica(model.LaneID(request.Lane)); r != nil {
+		if problem := r.index.Problem(); problem != nil {
+			return fmt.Errorf("lane %d is not being indexed: %w", request.Lane, problem)
+		}
+	}
+	return err
+}
+
+func (k *Keeper) read(ctx context.Context, request *historypb.ReadRequest, emit cluster.Emit) error {
 	if err := validate(request); err != nil {
 		return fmt.Errorf("%w: %s", cluster.ErrBadRequest, err.Error())
 	}

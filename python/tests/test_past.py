@@ -80,7 +80,7 @@ def test_a_continuation_borrows_and_then_books(vqe):
     assert job.replay().identical
     comparison = job.diff(vqe)
     assert "continues" in [setting.name for setting in comparison.settings]
-    assert any("outcome of command 7" in d.event.text for d in comparison.differences if d.event)
+    assert '"shots": 8192' in comparison.differences[0].event.text
 
 
 def test_each_outcome_has_its_settings_and_why_cuts_nothing(client, admin, noiseless):

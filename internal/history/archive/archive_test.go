@@ -105,7 +105,7 @@ func (r *replica) awaitCompacted(t *testing.T) {
 	t.Helper()
 	historytest.Eventually(t, "the log to shrink to its last checkpoint", func() bool {
 		files, _ := r.disk.List(fmt.Sprintf("lane-%d", r.script.Lane))
-		return r.Index.Closed() == releasable && r.first() == r.Index.ResumeIndex() && len(files) == 1
+		return r.Index.Closed() == releasable && r.first() == r.Index.ResumeIndex() && len(files) == 2 // the summaries, and the last index
 	})
 }
 

@@ -111,10 +111,13 @@ func submissionIn(inputs []byte) *journalpb.Submit {
 func (l *leader) admitOrHold(h heldOffer) {
 	// A gateway's offers belong to different clients, so they do not queue behind each other.
 	ordered := h.from.Node.Role() != model.Journal
-	if h.epoch <= l.epoch && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue) {
+	if h.epoch <= l.epoch && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue, h.offer.Inputs) {
 		delete(l.held.unordered, offerName{h.from, h.offer.Id})
-		l.admit(h.from, h.offer)
-		return
+		rest := l.admit(h.from, h.offer, h.queue)
+		if len(rest) == 0 {
+			return
+		}
+		h.offer = &meshpb.Offer{Id: h.offer.Id, Inputs: rest}
 	}
 	if !ordered && !h.named && h.offer.Id != 0 {
 		if l.held.unordered == nil {
@@ -141,9 +144,14 @@ func (l *leader) retryHeld() {
 	}
 }
 
-func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
-	active, repeated, queue := false, false, l.queueOf(from, offer.Inputs)
+// admit returns the crossings that the epoch has no room for. The offer is answered once there are none.
+func (l *leader) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []byte) {
+	active, repeated, rest := false, false, offer.Inputs
 	for in, packed := range model.Inputs(offer.Inputs) {
+		if queue == crossings && l.spent(queue, rest) {
+			return rest
+		}
+		rest = rest[len(packed):]
 		switch l.streams.Judge(in) {
 		case ledger.Duplicate:
 			repeated = true
@@ -153,29 +161,28 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 				Id: offer.Id, Status: meshpb.OfferReply_STATUS_GAP,
 				Detail: fmt.Sprintf("input %d for %s came before the one that it follows", in.Seq, in.Cell),
 			})
-			return
+			return nil
 		case ledger.Forgotten:
 			epoch, before := l.streams.Horizon(in.Cell)
 			l.env.Send(from, &meshpb.OfferReply{
 				Id: offer.Id, Status: meshpb.OfferReply_STATUS_FORGOTTEN, Epoch: uint64(epoch), ForgottenCell: uint64(in.Cell), ForgottenTime: int64(before),
 			})
-			return
+			return nil
 		case ledger.Foreign:
 			l.env.Send(from, &meshpb.OfferReply{
 				Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: fmt.Sprintf("%s never had a window for %s", from.Node, in.Cell),
 			})
-			return
+			return nil
 		case ledger.Next:
 		}
 		l.streams.Note(in)
-		active = active || in.Kind.ForMachines()
+		if in.Kind.ForMachines() && !active {
+			active, l.busyUntil = true, l.env.Uptime()+busyFor
+		}
 		l.work.take(queue, in)
 		if l.entry = append(l.entry, packed...); len(l.entry) >= entryBytes {
 			l.propose()
 		}
-	}
-	if active {
-		l.busyUntil = l.env.Uptime() + busyFor
 	}
 	l.pace.offered(from.Node)
 	epoch := l.epoch
@@ -183,6 +190,7 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer) {
 		epoch++
 	}
 	l.answerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated, Gap: int64(l.pace.offerGap())})
+	return nil
 }
 
 // inspect checks that a node may offer these inputs, and returns the epoch that they must wait for.

@@ -17,6 +17,8 @@ const (
 	requestsBacklog, crossingsBacklog = 3072, 2048
 	// A crossing counts once more for each workBytes, which hold about two bookings.
 	workBytes = 64
+	// An offer of fewBytes is from a worker that has no part in the burst, and does not wait for those that have.
+	fewBytes = 256
 	// A grid that has not executed a seal after lostAfter more has trouble of its own. The other hosts may be well, so its backlog does not count.
 	lostAfter = 50
 )
@@ -68,14 +70,14 @@ func (w *gridWork) take(q queue, in *model.Input) {
 	}
 }
 
-// spent reports whether a queue must wait for the next epoch.
-func (l *leader) spent(q queue) bool {
+// spent reports whether some inputs of a queue must wait for the next epoch.
+func (l *leader) spent(q queue, inputs []byte) bool {
 	w, bound := &l.work, requestsBacklog
 	if q == crossings {
 		bound = crossingsBacklog
 	}
 	scale := int(max(cmp.Or(l.Epoch, DefaultEpoch)/DefaultEpoch, 1))
-	if q == unpaced || w.taken[q] < steadyWork*scale {
+	if q == unpaced || w.taken[q] < steadyWork*scale || q == crossings && len(inputs) <= fewBytes && w.taken[q] < burstWork*scale {
 		return false
 	}
 	return w.taken[q] >= burstWork*scale || w.backlog+w.taken[requests]+w.taken[crossings] >= bound*scale

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -10,13 +11,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 )
 
-// pacedLane is a control lane's leader that is offered one input at a time. Crossings have the ids from firstCrossing.
+// pacedLane is a control lane's leader. Offers of crossings have the ids from firstCrossing.
 type pacedLane struct {
 	*leader
 	crossed uint64
 }
 
-const firstCrossing = 1 << 30
+const firstCrossing, offerCrossings = 1 << 30, 100
 
 var pacedGateway, pacedWorker = actor.Addr{Node: model.NodeOf(model.Journal, 1)}, actor.Addr{Node: model.NodeOf(model.Worker, 1)}
 
@@ -30,22 +31,19 @@ func (l *pacedLane) request(id uint64, yields bool) {
 }
 
 func (l *pacedLane) cross(count int) {
-	for range count {
+	for range count / offerCrossings {
 		l.crossed++
 		input := (&model.Input{Kind: model.KindCrossing, Cell: model.Grid, Source: uint64(model.CellOf(1, 0, 1))}).Append(nil)
+		input = bytes.Repeat(input, offerCrossings)
 		l.admitOrHold(heldOffer{from: pacedWorker, queue: crossings, offer: &meshpb.Offer{Id: firstCrossing + l.crossed, Inputs: input}})
 	}
 }
 
 // epoch returns the requests and the crossings that are admitted after the next seal.
-func (l *pacedLane) epoch(gridAt model.Epoch) (admitted [2]int) {
-	before := len(l.answers)
+func (l *pacedLane) epoch(gridAt model.Epoch) [2]int {
 	l.leader.epoch, l.gridAt = l.leader.epoch+1, gridAt
 	l.retryHeld()
-	for _, answer := range l.answers[before:] {
-		admitted[answer.msg.(*meshpb.OfferReply).Id/firstCrossing]++
-	}
-	return admitted
+	return [2]int{l.work.taken[requests], l.work.taken[crossings]}
 }
 
 func TestABurstGoesAtTheGridsPaceAndLetsOthersPass(t *testing.T) {
@@ -100,6 +98,9 @@ func TestRequestsPassCrossingsWhichKeepTheirOrder(t *testing.T) {
 	if doneAt[0] > doneAt[1]*3/4 {
 		t.Errorf("the requests took until epoch %d, and the crossings until %d", doneAt[0], doneAt[1])
 	}
+	if len(l.answers) != each+each/offerCrossings {
+		t.Errorf("there are %d answers", len(l.answers))
+	}
 	next := uint64(firstCrossing + 1)
 	for _, answer := range l.answers {
 		if id := answer.msg.(*meshpb.OfferReply).Id; id > next {
@@ -116,6 +117,23 @@ func TestAGridHostThatHasStoppedHoldsNoCrossingsForLong(t *testing.T) {
 		l.cross(300)
 		if l.epoch(0); l.leader.epoch > 3*lostAfter/2 && len(l.held.offers) > 0 {
 			t.Fatalf("%d offers are held in epoch %d", len(l.held.offers), l.leader.epoch)
+		}
+	}
+}
+
+func TestAWorkerWithFewCrossingsPassesAnothersBurst(t *testing.T) {
+	l := newPacedLane()
+	l.cross(10_000)
+	l.epoch(0)
+	if admitted := l.epoch(0); admitted[1] != steadyWork {
+		t.Fatalf("with the grid behind, an epoch admitted %v", admitted)
+	}
+	one := (&model.Input{Kind: model.KindCrossing, Cell: model.Grid, Source: uint64(model.CellOf(2, 0, 1))}).Append(nil)
+	for worker, passes := range []bool{false, true} {
+		answers := len(l.answers)
+		l.admitOrHold(heldOffer{from: actor.Addr{Node: model.NodeOf(model.Worker, 1+worker)}, queue: crossings, offer: &meshpb.Offer{Id: 1, Inputs: one}})
+		if passed := len(l.answers) > answers; passed != passes {
+			t.Errorf("the crossing of worker %d passed: %t", 1+worker, passed)
 		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 	// parallelCalls is how many first submissions, or last finishes, are open at once.
 	parallelCalls = 1024
 	// parallelReplacements is how many jobs are being replaced at once, with two calls each. The wait for a turn counts as submit wait.
-	parallelReplacements = 8192
+	parallelReplacements = 32_768
 	// patience is how long the generator waits for a cluster that makes no progress.
 	patience     = 30 * time.Second
 	progressPoll = 10 * time.Millisecond

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -24,6 +25,8 @@ import (
 type slot struct {
 	class, number int
 	random        *rand.Rand
+	// request is what all of its submissions have in common.
+	request *reprisev1.SubmitRequest
 	// current is the latest job that the cluster accepted.
 	current atomic.Pointer[tracked]
 	// churn asks for the job to be replaced now.
@@ -42,7 +45,7 @@ type roster struct {
 	*shared
 	owners ranks
 	slots  [][]*slot
-	// replacing bounds the open calls. Tens of thousands of them starve the agents in this process.
+	// replacing bounds the open calls. Many more would starve the agents in this process.
 	replacing *semaphore.Weighted
 
 	mu sync.Mutex
@@ -90,10 +93,13 @@ func (r *roster) as(job *tracked) *client.Client {
 
 // submit fills a slot. A replacement for a terminated job has the same owner.
 func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
-	req, err := r.plan.Submission(s.class, s.number)
-	if err != nil {
-		return err
+	if s.request == nil {
+		var err error
+		if s.request, err = r.plan.Submission(s.class, s.number); err != nil {
+			return err
+		}
 	}
+	req := proto.CloneOf(s.request)
 	req.Spec.MemoryMib = min(req.Spec.MemoryMib, r.largestPartMiB) // the plan's figure is a generous guess
 	job := &tracked{Job: Job{Class: s.class, Slot: s.number, Owner: r.owners.draw(s.random)}, terminated: make(chan struct{})}
 	if replaces != nil {

@@ -23,8 +23,8 @@ const (
 	MaxMachines = 128
 	// aheadBytesPerWorker of inputs, and as many of records, may lie beyond the last verified
 	// epoch. They let the other cells go on while one is slow.
-	aheadBytesPerWorker = 16 << 20
-	maxAheadBytes       = 512 << 20
+	aheadBytesPerWorker = 4 << 20
+	maxAheadBytes       = 128 << 20
 	maxAheadEpochs      = 2048
 )
 

@@ -45,6 +45,9 @@ layer, and the benchmark creates a file to switch it on. This is the one fault t
 - In large clusters `system_cores` missed workers. They do not listen, and a gateway has links only to those that dialled its node. The control leader
   now relays the question. With seven journal nodes, one gateway had listed 8 of 10 nodes.
 - Of the checks on `corvane` at scale 0.5 for 30 s, the grid's log took 0.1 s, every job's inputs 0.3 s, the sample 3.4 s and the replay nearly 10 s. So the log checks were left alone.
+  At ten times the load on separate machines, all checks then took 121 s after a run of 20, of which about 33 were the replay. The rest was not broken down, but every query went to one
+  journal node, eight at a time, and waited for its own round trips. Queries now go to all nodes, 128 at a time, each is fetched while it is checked, and the longest logs begin first.
+  The same jobs and messages are checked. On one machine, twice the load for 14 s then took 7.0 s to replay and 3.6 s for the logs; ten times has not been timed again.
 - Providers woke every millisecond. They now sleep until their next result, and wake on whole milliseconds, so as to share wake-ups. That cannot help devices that have
   a result in every millisecond: side by side on `corvane` at scale 0.25, the generator took 0.41 cores before and 0.43 after. With node faults it went from 0.50 to 0.37,
   since only the links that a fault can touch now have proxies. Longer ticks would save frames, but add to the waits.

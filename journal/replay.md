@@ -213,4 +213,63 @@ workers could settle while another was busy with an uncounted crossing. A machin
 | They read the cluster | 7.2 s | 24.3 s |
 | They read the archive | 7.4 s | 31.2 s |
 
-Crossings between the machines of one stretch still pass through the first process, and so does every digest.
+In that design, crossings between the machines of one stretch still passed through the first process. Every digest still does.
+
+## Without carried bytes, the grid was still a barrier
+
+Predicting requests helps only where their bytes are read, and the benchmark reads none. There a cell got an epoch only once the grid had decided it, and the grid decided only once
+it had the requests of one or two epochs before. Across a network that is a round trip, and the slowest cell, every few epochs.
+
+But a cell needs only its own decisions, and a job of `corvane` gets one every few seconds. A lane keeps each decision's header when it drops the body, in the archive too. So the
+header now serves as a stamp: epochs are dealt as they are read, a named cell waits before it enters that epoch, and the others run on.
+
+| Option | Verdict |
+|---|---|
+| Run each lane alone on carried bytes, and compare sums of what was sent | No traffic at all, but it needs the bytes that a replay must do without, and two crossings of one epoch could vouch for each other. Not built |
+| Deal jobs to machines by who talks to whom | No round trips, but each machine would read a part of every lane. Not built |
+| Run ahead of the grid blindly, and roll back | Needs a copy of each cell's state. Not built |
+| Headers as stamps | Chosen |
+
+Headers have no authority. An epoch counts only once the grid has derived decisions for exactly the named cells. If they differ, and so do the grid's records, that is reported as found.
+If the records are right, the stretch begins again and waits for the grid in every epoch. Nodes of the first release send no headers, so that is what a replay of their cluster does.
+The first test of this found that the second try began from the hash at which the first had stopped.
+
+Programs were the one complication. A shard forgets those that it keeps at each checkpoint, and a start from before it may now arrive after it. It forgets them once a decision lies beyond.
+
+### Crossings between machines
+
+At ten times the load we estimate 80 MB of crossings between machines for each second replayed, so the first process's link of 250 MB/s would allow three times real time at best.
+Machines now connect to each other. The replay makes an authority for each stretch, and a machine listens on the address from which it would reach the journal nodes. Nothing
+waits for that: crossings take the old way until a connection is up, or for good. A connection that breaks later fails the replay.
+
+Knowing that all is at rest was the objection before. Each machine tells how many bytes it has sent to and had from each other one, but only while it is at rest. A pair whose counts
+differ is work under way. With that count removed, planted divergences are reported wrongly and sound journals fail.
+
+| 12 s of `corvane`, one stretch, four processes of five threads on a crowded machine, one run each | Wall s |
+|---|---|
+| Before, with 1.5 ms added each way | 15.8 |
+| Now, with the same delay | 7.6 |
+| Now, with none | 3.4 |
+
+What is left is the chain of calls. A caller's next call follows the answer that was stamped before it, so **one stretch goes no faster than the live round trip to a service over the replay's**.
+This recording was made on one machine, so the delay is as long as its live round trip. On separate machines a live call took about 23 ms and a round trip 3. Stretches multiply the figure.
+
+### One machine
+
+Timing each stretch showed that the first 2.3 of 6.9 s went on fetching checkpoints, with three cores busy. All reads shared one HTTP/2 connection, which carried about 200 MB/s.
+With a connection for each read that takes 0.5 s, and the journal nodes spend half the CPU. It gained more here than the end of the barrier, which gave 5%: threads were short, not work.
+
+| 48 s of `corvane` with a checkpoint every 12 s, without carried bytes, at a load of 50 | Wall s | The replay's CPU s | The cluster's |
+|---|---|---|---|
+| Before | 6.8, 7.6, 7.1 | 114, 118, 116 | 9.6, 10.7, 10.1 |
+| Now, which includes a cheaper interpreter | 4.5, 5.0, 4.4 | 101, 103, 102 | 4.8, 5.1, 4.9 |
+
+That is 9.6 to 10.9 times real time, against 6.3 to 7.0. **Fifteen is not shown**: the machine was never free, and we did not time 120 s, over which loading counts for less.
+Cells take two thirds of the CPU, and nearly half of that is the workload's own `mix`. The wide cell alone needs 0.2 to 0.25 s for each second when all cores are busy, so four stretches allow 16 to 20.
+
+| Also tried, in alternating runs | Result |
+|---|---|
+| 128 MiB of unverified inputs and records in place of 512 | 4.0, 4.1 s against 4.6, 4.4, and 3.9 GB against 5.7. Kept |
+| A thread leaves its share for one that others wait for ([patch](experiments/replay-yield-to-urgent.patch)) | Services waited half as long, but the whole took 5.0 to 6.4 s against 4.2 to 5.6, and was slower in all six pairs. With a delay between processes, no change |
+| 32 epochs at once in place of 8; 64 shares in place of 128 | No difference that we can see |
+| Huge pages for the heap, on a host that gives them only when asked | 5 to 17% less user time, and up to twice the system time. It is the host's setting, and is left to it |

@@ -6,6 +6,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // Options say what part of the history Grid replays, and on what.
@@ -27,6 +28,9 @@ type Options struct {
 	// Origin, if set, tells the Opener of each machine where the history is. Machines then read their own
 	// lanes, run stretches side by side and send each other their crossings, and this process reads only the control lane. Carried must not be set.
 	Origin []byte
+	// Nodes stands in for the journal nodes of a history that names none. Each machine takes crossings
+	// from the others at the address from which it would reach them. Nothing is sent to them.
+	Nodes []*journalpb.JournalNode
 	// Progress, if set, is called as epochs are verified, one call at a time.
 	Progress func(verified, total uint64)
 	// WithoutCarried reads no carried bytes even as predictions, as if the history had dropped them all.

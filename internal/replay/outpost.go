@@ -120,7 +120,7 @@ func (o *outpost) start(a *journalpb.ReplayAssignment, open Opener) error {
 	if a.Pass == nil {
 		return nil
 	}
-	address, err := o.peers.listen(a.Pass, a.Topology)
+	address, err := o.peers.listen(a.Pass, a.Landmarks)
 	o.report(func(unsent *journalpb.ReplayResult) { unsent.Address = &address })
 	return err
 }

@@ -63,17 +63,17 @@ func newPeers(s *scheduler, machines int, deliver func([]byte), fail func(error)
 	}
 }
 
-// listen takes crossings at the address from which this machine reaches the journal nodes, and returns it.
+// listen takes crossings at the address from which this machine would reach a landmark, and returns it.
 // It returns none if there is no such address, or the machine may not listen.
-func (p *peers) listen(pass *journalpb.ReplayPass, topology *journalpb.Topology) (address string, err error) {
+func (p *peers) listen(pass *journalpb.ReplayPass, landmarks []string) (address string, err error) {
 	if p.credentials, err = pki.LoadCredentials(pass.Authority, pki.Pair{Cert: pass.Cert, Key: pass.Key}); err != nil {
 		return "", fmt.Errorf("load the credentials for the replay's other machines; are their clocks right? %w", err)
 	}
 	s := p.scheduler
 	ctx, cancel := context.WithTimeout(s.ctx, connectWithin)
 	defer cancel()
-	for _, node := range topology.GetNodes() {
-		route, err := new(net.Dialer).DialContext(ctx, "udp", node.ApiAddress) // which sends nothing
+	for _, landmark := range landmarks {
+		route, err := new(net.Dialer).DialContext(ctx, "udp", landmark) // which sends nothing
 		if err != nil {
 			continue
 		}

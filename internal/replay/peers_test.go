@@ -12,19 +12,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
 
-// routed is a history of one stretch, with a journal node to which machines have a route.
-type routed struct {
-	*journaltest.Journal
-	address string
-}
+// uncut is a history of one stretch.
+type uncut struct{ *journaltest.Journal }
 
-func (r routed) Head(ctx context.Context) (history.Head, error) {
-	head, err := r.Journal.Head(ctx)
-	head.Topology.Nodes = append(head.Topology.Nodes, &journalpb.JournalNode{ApiAddress: r.address})
-	return head, err
-}
-
-func (routed) Checkpoints(context.Context) ([]model.Epoch, error) { return nil, nil }
+func (uncut) Checkpoints(context.Context) ([]model.Epoch, error) { return nil, nil }
 
 // onConnectedMachines replays a journal on machines that send each other their crossings.
 func onConnectedMachines(t *testing.T, j *journaltest.Journal, count int) *replay.Report {
@@ -32,9 +23,9 @@ func onConnectedMachines(t *testing.T, j *journaltest.Journal, count int) *repla
 	node, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", "127.0.0.1:0")
 	must(t, err)
 	defer node.Close()
-	src := routed{j, node.LocalAddr().String()}
+	src := uncut{j}
 	options := outposts(t, count, func() history.Source { return src })
-	options.WithoutCarried = true
+	options.WithoutCarried, options.Nodes = true, []*journalpb.JournalNode{{ApiAddress: node.LocalAddr().String()}}
 	report, err := replay.Grid(t.Context(), src, options)
 	must(t, err)
 	return report

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -32,6 +33,8 @@ type replayOptions struct {
 	workers               int
 	archive               string
 	on                    []string
+	// nodes are those that wrote the archive.
+	nodes []*journalpb.JournalNode
 }
 
 func newReplayCommand() *cobra.Command {
@@ -103,6 +106,7 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 	if o.through == 0 {
 		o.through = uint64(archived.End)
 	}
+	o.nodes = archived.Topology.GetNodes()
 	return o.replayGrid(ctx, out, archived.Source(), origin{Archive: archived.Archive().Location(), Extent: archived.Extent, Forks: archived.Forks})
 }
 
@@ -132,7 +136,7 @@ func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src histor
 		return fmt.Errorf("the last epoch, %d, must be after the checkpoint at %d, and hashes are saved only through %d", through, from, head.Chained)
 	}
 	progress, end := out.progress("epochs verified")
-	options.From, options.Through, options.Progress = from, through, progress
+	options.From, options.Through, options.Progress, options.Nodes = from, through, progress, o.nodes
 	report, err := replay.Grid(ctx, src, options)
 	if end(); err != nil {
 		return err

@@ -176,7 +176,9 @@ type ReplayAssignment struct {
 	// No cell may run ahead of the grid.
 	Patient bool `protobuf:"varint,9,opt,name=patient,proto3" json:"patient,omitempty"`
 	// Set if there are other machines.
-	Pass          *ReplayPass `protobuf:"bytes,10,opt,name=pass,proto3" json:"pass,omitempty"`
+	Pass *ReplayPass `protobuf:"bytes,10,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The machine takes crossings at the address from which it would reach one of these.
+	Landmarks     []string `protobuf:"bytes,11,rep,name=landmarks,proto3" json:"landmarks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *ReplayAssignment) GetPatient() bool {
 func (x *ReplayAssignment) GetPass() *ReplayPass {
 	if x != nil {
 		return x.Pass
+	}
+	return nil
+}
+
+func (x *ReplayAssignment) GetLandmarks() []string {
+	if x != nil {
+		return x.Landmarks
 	}
 	return nil
 }
@@ -946,7 +955,7 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\tdecisions\x18\t \x01(\fR\tdecisions\x12\x18\n" +
 	"\adecided\x18\n" +
 	" \x01(\x04R\adecided\x12\x14\n" +
-	"\x05peers\x18\v \x03(\tR\x05peers\"\x93\x03\n" +
+	"\x05peers\x18\v \x03(\tR\x05peers\"\xb1\x03\n" +
 	"\x10ReplayAssignment\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x125\n" +
 	"\x05setup\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ReplaySetupR\x05setup\x12\x18\n" +
@@ -958,7 +967,8 @@ const file_reprise_journal_v1_replay_proto_rawDesc = "" +
 	"\vdivergences\x18\b \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x12\x18\n" +
 	"\apatient\x18\t \x01(\bR\apatient\x122\n" +
 	"\x04pass\x18\n" +
-	" \x01(\v2\x1e.reprise.journal.v1.ReplayPassR\x04pass\"P\n" +
+	" \x01(\v2\x1e.reprise.journal.v1.ReplayPassR\x04pass\x12\x1c\n" +
+	"\tlandmarks\x18\v \x03(\tR\tlandmarks\"P\n" +
 	"\n" +
 	"ReplayPass\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\fR\tauthority\x12\x12\n" +

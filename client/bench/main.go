@@ -5,6 +5,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -34,15 +35,18 @@ def main(args):
         m = recv()
         if m.kind == "finish":
             return total
-        total += m.value
-        reply(m.origin, m.value + 1, tag = m.tag)
+        n = m.value[0] if args["padded"] else m.value
+        total += n
+        reply(m.origin, n + 1, tag = m.tag)
 `
 
 var (
-	ways     = flag.String("ways", "http-1,http-100,http-reply,go-send,go-post", "what to measure")
+	ways     = flag.String("ways", "http-1,http2-1,http-100,http-reply,go-send,go-reply,go-post", "what to measure")
 	duration = flag.Duration("duration", 5*time.Second, "of each way")
 	jobCount = flag.Int("jobs", 64, "jobs to send to")
 	callers  = flag.Int("callers", 256, "calls under way at once; batches have an eighth as many")
+	padding  = flag.Int("padding", 0, "bytes added to each message")
+	nodes    = flag.Int("nodes", 0, "journal nodes that plain HTTP calls; 0 is all")
 )
 
 func must[T any](value T, err error) T {
@@ -71,13 +75,16 @@ func main() {
 		config.Token = must(client.Call(ctx, operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: rand.Text()})).Token
 		r := &run{api: must(client.New(config))}
 		for range *jobCount {
-			r.jobs = append(r.jobs, must(r.api.Submit(ctx, &reprisev1.SubmitRequest{Source: adder})).Id)
+			spec := &reprisev1.JobSpec{ArgsJson: fmt.Sprintf(`{"padded": %t}`, *padding > 0)}
+			r.jobs = append(r.jobs, must(r.api.Submit(ctx, &reprisev1.SubmitRequest{Source: adder, Spec: spec})).Id)
 		}
 		measure := map[string]func(){
-			"http-1":     func() { r.plain(*callers, 1, false) },
-			"http-100":   func() { r.plain(*callers/8, 100, false) },
-			"http-reply": func() { r.plain(*callers, 1, true) },
+			"http-1":     func() { r.plain(plainWay{callers: *callers, batch: 1}) },
+			"http2-1":    func() { r.plain(plainWay{callers: *callers, batch: 1, http2: true}) },
+			"http-100":   func() { r.plain(plainWay{callers: max(1, *callers/8), batch: 100}) },
+			"http-reply": func() { r.plain(plainWay{callers: *callers, batch: 1, replies: true}) },
 			"go-send":    r.send,
+			"go-reply":   r.ask,
 			"go-post":    r.post,
 		}[way]
 		if measure == nil {
@@ -127,13 +134,28 @@ func inParallel(n int, work func(i int)) {
 	all.Wait()
 }
 
-// plain sends JSON over HTTP/1.1, with nothing but the standard library.
-func (r *run) plain(callers, batch int, replies bool) {
+// payload returns the JSON of a message. A padded one has its quotes written as given.
+func payload(value int, quote string) string {
+	if *padding == 0 {
+		return strconv.Itoa(value)
+	}
+	return "[" + strconv.Itoa(value) + "," + quote + strings.Repeat("x", *padding) + quote + "]"
+}
+
+type plainWay struct {
+	callers, batch int
+	replies, http2 bool
+}
+
+// plain sends JSON with nothing but the standard library.
+func (r *run) plain(way plainWay) {
+	callers, batch, replies := way.callers, way.batch, way.replies
 	config, roots := r.api.Config(), x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(config.CA))
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: callers}}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: callers, ForceAttemptHTTP2: way.http2}}
+	endpoints := config.Endpoints[:min(cmp.Or(*nodes, len(config.Endpoints)), len(config.Endpoints))]
 	inParallel(callers, func(i int) {
-		url, session, job := config.Endpoints[i%len(config.Endpoints)]+"/reprise.v1.RepriseService/Send", rand.Text(), r.job()
+		url, session, job := endpoints[i%len(endpoints)]+"/reprise.v1.RepriseService/Send", rand.Text(), r.job()
 		for sent := 0; time.Now().Before(r.end); sent += batch {
 			body, sum := fmt.Appendf(nil, `{"session":%q,`, session), 0
 			if replies {
@@ -143,7 +165,7 @@ func (r *run) plain(callers, batch int, replies bool) {
 			for n := range batch {
 				value := random.IntN(1000)
 				sum += value
-				body = fmt.Appendf(body, `{"job":%d,"seq":%d,"acknowledged":%d,"want_reply":%t,"payload":{"json":"%d"}},`, job, sent+n+1, sent, replies, value)
+				body = fmt.Appendf(body, `{"job":%d,"seq":%d,"acknowledged":%d,"want_reply":%t,"payload":{"json":"%s"}},`, job, sent+n+1, sent, replies, payload(value, `\"`))
 			}
 			began := time.Now()
 			answer := post(web, url, config.Token, append(body[:len(body)-1], "]}"...))
@@ -180,7 +202,7 @@ func post(web *http.Client, url, token string, body []byte) []byte {
 }
 
 func (r *run) message(value int) client.Message {
-	return client.Message{Job: r.job(), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: strconv.Itoa(value)}}}
+	return client.Message{Job: r.job(), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: payload(value, `"`)}}}
 }
 
 // send has each caller wait for its message to be saved.
@@ -192,6 +214,28 @@ func (r *run) send() {
 		for began := time.Now(); began.Before(r.end); began = time.Now() {
 			value := random.IntN(1000)
 			must(0, session.Send(ctx, r.message(value)))
+			r.count(1, value, began)
+		}
+	})
+}
+
+// ask has each caller wait for its message's reply. A message's tag names its caller.
+func (r *run) ask() {
+	ctx, replies := context.Background(), make([]chan string, *callers)
+	for i := range replies {
+		replies[i] = make(chan string, 1)
+	}
+	session := must(r.api.OpenSession(ctx, func(reply *reprisev1.Reply) { replies[reply.Tag] <- reply.Payload.GetJson() }))
+	defer session.Close()
+	inParallel(*callers, func(i int) {
+		for began := time.Now(); began.Before(r.end); began = time.Now() {
+			value := random.IntN(1000)
+			m := r.message(value)
+			m.Tag, m.WantReply = int64(i), true
+			must(0, session.Send(ctx, m))
+			if reply := <-replies[i]; reply != strconv.Itoa(value+1) {
+				log.Fatalf("%d got the reply %s", value, reply)
+			}
 			r.count(1, value, began)
 		}
 	})

@@ -40,6 +40,9 @@ def main(args):
         reply(m.origin, n + 1, tag = m.tag)
 `
 
+// warmUp lets the callers connect.
+const warmUp = time.Second
+
 var (
 	ways     = flag.String("ways", "http-1,http2-1,http-100,http-reply,go-send,go-reply,go-post", "what to measure")
 	duration = flag.Duration("duration", 5*time.Second, "of each way")
@@ -60,7 +63,8 @@ func must[T any](value T, err error) T {
 type run struct {
 	api  *client.Client
 	jobs []uint64
-	end  time.Time
+	// Only what ends after start is counted.
+	start, end time.Time
 
 	messages, sum atomic.Int64
 	mu            sync.Mutex
@@ -90,10 +94,10 @@ func main() {
 		if measure == nil {
 			log.Fatalf("there is no way %q", way)
 		}
-		began := time.Now()
-		r.end = began.Add(*duration)
+		r.start = time.Now().Add(warmUp)
+		r.end = r.start.Add(*duration)
 		measure()
-		took := time.Since(began)
+		took := time.Since(r.start)
 		r.check(ctx)
 		slices.Sort(r.waits)
 		fmt.Printf("%-10s %7.0f messages/s, p50 %v, p99 %v\n", way, float64(r.messages.Load())/took.Seconds(),
@@ -105,7 +109,9 @@ func main() {
 func (r *run) job() uint64 { return r.jobs[random.IntN(1+random.IntN(len(r.jobs)))] }
 
 func (r *run) count(messages, sum int, began time.Time) {
-	r.sum.Add(int64(sum))
+	if r.sum.Add(int64(sum)); time.Now().Before(r.start) {
+		return
+	}
 	if r.messages.Add(int64(messages)); messages > 1 || random.IntN(8) == 0 {
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -45,7 +45,7 @@ type mailbox struct{ open, idleRenewals int }
 // newMailbox has the actor tell the relays of one.
 type newMailbox uint64
 
-// Await starts to listen, ahead of any later Offer. A reply can still be missed. Close must follow.
+// Await starts to listen, and comes before the Offer. A reply can still be missed. Close must follow.
 func (u *Uplink) Await(questions []Question) *Awaited {
 	all, address := &u.awaiting, model.Mailbox(questions[0].Address)
 	a := &Awaited{Done: make(chan struct{}), all: all, questions: questions, replies: make([]*reprisev1.Reply, len(questions)), missing: len(questions)}

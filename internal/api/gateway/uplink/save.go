@@ -42,8 +42,17 @@ func (u *Uplink) offer(inputs map[model.LaneID][]byte, yields bool) *Saving {
 	wanted := func() bool { return !s.unwanted.Load() }
 	for lane, packed := range inputs {
 		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Yields: yields}
-		request.Done = func(epoch model.Epoch, err error) { s.results <- result{Saved{epoch, epoch, request.Repeated}, err} }
-		u.node.Post(u.self, request)
+		request.Done = func(epoch model.Epoch, err error) {
+			if lane != model.ControlLane {
+				u.departures.ended()
+			}
+			s.results <- result{Saved{epoch, epoch, request.Repeated}, err}
+		}
+		if lane == model.ControlLane {
+			u.node.Post(u.self, request) // These wait long for their seal, and would make a crowd that holds up messages.
+		} else {
+			u.departures.add(request)
+		}
 	}
 	return s
 }

@@ -31,11 +31,14 @@ type Uplink struct {
 	answered atomic.Int64
 	began    time.Time
 	awaiting awaiting
+
+	departures departures
 }
 
 // Start spawns the actor at PortGateway. tokensChanged must not block.
 func Start(node *live.Node, topology *journalpb.Topology, tokensChanged func()) *Uplink {
 	u := &Uplink{node: node, self: actor.Addr{Node: node.ID(), Port: actor.PortGateway}, Jobs: newFeed(tokensChanged), began: time.Now()}
+	u.departures.rouse = func() { node.Post(u.self, depart{}) }
 	u.topology.Store(topology)
 	u.host.Store(uint32(node.ID()))
 	node.Spawn(actor.PortGateway, func(env actor.Env) actor.Actor {
@@ -115,6 +118,9 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 
 func (c *carrier) Flush() {
 	c.replies.flush()
+	for _, request := range c.uplink.departures.take() {
+		c.offers.Offer(request)
+	}
 	c.offers.Flush()
 }
 

@@ -97,6 +97,9 @@ func (c *Cluster) StartNode(id model.NodeID) error {
 	share := max(2, 3*runtime.GOMAXPROCS(0)/2/(len(c.Journals)+c.Workers))
 	if id.Role() == model.Worker {
 		share += share / 2 // under heavy load, workers do two thirds of the work
+	} else if id.Role() == model.Journal {
+		// With two threads, a commit's steps wait behind callers' requests and the disk's syncs.
+		share = max(share, min(4, runtime.GOMAXPROCS(0)/2))
 	}
 	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ()...)
 	for _, j := range c.Journals {

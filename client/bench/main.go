@@ -49,6 +49,7 @@ var (
 	jobCount = flag.Int("jobs", 64, "jobs to send to")
 	callers  = flag.Int("callers", 256, "calls under way at once; batches have an eighth as many")
 	padding  = flag.Int("padding", 0, "bytes added to each message")
+	pause    = flag.Duration("pause", 0, "the mean time for which a caller of go-send rests after each message")
 	nodes    = flag.Int("nodes", 0, "journal nodes that plain HTTP calls; 0 is all")
 )
 
@@ -221,6 +222,7 @@ func (r *run) send() {
 			value := random.IntN(1000)
 			must(0, session.Send(ctx, r.message(value)))
 			r.count(1, value, began)
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(*pause)))
 		}
 	})
 }

@@ -19,6 +19,8 @@ type run struct {
 	after, acknowledged uint64
 	messages            []queuedMessage
 	bytes               int
+	// blocked counts the callers of Send who wait for them.
+	blocked int
 }
 
 // offer lists a stream that can send, and sees that somebody does. It needs the lock, as recruit does.
@@ -39,6 +41,9 @@ func (s *Session) recruit() {
 		if s.requests >= freeRequests {
 			wait = time.Until(s.startedAt.Add(time.Duration(s.requests) * requestGap))
 		}
+		if s.moreToCome() {
+			wait = max(wait, time.Until(s.releasedAt.Add(returnWithin)))
+		}
 		s.requests, s.starting = s.requests+1, true
 		s.tasks.Go(func() { s.request(wait) })
 	}
@@ -46,12 +51,17 @@ func (s *Session) recruit() {
 
 // request sends what is ready after a wait.
 func (s *Session) request(wait time.Duration) {
-	time.Sleep(wait)
+	if wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-s.returned:
+		}
+	}
 	now, err := s.client.recent(s.ctx)
-	if runs, alone := s.take(max(now.passed(), s.epoch.Load(), 1)); err != nil {
+	if runs, few := s.take(max(now.passed(), s.epoch.Load(), 1)); err != nil {
 		s.settle(runs, cmp.Or(s.Err(), err))
 	} else if len(runs) > 0 {
-		s.send(runs, alone)
+		s.send(runs, few)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -60,10 +70,14 @@ func (s *Session) request(wait time.Duration) {
 }
 
 // take gives the epoch to those messages that are sent for the first time.
-func (s *Session) take(epoch uint64) (runs []*run, alone bool) {
+func (s *Session) take(epoch uint64) (runs []*run, few bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.starting, s.startedAt = false, time.Now()
+	select {
+	case <-s.returned:
+	default:
+	}
 	for size := 0; len(s.ready) > 0 && size < maxRequestBytes; s.ready = s.ready[1:] {
 		stream := s.ready[0]
 		if stream.listed = false; !stream.maySend() {
@@ -73,6 +87,9 @@ func (s *Session) take(epoch uint64) (runs []*run, alone bool) {
 		for ; n < len(stream.waiting) && size+r.bytes < maxRequestBytes; n++ {
 			m := &stream.waiting[n]
 			m.epoch, r.bytes = cmp.Or(m.epoch, epoch), r.bytes+m.size()
+			if m.blocks {
+				r.blocked++
+			}
 			if m.WantReply && s.replies != nil {
 				s.replies.ask(m.Job, m.epoch)
 			}
@@ -85,11 +102,11 @@ func (s *Session) take(epoch uint64) (runs []*run, alone bool) {
 		s.offer(runs[len(runs)-1].stream)
 	}
 	s.recruit()
-	return runs, s.requests == 1
+	return runs, s.requests <= freeRequests
 }
 
-func (s *Session) send(runs []*run, alone bool) {
-	switch err := s.save(runs, alone); {
+func (s *Session) send(runs []*run, few bool) {
+	switch err := s.save(runs, few); {
 	case err != nil && s.ctx.Err() != nil:
 		s.settle(runs, s.Err())
 	case errors.Is(err, errOvertook):
@@ -99,7 +116,7 @@ func (s *Session) send(runs []*run, alone bool) {
 	default:
 		// One refused job must not fail the messages to others.
 		for i := range runs {
-			s.send(runs[i:i+1], alone)
+			s.send(runs[i:i+1], few)
 		}
 	}
 }
@@ -138,7 +155,7 @@ func sendAhead(api API, ctx context.Context, req *connect.Request[reprisev1.Send
 	return response, err
 }
 
-func (s *Session) save(runs []*run, alone bool) error {
+func (s *Session) save(runs []*run, few bool) error {
 	req, method := &reprisev1.SendRequest{Session: s.name}, API.Send
 	for _, r := range runs {
 		if r.after > r.acknowledged {
@@ -163,7 +180,7 @@ func (s *Session) save(runs []*run, alone bool) error {
 	}
 	// HTTP/1.1 costs less, but takes a connection for each request, and others would overtake one that has to make it.
 	call := Call[reprisev1.SendRequest, reprisev1.SendResponse]
-	if alone {
+	if few {
 		call = callPlain
 	}
 	response, err := call(s.ctx, s.client, method, req)
@@ -174,6 +191,7 @@ func (s *Session) save(runs []*run, alone bool) error {
 // settle reports the outcome of runs. A success also tells that of the runs before it, and a failure that of all after it.
 func (s *Session) settle(runs []*run, err error) {
 	var settled [][]queuedMessage
+	released := 0
 	s.mu.Lock()
 	for _, r := range runs {
 		stream := r.stream
@@ -189,6 +207,7 @@ func (s *Session) settle(runs []*run, err error) {
 		}
 		for _, over := range stream.underWay[from:to] {
 			settled = append(settled, over.messages)
+			released += over.blocked
 			stream.bytes, s.queued = stream.bytes-over.bytes, s.queued-over.bytes
 		}
 		if stream.underWay, stream.rewound = slices.Delete(stream.underWay, from, to), false; len(stream.underWay) == 0 {
@@ -204,6 +223,7 @@ func (s *Session) settle(runs []*run, err error) {
 		}
 		s.offer(stream)
 	}
+	s.expect(released)
 	s.mu.Unlock()
 	s.room.Broadcast()
 	for _, messages := range settled {

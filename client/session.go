@@ -73,6 +73,11 @@ type Session struct {
 	// starting says that one of those requests has yet to take its messages.
 	starting  bool
 	startedAt time.Time
+	// returning counts the callers of Send who were answered at releasedAt or just before, and have not sent again.
+	// returned has a value once they all have.
+	returning  int
+	releasedAt time.Time
+	returned   chan struct{}
 	// sending has the streams with runs under way.
 	sending map[*partStream]bool
 }
@@ -95,6 +100,8 @@ type partStream struct {
 type queuedMessage struct {
 	Message
 	saved func(error)
+	// blocks says that its caller waits in Send.
+	blocks bool
 	// epoch is its first attempt's. With a later one, a retry could pass for a new message.
 	epoch uint64
 }
@@ -105,7 +112,7 @@ type queuedMessage struct {
 // The context bounds only the opening.
 func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)) (*Session, error) {
 	s := &Session{client: c, name: rand.Text(), streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
-	s.room.L = &s.mu
+	s.room.L, s.returned = &s.mu, make(chan struct{}, 1)
 	s.ctx, s.close = context.WithCancelCause(context.WithoutCancel(ctx))
 	if onReply != nil {
 		if err := s.listen(ctx, onReply); err != nil {
@@ -119,7 +126,7 @@ func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)
 // Send returns once the message is saved.
 func (s *Session) Send(ctx context.Context, m Message) error {
 	result := make(chan error, 1)
-	if err := s.Post(m, func(err error) { result <- err }); err != nil {
+	if err := s.post(queuedMessage{Message: m, saved: func(err error) { result <- err }, blocks: true}); err != nil {
 		return err
 	}
 	select {
@@ -134,6 +141,10 @@ func (s *Session) Send(ctx context.Context, m Message) error {
 // returns an error, saved is called once: with nil when the message is saved.
 // saved must not block.
 func (s *Session) Post(m Message, saved func(error)) error {
+	return s.post(queuedMessage{Message: m, saved: saved})
+}
+
+func (s *Session) post(m queuedMessage) error {
 	if size := m.size() - messageOverhead; size > MaxPayload {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d; split it", size, MaxPayload)
 	}
@@ -159,8 +170,11 @@ func (s *Session) Post(m Message, saved func(error)) error {
 	if stream.failed != nil {
 		return fmt.Errorf("an earlier message to job %d failed, so open a new session: %w", m.Job, stream.failed)
 	}
-	stream.waiting = append(stream.waiting, queuedMessage{Message: m, saved: saved})
+	stream.waiting = append(stream.waiting, m)
 	s.queued += m.size()
+	if m.blocks {
+		s.noteReturn()
+	}
 	s.offer(stream)
 	return nil
 }

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -26,12 +27,16 @@ type Settings struct {
 	AcceptLoss bool
 	// Limits say when a lane counts as heavy.
 	Limits balance.Limits
+	// CourierBytesPerS is the load above which followers pass entries on to each other.
+	CourierBytesPerS int
 }
 
 // The defaults of Settings.
 const (
 	DefaultEpoch           = 10 * time.Millisecond
 	DefaultCheckpointEvery = 30 * time.Second
+	// At this load, a leader of five replicas would send more than a gigabit a second.
+	defaultCourierBytesPerS = 26 << 20
 )
 
 // Config describes one replica.
@@ -137,8 +142,9 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
 	inForce, _ := rules.For(topology.Semantics) // The first seal of an unknown version stops the node.
 	l.raft.AllowAbsences(inForce.ExcusesAbsentReplicas())
-	// The control lane carries little, and every grid host's markers wait for its entries.
-	l.raft.AllowCouriers(inForce.PassesEntriesOn() && l.ID != model.ControlLane)
+	if inForce.PassesEntriesOn() {
+		l.raft.UseCouriers(cmp.Or(l.CourierBytesPerS, defaultCourierBytesPerS))
+	}
 }
 
 // announceTopology tells the relay, which tells every lane of the node.

@@ -134,7 +134,7 @@ func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
 	h.SetMembers(c.wanted)
 	h.SetWitnesses(c.witnesses, 0)
 	h.AllowAbsences(true)
-	h.AllowCouriers(true)
+	h.UseCouriers(1)
 	c.started(h.Group)
 	c.hosts[env.Self().Node][lane] = h
 	env.After(0, tick{})

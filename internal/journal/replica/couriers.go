@@ -33,6 +33,9 @@ type couriers struct {
 	// followers holds what was seen of each voter at the last plan, and furthest is the most that any had confirmed.
 	followers []*progress
 	furthest  uint64
+	// bytes have been proposed since countedFrom, and bytesPerS is the rate before that.
+	bytes, bytesPerS int
+	countedFrom      time.Duration
 }
 
 type pair struct {
@@ -49,8 +52,21 @@ type progress struct {
 	lateAt, directUntil time.Duration
 }
 
-// AllowCouriers lets this replica, as leader, send entries to some followers through others.
-func (g *Group) AllowCouriers(allow bool) { g.allowsCouriers = allow }
+// UseCouriers has this replica, as leader, send entries through followers while it proposes that many bytes a second. 0 is never.
+func (g *Group) UseCouriers(bytesPerS int) { g.couriersAbove = bytesPerS }
+
+// heavy reports whether the lane needs couriers. They make the usual commit a little slower.
+func (g *Group) heavy() bool {
+	c := &g.lead.couriers
+	if elapsed := g.now - max(c.countedFrom, g.lead.since); elapsed >= trustAfter {
+		c.bytesPerS, c.bytes, c.countedFrom = int(float64(c.bytes)/elapsed.Seconds()), 0, g.now
+	}
+	limit := g.couriersAbove
+	if len(c.pairs) > 0 {
+		limit -= limit / 4
+	}
+	return limit > 0 && c.bytesPerS >= limit && g.now < g.lead.busyUntil
+}
 
 // reviewFollowers compares them with each other, since under load all are late, and that is when couriers help most.
 func (g *Group) reviewFollowers() {
@@ -94,11 +110,10 @@ func (g *Group) canSpare(a, b *progress) bool {
 
 func (g *Group) planCouriers() {
 	c := &g.lead.couriers
-	if !g.allowsCouriers || g.now >= g.lead.busyUntil {
-		*c = couriers{}
+	if g.reviewFollowers(); !g.heavy() {
+		c.pairs = nil
 		return
 	}
-	g.reviewFollowers()
 	c.pairs = slices.DeleteFunc(c.pairs, func(p *pair) bool {
 		if p.courier.prompt && !p.passenger.moving {
 			p.passenger.directUntil = g.now + directFor

@@ -54,9 +54,9 @@ func TestCouriersHalveWhatALeaderSends(t *testing.T) {
 	if n := c.copiesSent(leader); n > 2.05 {
 		t.Errorf("with couriers, the leader sends each entry %.2f times", n)
 	}
-	leader.AllowCouriers(false)
+	leader.UseCouriers(1 << 20) // twice its load
 	if n := c.copiesSent(leader); n < 3.8 {
-		t.Errorf("without, it sends each %.2f times", n)
+		t.Errorf("under a light load, it sends each %.2f times", n)
 	}
 	c.settle(100*ms, c.founders...)
 }

@@ -97,7 +97,7 @@ type Group struct {
 	wanted     []model.NodeID
 	promotable func(model.NodeID) bool
 
-	allowsCouriers bool
+	couriersAbove int
 
 	now     time.Duration // read once for each call from the actor
 	alarm   time.Duration // the earliest timer that is set

@@ -175,7 +175,7 @@ func TestLaneGoesOnSoonAfterItsLeaderIsLostAndReturns(t *testing.T) {
 func TestLongestLogWinsAfterALeaderDies(t *testing.T) {
 	for _, planted := range []bool{false, true} {
 		c := realistic(t, 1, 2*ms)
-		c.steadyLeader().AllowCouriers(false) // or the fifth would share its entries with another
+		c.steadyLeader().UseCouriers(0) // or the fifth would share its entries with another
 		c.sim.Run(100 * ms)
 		for _, id := range []model.NodeID{node(2), node(3), node(4)} {
 			c.sim.Cut(node(1), id)

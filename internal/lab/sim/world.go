@@ -132,9 +132,10 @@ func (w *world) start() {
 	}
 	w.journal = newJournal(w)
 	settings := lane.Settings{
-		Epoch:           pick[time.Duration](w.rand, 10, 20, 40, 40) * time.Millisecond,
-		CheckpointEvery: w.between(300*time.Millisecond, 3*time.Second),
-		Limits:          w.skew(),
+		Epoch:            pick[time.Duration](w.rand, 10, 20, 40, 40) * time.Millisecond,
+		CheckpointEvery:  w.between(300*time.Millisecond, 3*time.Second),
+		Limits:           w.skew(),
+		CourierBytesPerS: min(int(w.seed%4), 1), // no simulated load reaches the default
 	}
 	log := wal.Options{SegmentBytes: pick(w.rand, 16<<10, 128<<10), CacheBytes: pick(w.rand, 16<<10, 4<<20), ReserveBytes: reserveBytes}
 	for _, node := range nodes {

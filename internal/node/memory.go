@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -15,22 +18,94 @@ const (
 	// Marking slows every route while it lasts, so a large heap may triple. But only objects with
 	// pointers take long to mark, and buffers and caches of bytes earn no headroom.
 	headroomPerLive, headroomPerScanned = 2, 4
+	// A node with memory to spare has room for what it allocates in collectEvery, up to mostTurnover.
+	collectEvery = 4 * time.Second
+	mostTurnover = 2 << 30
 	// A heap that is still small may be about to grow, so it gets less.
 	mostPercent = 500
+	// A goal that has been too high for lowerAfter comes down. That spans several checkpoints.
+	lowerAfter = 2 * time.Minute
+	// leastExtension is the smallest heap for which memory is made ready in advance.
+	leastExtension = 96 << 20
 )
+
+// heapState is the heap just after a collection.
+type heapState struct {
+	// Of the live bytes, scanned have pointers.
+	live, scanned uint64
+	// allocated counts from the start of the process, and resident includes what is free.
+	allocated, resident uint64
+	// limit is Go's soft limit on memory, or 0 if there is none.
+	limit uint64
+	at    time.Duration
+}
+
+func readHeap(began time.Time) heapState {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/gomemlimit:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
+	return heapState{
+		live: bytes(0), scanned: bytes(1), allocated: bytes(2), limit: bytes(3) % math.MaxInt64,
+		resident: bytes(4) + bytes(5) + bytes(6), at: time.Since(began),
+	}
+}
+
+// pacer chooses the size at which the heap is next collected, and keeps that goal steady. Go's own follows what is live,
+// so at each checkpoint it takes memory from the system, and gives it back afterwards. On a virtual machine,
+// the first touch of a page can take fifty times as long as elsewhere, and a collection waits for a thread that is at it.
+type pacer struct {
+	last heapState
+	// turnover is what would be allocated in collectEvery, at the rate of the last cycle.
+	turnover, goal uint64
+	// neededAt is when the goal was last not too high.
+	neededAt time.Duration
+}
+
+// next returns the GOGC for the coming cycle, and how many bytes to make ready for it. Of the live bytes, extension are only being made ready.
+func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64) {
+	live, cycle := h.live-min(extension, h.live), h.at-p.last.at
+	turnover := uint64(float64(h.allocated-p.last.allocated) * float64(collectEvery) / float64(max(cycle, time.Millisecond)))
+	steady := min(turnover, p.turnover) // one burst earns nothing
+	p.last, p.turnover = h, turnover
+	most := live * mostPercent / 100
+	wanted := min(most, max(leastHeadroom, min(headroomPerLive*live, headroomPerScanned*h.scanned), min(steady, mostTurnover, h.limit/8)))
+	if p.goal <= live+2*wanted {
+		p.neededAt = h.at
+	}
+	if p.goal < live+wanted/2 || h.at >= p.neededAt+lowerAfter {
+		p.goal = live + wanted
+	}
+	p.goal = min(p.goal, live+most)
+	if p.goal/4*3 >= max(h.resident, leastExtension) && extension == 0 && cycle < 2*collectEvery && (h.limit == 0 || p.goal <= h.limit/3) {
+		extend = p.goal - h.resident
+		p.last.allocated += extend
+	}
+	// Setting it stops the world, so small changes are rounded away.
+	const step = 10
+	headroom := max(p.goal-min(p.goal, h.live), wanted/4)
+	return int(max(1, min(100*headroom/max(h.live, 1), mostPercent)/step) * step), extend
+}
 
 // PaceCollector sets the heap's headroom after each collection, until the context ends, unless GOGC is set.
 func PaceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	collected := make(chan struct{}, 1)
+	var p pacer
+	var extension atomic.Uint64
+	began, collected := time.Now(), make(chan struct{}, 1)
 	for percent := 100; ; {
-		metrics.Read(heap)
-		if next := collectorPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64()); next != percent {
+		next, extend := p.next(readHeap(began), extension.Load())
+		if next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
+		}
+		if extend > 0 && canPopulate {
+			extension.Store(extend)
+			go extendHeap(extend, func() { extension.Store(0) })
 		}
 		runtime.AddCleanup(new(*byte), func(done chan<- struct{}) { done <- struct{}{} }, collected)
 		select {
@@ -41,11 +116,10 @@ func PaceCollector(ctx context.Context) {
 	}
 }
 
-// collectorPercent returns the GOGC for a heap with that many live bytes, of which some have pointers.
-func collectorPercent(live, scanned uint64) int {
-	// Setting it stops the world, so small changes are rounded away.
-	const step = 25
-	headroom := max(leastHeadroom, min(headroomPerLive*live, headroomPerScanned*scanned))
-	percent := min(100*headroom/max(live, 1), mostPercent)
-	return int(max(1, (percent+step-1)/step) * step)
+// extendHeap has the system supply that much more memory now, where no route waits for it. The heap
+// gets it at the next collection, and freed is called then.
+func extendHeap(bytes uint64, freed func()) {
+	block := make([]byte, bytes)
+	runtime.AddCleanup(&block[0], func(freed func()) { freed() }, freed)
+	populate(block)
 }

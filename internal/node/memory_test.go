@@ -1,21 +1,60 @@
 package node
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
+
+const mib = 1 << 20
 
 func TestOnlyAHeapWithPointersMayTriple(t *testing.T) {
-	const mib = 1 << 20
 	for _, heap := range []struct {
 		live, scanned uint64
 		percent       int
 	}{
-		{0, 0, mostPercent},
+		{mib, 0, mostPercent},
 		{96 * mib, 10 * mib, 200},
 		{1000 * mib, 700 * mib, 200},
 		{1000 * mib, 125 * mib, 50},
-		{100_000 * mib, mib, 25},
+		{100_000 * mib, mib, 10},
 	} {
-		if got := collectorPercent(heap.live, heap.scanned); got != heap.percent {
+		if got, _ := new(pacer).next(heapState{live: heap.live, scanned: heap.scanned}, 0); got != heap.percent {
 			t.Errorf("%d MiB, of which %d are scanned, may grow by %d%%; want %d%%", heap.live/mib, heap.scanned/mib, got, heap.percent)
 		}
+	}
+}
+
+func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
+	var p pacer
+	h := heapState{scanned: 50 * mib, resident: 200 * mib, limit: 16 << 30}
+	// run allocates at a rate for two seconds, and returns what is made ready.
+	run := func(live, perSecond uint64) uint64 {
+		h.live, h.at, h.allocated = live, h.at+2*time.Second, h.allocated+2*perSecond
+		_, extend := p.next(h, 0)
+		h.resident, h.allocated = h.resident+extend, h.allocated+extend
+		return extend
+	}
+	if run(200*mib, 2000*mib); p.goal != 400*mib {
+		t.Errorf("one burst raised the goal to %d MiB", p.goal/mib)
+	}
+	if run(200*mib, 200*mib); p.goal != 1000*mib || h.resident != p.goal {
+		t.Fatalf("under load the goal is %d MiB, and %d are ready", p.goal/mib, h.resident/mib)
+	}
+	for i := range uint64(100) {
+		if extend := run((200+i%15/8*150)*mib, 200*mib); p.goal != 1000*mib || extend != 0 {
+			t.Fatalf("a checkpoint moved the goal to %d MiB, and took %d more", p.goal/mib, extend/mib)
+		}
+	}
+	for range lowerAfter/(2*time.Second) + 1 {
+		run(200*mib, mib)
+	}
+	if p.goal != 400*mib {
+		t.Errorf("long after the load, the goal is %d MiB", p.goal/mib)
+	}
+}
+
+func TestANodeNearItsLimitTakesNothingInAdvance(t *testing.T) {
+	if _, extend := new(pacer).next(heapState{live: 300 * mib, scanned: 300 * mib, resident: 400 * mib, limit: 1 << 30}, 0); extend != 0 {
+		t.Errorf("%d MiB are made ready", extend/mib)
 	}
 }

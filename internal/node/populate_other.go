@@ -1,0 +1,7 @@
+//go:build !linux
+
+package node
+
+const canPopulate = false
+
+func populate([]byte) {}

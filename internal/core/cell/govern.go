@@ -43,6 +43,9 @@ func (c *Cell) long(fuel int64) {
 // Tidy drops what the last calls left in the scratch space, which no cell's Footprint would show.
 func (e *Env) Tidy() { e.machines.Forget() }
 
+// TakeBlocks moves the spare buffers for records, which are of use only where epochs begin and end.
+func (e *Env) TakeBlocks(from *Env) { e.blocks, from.blocks = from.blocks, nil }
+
 // Use has the cell work in another Env from now on. It must not be called from within the cell.
 func (c *Cell) Use(env *Env) {
 	if c.env != env {

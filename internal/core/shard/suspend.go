@@ -107,6 +107,7 @@ func (g *Governed) stepAside(sl *slot) place {
 	if g.env, g.spareEnv = g.spareEnv, nil; g.env == nil {
 		g.env = &cell.Env{Programs: p.env.Programs, Sink: g.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long}
 	}
+	g.env.TakeBlocks(p.env)
 	p.stack.owner, g.turn, g.running, g.weighing = sl, nil, nil, false
 	return p
 }
@@ -120,6 +121,7 @@ func (g *Governed) stepBack(sl *slot, p place) {
 		*g.spareEnv = cell.Env{} // idle cells still point to it
 	}
 	g.env.Tidy()
+	p.env.TakeBlocks(g.env)
 	g.spareEnv, g.env, sl.chargedAt = g.env, p.env, g.fuel
 	g.stack, g.turn, g.running, g.weighing = p.stack, sl, p.running, p.weighing
 }

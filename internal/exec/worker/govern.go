@@ -17,6 +17,10 @@ const (
 	retryEvery = 10 * time.Millisecond
 	// heldBacklog of inputs may pile up behind cells that wait, before the shard's other cells get none.
 	heldBacklog = 16 << 20
+	// busyBacklog is the same for cells that compute too slowly, while memory is plentiful. It is meant to last until they have a ceiling.
+	busyBacklog = 96 << 20
+	// smallBacklog is not worth a look at the memory.
+	smallBacklog = 1 << 20
 )
 
 type retryHeld struct{}
@@ -134,7 +138,11 @@ func (c *shardCopy) throttle() {
 // Backlog decides how much more of the feed may come.
 func (c *shardCopy) Backlog() int {
 	if !c.cells.Held() {
-		return c.cells.Backlog()
+		backlog := c.cells.Backlog()
+		if backlog > smallBacklog && c.governor.errands > 0 && !c.running && !c.governor.pool.Filling() {
+			return max(0, backlog-busyBacklog)
+		}
+		return backlog
 	}
 	// The cells that wait may be waiting for one that needs the next marker before it can leave.
 	if slices.ContainsFunc(c.governor.pool.Leaving(&c.governor), c.cells.AwaitsMarker) {

@@ -3,6 +3,7 @@ package cell
 import (
 	"cmp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -119,4 +120,9 @@ func (c *Cell) chargeContent(size int) error {
 func payloadSize(p *reprisev1.Payload) int { return len(p.GetRaw()) + len(p.GetJson()) }
 
 // validText makes a program's string fit for a protobuf field.
-func validText(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
+func validText(s string) string {
+	if utf8.ValidString(s) { // which is several times quicker
+		return s
+	}
+	return strings.ToValidUTF8(s, "\uFFFD")
+}

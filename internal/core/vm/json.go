@@ -166,7 +166,7 @@ func (r *jsonReader) value(depth int) Value {
 			m.appendTo(v.seq(), r.value(deeper(depth)))
 		}
 	case '{':
-		v = m.newDict(KindDict)
+		v = m.newSmallDict()
 		for r.take(1); r.peek() != '}'; {
 			m.put(v.dict(), r.value(depth), r.value(deeper(depth)))
 		}
@@ -203,7 +203,7 @@ func (r *jsonReader) scalar() Value {
 	for end < len(r.rest) && (isLetter(r.rest[end]) || isDigit(r.rest[end]) || strings.IndexByte("+-.", r.rest[end]) >= 0) {
 		end++
 	}
-	token := string(r.take(end))
+	token := ownedText(r.take(end))
 	switch token {
 	case "null":
 		return None

@@ -275,6 +275,10 @@ func (p *printer) quote(s string, escape func(b byte) string) {
 	p.put(`"`)
 	plain := 0
 	for i := 0; i < len(s); {
+		if b := s[i]; b >= ' ' && b < 0x7f && b != '"' && b != '\\' {
+			i++
+			continue
+		}
 		r, size := utf8.DecodeRuneInString(s[i:])
 		if size == 1 && (r < ' ' || r == '"' || r == '\\' || r >= 0x7f) {
 			p.m.charge(fuelObject)
@@ -293,9 +297,9 @@ const hexDigits = "0123456789abcdef"
 func starlarkEscape(b byte) string {
 	switch {
 	case b == '"' || b == '\\':
-		return string([]byte{'\\', b})
+		return `\"\\`[2*count(b == '\\'):][:2]
 	case '\a' <= b && b <= '\r':
-		return string([]byte{'\\', "abtnvfr"[b-'\a']})
+		return `\a\b\t\n\v\f\r`[2*(b-'\a'):][:2]
 	}
 	return string([]byte{'\\', 'x', hexDigits[b>>4], hexDigits[b&15]})
 }

@@ -28,7 +28,10 @@ waits a minute; past either, an agent's driver is told and a `Replies` stream en
 
 The same pause of 7 s now loses none. The simulator demands every reply at each agent that has not restarted or been told of a loss, and catches a planted receiver that never asks again.
 
+It then found one more way, in one seed of 500: both copies used one relay, which confirmed their replies and died before the agent had them. A relay now lets
+a copy forget only what its listeners have confirmed, waiting up to 5 s. Our first guess at that seed was wrong, but real too: a listener that first reaches a relay late. The relay now remembers whom it had replies for.
+
 ## What remains
 
-A copy that starts again sends nothing for verified epochs. So a reply is still lost unannounced if both copies fail to get it to a relay, and both die or move before their next
-probes. Holding verification back for confirmations would close that, and add a round trip to every hash.
+A reply can still go unannounced if all who hold it fail before its listener has it: both copies die or move, and send nothing again for verified epochs; or the listener is
+silent for 5 s, and then the relays of both copies die for good. Holding verification back for confirmations would close the first, and add a round trip to every hash.

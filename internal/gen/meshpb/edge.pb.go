@@ -606,7 +606,9 @@ type Listening struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Addresses []uint64               `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
 	// Asks how far its replies have come.
-	Probe         *Outputs `protobuf:"bytes,2,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe *Outputs `protobuf:"bytes,2,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Those of the addresses whose replies it has dropped within the last minute, for want of a listener.
+	Missed        []uint64 `protobuf:"fixed64,3,rep,packed,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *Listening) GetAddresses() []uint64 {
 func (x *Listening) GetProbe() *Outputs {
 	if x != nil {
 		return x.Probe
+	}
+	return nil
+}
+
+func (x *Listening) GetMissed() []uint64 {
+	if x != nil {
+		return x.Missed
 	}
 	return nil
 }
@@ -831,8 +840,10 @@ type OutputsTaken struct {
 	Taken  uint64                 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
 	Probed uint64                 `protobuf:"varint,3,opt,name=probed,proto3" json:"probed,omitempty"`
 	// As in the probe.
-	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	Losses        uint64 `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
+	Round  uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Losses uint64 `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
+	// So many of the latest that were taken are still on their way to a listener. The sender keeps them, in case this relay dies.
+	InTransit     uint64 `protobuf:"varint,6,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +909,13 @@ func (x *OutputsTaken) GetRound() uint64 {
 func (x *OutputsTaken) GetLosses() uint64 {
 	if x != nil {
 		return x.Losses
+	}
+	return 0
+}
+
+func (x *OutputsTaken) GetInTransit() uint64 {
+	if x != nil {
+		return x.InTransit
 	}
 	return 0
 }
@@ -1892,10 +1910,11 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\r\n" +
 	"\vGetTopology\"&\n" +
 	"\x06Listen\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\x06R\taddresses\"Y\n" +
+	"\taddresses\x18\x01 \x03(\x06R\taddresses\"q\n" +
 	"\tListening\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12.\n" +
-	"\x05probe\x18\x02 \x01(\v2\x18.reprise.mesh.v1.OutputsR\x05probe\"p\n" +
+	"\x05probe\x18\x02 \x01(\v2\x18.reprise.mesh.v1.OutputsR\x05probe\x12\x16\n" +
+	"\x06missed\x18\x03 \x03(\x06R\x06missed\"p\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
 	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xd1\x01\n" +
@@ -1908,13 +1927,15 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04node\x18\x06 \x01(\rR\x04node\x12\x12\n" +
 	"\x04port\x18\a \x01(\rR\x04port\x12\x14\n" +
 	"\x05round\x18\b \x01(\x04R\x05round\x12\x16\n" +
-	"\x06losses\x18\t \x01(\x04R\x06losses\"\x82\x01\n" +
+	"\x06losses\x18\t \x01(\x04R\x06losses\"\xa1\x01\n" +
 	"\fOutputsTaken\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
 	"\x06probed\x18\x03 \x01(\x04R\x06probed\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06losses\x18\x05 \x01(\x04R\x06losses\"\xc7\x01\n" +
+	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12\x1d\n" +
+	"\n" +
+	"in_transit\x18\x06 \x01(\x04R\tinTransit\"\xc7\x01\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +

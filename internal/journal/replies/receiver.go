@@ -1,7 +1,9 @@
 package replies
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -11,10 +13,23 @@ import (
 // Receiver takes the batches of one sender, and of those that follow it at its address.
 type Receiver struct {
 	stream, taken, losses uint64
+	// A relay's receiver has passed on the batches through passed. marks say how far it had come at each probe since.
+	passed uint64
+	marks  []mark
+}
+
+type mark struct {
+	at    time.Duration
+	taken uint64
 }
 
 // Take returns the outputs of a message that are in their turn, and whether replies are lost for good. It answers a probe.
 func (r *Receiver) Take(env actor.Env, m *meshpb.Outputs) (outputs []*meshpb.Output, lost bool) {
+	return r.TakeForOthers(env, m, func() time.Duration { return math.MaxInt64 })
+}
+
+// TakeForOthers is Take for a relay. It leaves the sender to keep all that came from the uptime which cleared returns.
+func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func() time.Duration) (outputs []*meshpb.Output, lost bool) {
 	b := m.GetBatch()
 	if b == nil {
 		return m.GetOutputs(), false
@@ -27,7 +42,13 @@ func (r *Receiver) Take(env actor.Env, m *meshpb.Outputs) (outputs []*meshpb.Out
 	switch {
 	case len(m.Outputs) == 0:
 		if b.Number >= b.First || b.Dropped != 0 || b.Losses != 0 {
-			env.Send(SenderOf(b), &meshpb.OutputsTaken{Stream: b.Stream, Taken: r.taken, Probed: b.Number, Round: b.Round, Losses: r.losses})
+			r.marks = append(r.marks, mark{env.Uptime(), r.taken})
+			for before := cleared(); len(r.marks) > 0 && r.marks[0].at < before; r.marks = r.marks[1:] {
+				r.passed = r.marks[0].taken
+			}
+			env.Send(SenderOf(b), &meshpb.OutputsTaken{
+				Stream: b.Stream, Taken: r.taken, InTransit: r.taken - r.passed, Probed: b.Number, Round: b.Round, Losses: r.losses,
+			})
 		}
 	case b.Number == r.taken+1:
 		r.taken, outputs = b.Number, m.Outputs

@@ -118,7 +118,7 @@ func (s *Sender) Confirm(m *meshpb.OutputsTaken) []*meshpb.Outputs {
 	if m.Stream != s.stream {
 		return nil
 	}
-	for len(s.kept) > 0 && s.first <= m.Taken {
+	for len(s.kept) > 0 && s.first+m.InTransit <= m.Taken {
 		s.forgetFirst()
 	}
 	if s.told = max(s.told, m.Losses); s.dropped <= m.Taken {
@@ -128,7 +128,7 @@ func (s *Sender) Confirm(m *meshpb.OutputsTaken) []*meshpb.Outputs {
 	if m.Taken >= m.Probed || m.Round != s.round {
 		return nil
 	}
-	return s.Unconfirmed()
+	return slices.DeleteFunc(s.Unconfirmed(), func(again *meshpb.Outputs) bool { return again.Batch.Number <= m.Taken })
 }
 
 // Unconfirmed returns the messages that a receiver may lack, to be sent again.

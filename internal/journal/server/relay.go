@@ -2,6 +2,7 @@ package server
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	// A node that has just started can feed copies before its listeners have renewed their leases. For so long,
 	// it keeps that many bytes of outputs for them, as the other copy's worker may die before sending its own.
 	earlyFor, earlyBytes = 2 * time.Second, 8 << 20
+	// longestTransit is how long copies keep a reply that this relay has, and its listener has not confirmed.
+	longestTransit = 5 * time.Second
+	// maxMissed bounds the addresses that are remembered to have missed replies.
+	maxMissed = 1 << 16
 )
 
 // relay passes cells' commands and replies to the agents and gateways that listen for them.
@@ -25,6 +30,9 @@ type relay struct {
 	copies    map[actor.Addr]*source
 	listeners map[actor.Addr]*listener
 	leases    map[uint64][]lease
+	// missed holds the addresses whose replies found no listener: a session's until that uptime, and an agent's until it is told.
+	missed map[uint64]time.Duration
+	now    time.Duration // as of the last tick
 	// waiting are the listeners that have something to flush.
 	waiting []*listener
 	// early holds the outputs that found no listener, by address. It is nil after earlyUntil.
@@ -36,7 +44,7 @@ type relay struct {
 func newRelay(now time.Duration) relay {
 	return relay{
 		copies: map[actor.Addr]*source{}, listeners: map[actor.Addr]*listener{}, leases: map[uint64][]lease{},
-		early: map[uint64][]*meshpb.Output{}, earlyUntil: now + earlyFor,
+		early: map[uint64][]*meshpb.Output{}, earlyUntil: now + earlyFor, missed: map[uint64]time.Duration{}, now: now,
 	}
 }
 
@@ -50,6 +58,9 @@ type listener struct {
 	addr     actor.Addr
 	expires  time.Duration
 	outgoing []*meshpb.Output
+	// It has confirmed all that came before clearedAt. probed is the latest batch as of probedAt.
+	clearedAt, probedAt time.Duration
+	probed              uint64
 }
 
 type lease struct {
@@ -65,6 +76,11 @@ func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
 	}
 	l.expires = env.Uptime() + listenLease
 	reply := &meshpb.Listening{Probe: l.Probe()}
+	if len(l.outgoing) == 0 {
+		if l.probed, l.probedAt = reply.Probe.Batch.Number, env.Uptime(); !l.Waiting() {
+			l.clearedAt = l.probedAt
+		}
+	}
 	for _, address := range addresses {
 		if from.Node.Role() != model.Journal && address != model.AgentAddress(from.Node) {
 			continue
@@ -72,6 +88,12 @@ func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
 		others := slices.DeleteFunc(r.leases[address], func(other lease) bool { return other.holder == l })
 		r.leases[address] = append(others, lease{l, l.expires})
 		reply.Addresses = append(reply.Addresses, address)
+		if _, missed := r.missed[address]; missed && from.Node.Role() == model.Agent {
+			delete(r.missed, address)
+			l.Lost()
+		} else if missed {
+			reply.Missed = append(reply.Missed, address)
+		}
 		if waiting := r.early[address]; waiting != nil {
 			delete(r.early, address)
 			r.forward(waiting)
@@ -82,6 +104,9 @@ func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
 
 func (r *relay) confirm(env actor.Env, from actor.Addr, m *meshpb.OutputsTaken) {
 	if l := r.listeners[from]; l != nil {
+		if m.Stream == l.Probe().Batch.Stream && m.Taken >= l.probed {
+			l.clearedAt = l.probedAt
+		}
 		for _, again := range l.Confirm(m) {
 			env.Send(from, again)
 		}
@@ -89,9 +114,15 @@ func (r *relay) confirm(env actor.Env, from actor.Addr, m *meshpb.OutputsTaken) 
 }
 
 func (r *relay) expire(now time.Duration) {
-	if now > r.earlyUntil {
+	if r.now = now; now > r.earlyUntil {
+		for _, address := range slices.Sorted(maps.Keys(r.early)) {
+			for _, output := range r.early[address] {
+				r.miss(output)
+			}
+		}
 		r.early = nil
 	}
+	maps.DeleteFunc(r.missed, func(_ uint64, until time.Duration) bool { return now > until })
 	for address, leases := range r.leases {
 		r.leases[address] = slices.DeleteFunc(leases, func(l lease) bool { return now > l.expires })
 	}
@@ -109,7 +140,7 @@ func (r *relay) take(env actor.Env, m *meshpb.Outputs) {
 		r.copies[sender] = s
 	}
 	s.expires = env.Uptime() + listenLease
-	outputs, lost := s.Take(env, m)
+	outputs, lost := s.TakeForOthers(env, m, func() time.Duration { return r.cleared(env.Uptime()) })
 	if lost {
 		for _, l := range r.listeners {
 			l.Lost()
@@ -118,12 +149,27 @@ func (r *relay) take(env actor.Env, m *meshpb.Outputs) {
 	r.forward(outputs)
 }
 
+// cleared returns the uptime before which every reply has reached its listeners, or has taken too long.
+func (r *relay) cleared(now time.Duration) time.Duration {
+	at := now
+	for _, l := range r.listeners {
+		if heard := l.expires - listenLease; (l.Waiting() || len(l.outgoing) > 0) && now-heard < longestTransit {
+			at = min(at, l.clearedAt)
+		}
+	}
+	return max(at, now-longestTransit)
+}
+
 func (r *relay) forward(outputs []*meshpb.Output) {
 	for _, output := range outputs {
 		address := model.Mailbox(output.Address)
-		if r.early != nil && r.earlySize < earlyBytes && len(r.leases[address]) == 0 {
+		switch {
+		case len(r.leases[address]) > 0:
+		case r.early != nil && r.earlySize < earlyBytes:
 			r.early[address] = append(r.early[address], output)
 			r.earlySize += replies.Size(output)
+		default:
+			r.miss(output)
 		}
 		for _, l := range r.leases[address] {
 			if len(l.holder.outgoing) == 0 {
@@ -131,6 +177,16 @@ func (r *relay) forward(outputs []*meshpb.Output) {
 			}
 			l.holder.outgoing = append(l.holder.outgoing, output)
 		}
+	}
+}
+
+func (r *relay) miss(output *meshpb.Output) {
+	switch address := model.Mailbox(output.Address); {
+	case output.Reservation != 0, len(r.missed) >= maxMissed:
+	case address == model.AgentAddress(model.NodeID(address)):
+		r.missed[address] = math.MaxInt64
+	default:
+		r.missed[address] = r.now + listenLease
 	}
 }
 

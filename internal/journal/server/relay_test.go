@@ -64,3 +64,61 @@ func TestASilentListenerGetsItsRepliesOrWordOfTheirLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAListenerThatFirstComesLateIsToldWhatItMissed(t *testing.T) {
+	agent := actor.Addr{Node: model.NodeOf(model.Agent, 1)}
+	gateway := actor.Addr{Node: model.NodeOf(model.Journal, 2), Port: actor.PortGateway}
+	own, session, other := model.AgentAddress(agent.Node), model.SessionAddress(1<<40), model.SessionAddress(2<<40)
+	env, r := actortest.NewEnv(actor.Addr{}), newRelay(0)
+	r.forward([]*meshpb.Output{{Address: own}})
+	r.expire(2 * earlyFor)
+	r.forward([]*meshpb.Output{{Address: session}})
+
+	r.listen(env, gateway, []uint64{session, other})
+	if missed := actortest.Take[*meshpb.Listening](env)[0].Missed; len(missed) != 1 || missed[0] != session {
+		t.Errorf("the gateway hears that %v missed replies", missed)
+	}
+	r.expire(10 * listenLease)
+	var receiver replies.Receiver
+	notices := 0
+	for range 4 {
+		r.listen(env, agent, []uint64{own})
+		if _, lost := receiver.Take(env, actortest.Take[*meshpb.Listening](env)[0].Probe); lost {
+			notices++
+		}
+	}
+	if notices != 1 {
+		t.Errorf("the agent is told %d times", notices)
+	}
+}
+
+func TestACopyKeepsAReplyUntilItsListenerHasIt(t *testing.T) {
+	agent := actor.Addr{Node: model.NodeOf(model.Agent, 1)}
+	addresses := []uint64{model.AgentAddress(agent.Node)}
+	env, r := actortest.NewEnv(actor.Addr{}), newRelay(0)
+	sender := replies.NewSender(env, false)
+	r.listen(env, agent, addresses)
+	for m := range sender.Batches([]*meshpb.Output{{Address: addresses[0]}}) {
+		r.take(env, m)
+	}
+	r.flush(env)
+	keeps := func() bool {
+		for range 3 {
+			env.Clock += time.Millisecond
+			r.take(env, sender.Probe())
+			for _, answer := range actortest.Take[*meshpb.OutputsTaken](env) {
+				if len(sender.Confirm(answer)) > 0 {
+					t.Error("it repeats what the relay has")
+				}
+			}
+		}
+		return sender.Waiting()
+	}
+	before := keeps()
+	r.listen(env, agent, addresses)
+	probe := actortest.Take[*meshpb.Listening](env)[0].Probe.Batch
+	r.confirm(env, agent, &meshpb.OutputsTaken{Stream: probe.Stream, Taken: probe.Number, Probed: probe.Number})
+	if after := keeps(); !before || after {
+		t.Errorf("it keeps the reply before it is confirmed: %v, and after: %v", before, after)
+	}
+}

@@ -21,8 +21,8 @@ const (
 	// listenerBytes bounds the replies that wait for one client.
 	listenerBytes = 32 << 20
 	replyOverhead = 128
-	// relayPatience is how long one relay that is down can delay a new listener, and relaysPatience how long several can.
-	relayPatience, relaysPatience = 200 * time.Millisecond, time.Second
+	// relayPatience is how long a relay that is down can delay a new listener.
+	relayPatience = 200 * time.Millisecond
 )
 
 // ErrOverflow is the error of a listener that fell too far behind.
@@ -38,12 +38,9 @@ type Listener struct {
 
 	ctx     context.Context
 	address uint64
-	// unconfirmed belongs to the actor. It closes covered once one copy of every shard has a relay that
-	// forwards to the listener, and confirmed once both do.
-	unconfirmed        map[model.NodeID]bool
-	covered, confirmed chan struct{}
-	// spare is how many relays it can do without: one, if the copies of each shard have different ones.
-	spare int
+	// unconfirmed belongs to the actor, which closes confirmed when it empties.
+	unconfirmed map[model.NodeID]bool
+	confirmed   chan struct{}
 	// promised says that Listen has returned.
 	promised atomic.Bool
 
@@ -55,17 +52,13 @@ type Listener struct {
 
 // Listen returns once the relays forward an address's replies, which they do until ctx ends.
 func (u *Uplink) Listen(ctx context.Context, address uint64) *Listener {
-	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, covered: make(chan struct{}), confirmed: make(chan struct{})}
+	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, confirmed: make(chan struct{})}
 	u.node.Post(u.self, l)
-	wait := func(done <-chan struct{}, patience time.Duration) {
-		select {
-		case <-done:
-		case <-time.After(patience):
-		case <-ctx.Done():
-		}
+	select {
+	case <-l.confirmed:
+	case <-time.After(relayPatience):
+	case <-ctx.Done():
 	}
-	wait(l.confirmed, relayPatience)
-	wait(l.covered, relaysPatience-relayPatience)
 	l.promised.Store(true)
 	return l
 }
@@ -129,7 +122,6 @@ func (r *listening) add(l *Listener) {
 	for _, node := range r.router.Topology().Nodes {
 		l.unconfirmed[model.NodeID(node.Id)] = true
 	}
-	l.spare = min(1, len(r.router.Topology().Lanes[model.ControlLane].Replicas)-1)
 	r.listeners[l.address], r.unannounced = append(r.listeners[l.address], l), append(r.unannounced, l.address)
 }
 
@@ -164,13 +156,10 @@ func (r *listening) confirm(relay model.NodeID, msg *meshpb.Listening) {
 			if !l.unconfirmed[relay] {
 				continue
 			}
-			if delete(l.unconfirmed, relay); len(l.unconfirmed) == l.spare {
-				if l.promised.Load() {
-					l.lose()
-				}
-				close(l.covered)
+			if l.promised.Load() && slices.Contains(msg.Missed, address) {
+				l.lose()
 			}
-			if len(l.unconfirmed) == 0 {
+			if delete(l.unconfirmed, relay); len(l.unconfirmed) == 0 {
 				close(l.confirmed)
 			}
 		}

@@ -15,7 +15,7 @@ be a copy from before. To B and C that looks exactly like a dead A. So something
 |---|---|
 | Demote the silent voter by a Raft change | Safe, and little code. But then if A was only cut off, and returns as C fails, A and B are a majority that cannot act. Moving a partition from one node to another would stop the lane. |
 | Witness every term outside the lane | Puts workers on the path of every election. It also says too little: B may have led the last term, with A's help. |
-| Witness clean shutdowns | Covers no crash and no power cut. Every later start, even with all peers up, would have to cancel the record at the witnesses first. Not built; so a cluster that is stopped whole and comes back one machine short needs the command. |
+| Witness clean shutdowns | Covers no crash and no power cut. [Not built](#clean-shutdowns). |
 | A lease: B ignores A for a time after hearing C | The restart must fit in the lease, and a moved partition stalls for as long. |
 | **An absence, which witnesses can end** | Chosen. It is a demotion that B can undo without C, in one round trip and one sync. |
 
@@ -72,6 +72,22 @@ It must work with no leader, so the call goes by the tokens that a node last kne
 The advice was at first invisible. The client gave up with "cannot reach the cluster" while the live nodes were still waiting for a
 majority, or ended on the dead node's refused connection. It now prefers what a node has said.
 
+## Clean shutdowns
+
+We weighed having each replica tell witnesses its last term and entry as it stops, so that a disk which matches needs no census.
+
+| What happens | Today | With witnessed shutdowns |
+|---|---|---|
+| A node restarts, and all its peers are up | Unaided | The same |
+| A node restarts while another has been gone for 2 s | Unaided, by an absence | The same |
+| A crash or a power cut takes a machine for good | One command | The same, as nothing was said |
+| Nodes stop one by one, and the first does not return | Unaided, if the others outlived it by 2 s | The same |
+| All are stopped at once, and one does not return | One command | Unaided, if the witnesses outlived them |
+
+Only the last row gains. There an operator is at the keyboard, nothing is waiting to be saved, and the error names the command. The price is a second way to skip the census,
+which must be taken back at the witnesses before a replica's next promise: otherwise a disk that is rolled back to that shutdown would match its record, and vote. That would put workers
+on the path of a restart, or need a model of its own to show when it may be skipped. A mistake there loses acknowledged inputs, so we left the command.
+
 ## A lane that is added as a founder dies
 
 A lane began only when all founders had met, and every epoch's hash waits for every lane. We considered founding in two steps, with the
@@ -86,3 +102,8 @@ each second. Control replicas now pass a new topology on at once, and four more 
 
 A marker needs two grids. The leaver stopped its own as soon as it was unwanted, and the newcomer had none yet, so three replicas had no spare.
 Listing both as wanted for a while would have needed no new rule, but an interrupted `drain` could not tell that state from a lane of four. The leaver now runs the grid until it drops the lane.
+
+## A lane that is added as the lead moves
+
+A new control leader waits 2.5 s to hear every worker before it moves any, so a lane that was added just then had none. Workers now enlist as soon as they hear of a new term,
+and a new lane takes the idlest of those heard so far. That takes nothing from any other lane, and the first balance evens it out.

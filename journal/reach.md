@@ -34,6 +34,10 @@ workers moved five leads, each 0.40 to 0.52 s after its cut.
 | The control leader, from the agents | 380 ms |
 | A data lane's leader, from the agents | 513 ms |
 
+After many failures, a leader that agents could not reach once stayed for 4.3 s, since all earlier moves of the lead counted against its handover. Only earlier handovers do now,
+which still stops an agent's word from keeping the lead moving. After two or three failures of leaders in 10 s, three such cuts stalled routes for 493, 510 and 495 ms.
+One reply in another run waited for the cut to heal, as both copies had sent it through the old leader. A replica that an agent cannot reach now feeds no twin, if another can.
+
 ## What remains
 
 Workers and agents of the first release name nothing, so they move no lead. An agent can cause handovers by lying, each of which costs the lane some milliseconds.

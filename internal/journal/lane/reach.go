@@ -45,6 +45,15 @@ func (r reach) stranded(replica model.NodeID) (n int) {
 	return n
 }
 
+func (r reach) strandsAgent(replica model.NodeID) bool {
+	for node := range r {
+		if node.Role() == model.Agent && r.fails(node, replica) {
+			return true
+		}
+	}
+	return false
+}
+
 // noteReach takes a worker's or an agent's own word, and passes it to a leader that cannot have heard it.
 func (l *Lane) noteReach(node model.NodeID, replicas []uint32) {
 	if node.Role() == model.Journal {
@@ -99,6 +108,10 @@ func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 // feedersOf returns the followers that can feed a worker's copies: the fast ones, if there are any.
 func (l *leader) feedersOf(worker model.NodeID) []model.NodeID {
 	feeders := slices.DeleteFunc(l.healthyFollowers(), func(node model.NodeID) bool { return l.reach.fails(worker, node) })
+	// A copy's replies and commands leave through its feeder.
+	if heard := slices.DeleteFunc(slices.Clone(feeders), l.reach.strandsAgent); len(heard) > 0 {
+		feeders = heard
+	}
 	if fast := slices.DeleteFunc(slices.Clone(feeders), l.raft.Slow); len(fast) > 0 {
 		return fast
 	}

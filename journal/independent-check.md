@@ -233,8 +233,8 @@ Five more bugs are planted in the trace. Three real builds were also caught:
 | A follower of a job's logs gave up with "connection reset", in long runs only | It had heard nothing for over 90 s; the reset merely ended the wait. After any gap in the cache it derived from a sparse tape with no end, which passes idle epochs only on its way to an input. Shorter runs had the same stall, and passed. | Epochs that are still to come are played one by one. |
 | After `--accept-loss`, one lane never verified another epoch, so hashes and the archive stopped, also after a restart | The digests at the cut were trimmed to epoch 233, but kept the agreed checkpoints of 234, which we found in the log. Those were then saved, and copies that started from them could never report 234. The first release's restore has the same code. | They are trimmed too. So are the marks of later crossings, which by our reading would have been logged as a divergence. |
 | A drained node kept a lane's index | The keeper looked for lanes that had left once a second, and the node was stopped first | It also looks when it closes. A node that is killed in that second still keeps them. |
-| A lane's first jobs waited 2.4 s for replies | It was added 60 ms after the control lane's lead had moved, and a new leader moves no worker for 2.5 s | None. The cause is inferred from the times. |
-| A leader that the agents could not reach kept a lane for 4.3 s; in another run routes waited 1.3 s | In the first, it chose a successor after half a second, and then sat out the backoff against frequent moves, which the earlier faults had built up | None: without the backoff, an agent's word could keep the lead moving |
+| A lane's first jobs waited 2.4 s for replies | It was added 60 ms after the control lane's lead had moved, and a new leader moves no worker for 2.5 s | [New lanes are staffed at once](lost-machines.md#a-lane-that-is-added-as-the-lead-moves) |
+| A leader that the agents could not reach kept a lane for 4.3 s; in another run routes waited 1.3 s | In the first, it chose a successor after half a second, and then sat out the backoff against frequent moves, which the earlier faults had built up | [Only handovers count against it](reach.md) |
 | `telemetry` passed every check and exited 1 | The audit unmounted a disk while a stopped node still had a file open | It unmounts lazily |
 
 A wrong guess: we first blamed the reset on `history/cluster` taking a broken connection for a bad request. Two tests of that passed at once.

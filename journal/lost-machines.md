@@ -107,3 +107,4 @@ Listing both as wanted for a while would have needed no new rule, but an interru
 
 A new control leader waits 2.5 s to hear every worker before it moves any, so a lane that was added just then had none. Workers now enlist as soon as they hear of a new term,
 and a new lane takes the idlest of those heard so far. That takes nothing from any other lane, and the first balance evens it out.
+Adding a lane just after the leader was wiped, and failing a node meanwhile, stalled routes for 3,062, 1,451 and 184 ms before. In nine such additions after, it was 42 to 533 ms. One that followed a kill took 730.

@@ -34,8 +34,9 @@ workers moved five leads, each 0.40 to 0.52 s after its cut.
 | The control leader, from the agents | 380 ms |
 | A data lane's leader, from the agents | 513 ms |
 
-After many failures, a leader that agents could not reach once stayed for 4.3 s, since all earlier moves of the lead counted against its handover. Only earlier handovers do now,
-which still stops an agent's word from keeping the lead moving. After two or three failures of leaders in 10 s, three such cuts stalled routes for 493, 510 and 495 ms.
+After many failures, a leader that agents could not reach once stayed for 4.3 s, since all earlier moves of the lead counted against its handover. Now only a handover that follows
+another does, which still stops an agent's word from keeping the lead moving. Our first version counted every handover, and one run of it stalled for 1.4 s, no better than the 1.3 and 1.4 s before.
+That may also have been a lane that one agent alone used, whose word took 1 s to count; it now takes 0.4. In two runs after both changes, with a load average of 50, four such cuts stalled routes for 516 to 653 ms.
 One reply in another run waited for the cut to heal, as both copies had sent it through the old leader. A replica that an agent cannot reach now feeds no twin, if another can.
 
 ## What remains

@@ -16,7 +16,8 @@ const (
 	// strandedTicks in a row, another replica must be reached by more nodes before it is handed the lead.
 	strandedTicks = 2
 	// One node alone must say so for longer, as a single link may only have stalled.
-	loneTicks = 10
+	// An agent has no twin to answer for it meanwhile.
+	loneTicks, loneAgentTicks = 10, 4
 )
 
 // reach holds the replicas that each worker and agent says that it cannot reach. Raft sees nothing of that.
@@ -90,7 +91,9 @@ func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 	}
 	patience := strandedTicks
 	if own-fewest == 1 {
-		patience = loneTicks
+		if patience = loneTicks; l.reach.strandsAgent(l.env.Self().Node) {
+			patience = loneAgentTicks
+		}
 	}
 	if l.strandedFor == patience {
 		l.env.Log().Warn("workers or agents cannot reach this leader; handing over", "lane", l.ID, "stranded", own, "to", best)

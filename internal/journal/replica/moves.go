@@ -13,8 +13,9 @@ const (
 )
 
 type moves struct {
-	// recent counts all moves, and handed those that a leader chose to make, away from the preferred replica.
+	// recent counts all moves, and handed the handovers from a leader that was itself handed the lead, the preferred one aside.
 	recent, handed backoff
+	wasHanded      bool
 	// term is the latest that has had a leader. Its reign is short until shortUntil.
 	term       uint64
 	shortUntil time.Duration
@@ -37,11 +38,11 @@ func (g *Group) noteLeader() {
 		count = futileMoves
 	}
 	for range count {
-		if m.recent.note(g.now, moveMemory); handed {
+		if m.recent.note(g.now, moveMemory); handed && m.wasHanded {
 			m.handed.note(g.now, moveMemory)
 		}
 	}
-	m.shortUntil = g.now + shortReign
+	m.shortUntil, m.wasHanded = g.now+shortReign, handed && count > 0
 }
 
 // wary lengthens a wait by as much as the lead has lately moved.

@@ -108,6 +108,7 @@ from, and *early trials* are the measurements behind it.
 | [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |
 | [bursts-of-submissions](bursts-of-submissions.md) | Where thousands of submissions at once waited, and where they still do |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |
+| [one-beat](one-beat.md) | One rule for batching, couriers, and what made five replicas slow at ten times the load |
 | [other-workloads](other-workloads.md) | What workloads far from the public three broke |
 
 ## Checking

@@ -97,6 +97,6 @@ Wrong guesses:
 
 ## Paces
 
-The one-host standby and the relay's pacing are gone: a slow worker's twin must answer at once, and outputs already come in the batches of entries. The offer gap stops growing
+The one-host standby and the relay's pacing were removed: a slow worker's twin had to answer at once, and outputs already come in the batches of entries. The standby later came back, for every cluster. The offer gap stops growing
 at 5 ms. News of a commit, and acknowledgements to workers and agents, now wait for the next packet. Entries 2 ms apart with a paced relay saved 5 of 113 cores at ×10 and
-added 1 to 2 ms, so entries stay 1 ms apart. Two timers remain, the producer's and the leader's. We found no single rule that replaces both.
+added 1 to 2 ms, so entries stay 1 ms apart. Two timers remained, the producer's and the leader's, until [one beat](one-beat.md) set both.

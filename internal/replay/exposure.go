@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -34,8 +32,7 @@ type passage struct{ from, to model.JobID }
 // a tainted channel is reached. It never asks whether a job really changed, so
 // a leak by any other way is left without an excuse.
 type exposure struct {
-	// grid is the actual one.
-	grid, imagined *grid.Grid
+	grid *grid.Grid
 	// reached holds the excuse of each job that has one.
 	reached map[model.JobID]string
 	tainted map[channel]bool
@@ -46,8 +43,6 @@ type exposure struct {
 	ended         map[model.JobID]bool
 	// asked are the present epoch's bookings and claims.
 	asked []contact
-	// joint are the jobs that have booked several devices together in it.
-	joint map[model.JobID]bool
 	// passages are the present epoch's, in either run, and specs says which lie along a link.
 	passages map[passage]bool
 	specs    map[model.JobID]*reprisev1.JobSpec
@@ -55,10 +50,10 @@ type exposure struct {
 	settled int
 }
 
-func newExposure(g, imagined *grid.Grid, reached map[model.JobID]string) *exposure {
+func newExposure(g *grid.Grid, reached map[model.JobID]string) *exposure {
 	return &exposure{
-		grid: g, imagined: imagined, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID]string{}, ended: map[model.JobID]bool{},
-		joint: map[model.JobID]bool{}, passages: map[passage]bool{}, specs: map[model.JobID]*reprisev1.JobSpec{},
+		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID]string{}, ended: map[model.JobID]bool{},
+		passages: map[passage]bool{}, specs: map[model.JobID]*reprisev1.JobSpec{},
 	}
 }
 
@@ -114,11 +109,7 @@ func (e *exposure) noteRequests(in *model.Input) {
 		return // the grid rejects it
 	}
 	for _, request := range requests.Requests {
-		books := grid.BooksOf(request)
-		if len(books) > 1 {
-			e.joint[model.CellID(in.Source).Job()] = true
-		}
-		for _, book := range books {
+		for _, book := range grid.BooksOf(request) {
 			asked := contact{model.CellID(in.Source).Job(), deviceChannel(book.Device)}
 			if book.Device == "" {
 				asked.channel = domainChannel(book.Domain)
@@ -157,7 +148,6 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 	e.asked = nil
 	defer e.dropEnded()
 	defer clear(e.passages)
-	defer clear(e.joint)
 	if len(e.reached) == 0 {
 		return
 	}
@@ -179,9 +169,7 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 			continue
 		}
 		id := model.JobID(event.Job)
-		for _, device := range e.devicesOf(event) {
-			writes = append(writes, contact{id, deviceChannel(device)}, contact{id, domainChannel(domains[device])})
-		}
+		writes = append(writes, contact{id, deviceChannel(event.Device)}, contact{id, domainChannel(domains[event.Device])})
 		// A window that can move goes on asking for its device.
 		if event.Kind == reprisev1.ReservationEvent_KIND_MOVED || event.Kind == reprisev1.ReservationEvent_KIND_OFFERED {
 			reads = append(reads, contact{id, deviceChannel(event.Device)})
@@ -199,25 +187,6 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 			e.follow(e.reads, e.writes)
 		}
 	}
-}
-
-// devicesOf returns the devices whose calendars an event stands for. A joint booking that a fault
-// has stopped holds its time on all of them, but only the window that was stopped has a record.
-func (e *exposure) devicesOf(event *reprisev1.ReservationEvent) []string {
-	devices := []string{event.Device}
-	if event.Fault == 0 || !e.joint[model.JobID(event.Job)] {
-		return devices
-	}
-	start, end := time.Unix(0, event.Start), time.Unix(0, event.End)
-	request := &reprisev1.ListReservationsRequest{Job: event.Job, From: timestamppb.New(start), Until: timestamppb.New(end)}
-	for _, g := range []*grid.Grid{e.grid, e.imagined} {
-		for _, r := range g.Query(&journalpb.Query{Kind: &journalpb.Query_Reservations{Reservations: request}}).Reservations {
-			if r.Part == event.Part && r.State != "granted" && r.Start.AsTime().Equal(start) && r.End.AsTime().Equal(end) {
-				devices = append(devices, r.Device)
-			}
-		}
-	}
-	return devices
 }
 
 func (e *exposure) dropEnded() {

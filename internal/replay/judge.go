@@ -28,11 +28,11 @@ type judge struct {
 	exposure *exposure
 }
 
-func newJudge(fault uint64, test Test, actual, imagined *grid.Grid) *judge {
+func newJudge(fault uint64, test Test, actual *grid.Grid) *judge {
 	j := &judge{faultID: fault, jobs: map[model.JobID]bool{}, excuses: map[model.JobID]string{}, changes: map[model.JobID]Change{}}
 	j.latest = [2]map[model.JobID]*reprisev1.Job{{}, {}}
 	if test == DeriveCrossings {
-		j.exposure = newExposure(actual, imagined, j.excuses)
+		j.exposure = newExposure(actual, j.excuses)
 	}
 	for page := (&reprisev1.ListJobsRequest{LiveOnly: true}); ; {
 		jobs := actual.Query(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: page}}).Jobs

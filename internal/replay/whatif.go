@@ -38,7 +38,7 @@ func playWithout(ctx context.Context, reader *reader, fault uint64, options What
 		return nil, err
 	}
 	w.imagined.Omit(fault)
-	w.judge = newJudge(fault, options.Test, w.actual, w.imagined)
+	w.judge = newJudge(fault, options.Test, w.actual)
 	for {
 		epochs, err := reader.read(ctx)
 		if err != nil {

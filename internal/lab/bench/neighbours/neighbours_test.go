@@ -58,8 +58,12 @@ type run struct {
 	remarked map[string]time.Time
 }
 
+func newRun(b *testing.B, flags ...string) *run {
+	return &run{B: b, api: startCluster(b, flags...), rand: rand.New(rand.NewPCG(*seed, 0)), waits: map[string][]time.Duration{}, remarked: map[string]time.Time{}}
+}
+
 func BenchmarkLightJobBesideBusyOnes(b *testing.B) {
-	r := &run{B: b, api: startCluster(b), rand: rand.New(rand.NewPCG(*seed, 0)), waits: map[string][]time.Duration{}, remarked: map[string]time.Time{}}
+	r := newRun(b)
 	light := r.submit(b.Context(), "light", echo, "{}")
 	r.trivialJob(b.Context()) // by then the workers have their shards
 	clear(r.waits)
@@ -83,10 +87,10 @@ func BenchmarkLightJobBesideBusyOnes(b *testing.B) {
 	r.report()
 }
 
-func startCluster(b *testing.B) *client.Client {
+func startCluster(b *testing.B, flags ...string) *client.Client {
 	dir := cmp.Or(*folder, b.TempDir())
 	b.Cleanup(func() { _ = exec.CommandContext(context.Background(), *binary, "down", "--dir", dir).Run() })
-	if out, err := exec.CommandContext(b.Context(), *binary, "up", "--dir", dir, "--detach").CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(b.Context(), *binary, append([]string{"up", "--dir", dir, "--detach"}, flags...)...).CombinedOutput(); err != nil {
 		b.Fatalf("%v: %s", err, out)
 	}
 	config, err := client.LoadConfig(filepath.Join(dir, "client.json"))
@@ -195,15 +199,7 @@ func (r *run) trivialJob(ctx context.Context) {
 	}
 	var both sync.WaitGroup
 	defer both.Wait()
-	both.Go(func() {
-		r.timed(ctx, "replay", func(ctx context.Context) error {
-			verdict, err := r.api.ReplayJob(ctx, job.Id, nil)
-			if err == nil && (len(verdict.Divergences) > 0 || verdict.EpochsVerified == 0) {
-				err = fmt.Errorf("the verdict is %v", verdict)
-			}
-			return err
-		})
-	})
+	both.Go(func() { r.timed(ctx, "replay", func(ctx context.Context) error { return r.replay(ctx, job) }) })
 	r.timed(ctx, "logs", func(ctx context.Context) error {
 		var emitted []int64
 		err := r.api.Logs(ctx, &reprisev1.LogsRequest{Job: job.Id}, func(response *reprisev1.LogsResponse) error {
@@ -219,6 +215,14 @@ func (r *run) trivialJob(ctx context.Context) {
 		}
 		return err
 	})
+}
+
+func (r *run) replay(ctx context.Context, job *reprisev1.Job) error {
+	verdict, err := r.api.ReplayJob(ctx, job.Id, nil)
+	if err == nil && (len(verdict.Divergences) > 0 || verdict.EpochsVerified == 0) {
+		err = fmt.Errorf("the verdict is %v", verdict)
+	}
+	return err
 }
 
 func (r *run) cluster(ctx context.Context) *reprisev1.GetClusterResponse {
@@ -272,15 +276,19 @@ func (r *run) routes(ctx context.Context, light *reprisev1.Job) {
 	})
 }
 
-func (r *run) report() {
+func (r *run) reportWaits() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fmt.Printf("seed %d, %d busy jobs, %d cores\n%-30s %6s %8s %8s %8s\n", *seed, *busyJobs, runtime.NumCPU(), "WAIT, MS", "COUNT", "MEDIAN", "P99", "LONGEST")
+	fmt.Printf("seed %d, %d cores\n%-30s %6s %8s %8s %8s\n", *seed, runtime.NumCPU(), "WAIT, MS", "COUNT", "MEDIAN", "P99", "LONGEST")
 	for _, what := range slices.Sorted(maps.Keys(r.waits)) {
 		waits := slices.Sorted(slices.Values(r.waits[what]))
 		ms := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].Seconds() * 1e3 }
 		fmt.Printf("%-30s %6d %8.0f %8.0f %8.0f\n", what, len(waits), ms(0.5), ms(0.99), ms(1))
 	}
+}
+
+func (r *run) report() {
+	r.reportWaits()
 	// Ceilings are in fuel, whose cost differs between the kinds, so this shows the owners' shares only roughly.
 	jobs, millicores := map[string]int{}, map[string]int{}
 	for _, job := range r.busy {
@@ -291,7 +299,7 @@ func (r *run) report() {
 			millicores[job.Owner] += slowed
 		}
 	}
-	fmt.Printf("slowed jobs %v, with millicores %v\n", jobs, millicores)
+	fmt.Printf("of %d busy jobs, these are slowed: %v, with millicores %v\n", *busyJobs, jobs, millicores)
 	var cores uint32
 	for _, lane := range r.cluster(r.Context()).GetLanes() {
 		for _, shard := range lane.Shards {

@@ -32,6 +32,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The copies of shard {{ $labels.shard }} of lane {{ $labels.lane }} disagree"}
+      - alert: RepriseLaneSaturated
+        expr: max by (lane) (rate(reprise_lane_bytes_total[5m])) > 30e6
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Lane {{ $labels.lane }} takes more than its leader's link is likely to carry"}
       - alert: RepriseShardSaturated
         expr: max by (lane, shard) (reprise_shard_cores) > 0.8
         for: 10m

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"math"
-	"net"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -35,23 +34,17 @@ func MemoryBudget(cluster *config.Cluster) int64 {
 
 func defaultBudget(cluster *config.Cluster, total int64) int64 {
 	budget := total / 4 * 3
-	if onLoopback(cluster) {
+	if cluster.Journals[0].OnLoopback() {
 		return min(budget, max(leastLocalBudget, budget/int64(len(cluster.Journals)+cluster.Workers)))
 	}
 	return budget
-}
-
-// onLoopback reports whether all of the cluster's nodes share this machine.
-func onLoopback(cluster *config.Cluster) bool {
-	host, _, _ := net.SplitHostPort(cluster.Journals[0].Mesh)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // busyCores returns how many cores a worker's busy jobs may take, of the machine's and of those that
 // its process may use at once. The rest keep routes quick.
 func busyCores(cluster *config.Cluster, machine, process int) int {
 	cores := process - 1
-	if onLoopback(cluster) {
+	if cluster.Journals[0].OnLoopback() {
 		cores = min(cores, machine*3/4/max(1, cluster.Workers))
 	}
 	return max(1, cores)

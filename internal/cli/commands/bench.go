@@ -70,7 +70,6 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.Sites, "sites", 0, "run the providers on `N` other machines, each with reprise bench-site (default: in this process)")
 	flags.StringVar(&options.Listen, "listen", ":7410", "wait for those at `HOST:PORT`")
 	addBenchFlags(command, &options, &asJSON)
-	flags.Lookup("lanes").Usage = "data lanes (default: one for every 400,000 messages/s, 25 MB/s of inputs or 2 cores of work, and at most 3)"
 	command.MarkFlagsMutuallyExclusive("cluster", "slow-by")
 	return command
 }

@@ -13,11 +13,15 @@ import (
 
 var balanceRequest = &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Balance{Balance: &reprisev1.BalanceReplicas{}}}
 
+func lanesRequest(total uint32) *reprisev1.ChangeTopologyRequest {
+	return &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: total}}
+}
+
 func newLaneCommands() []*cobra.Command {
 	addLane := patient(&cobra.Command{
 		Use:   "add-lane [COUNT]",
 		Short: "Add data lanes, on the idlest journal nodes",
-		Long:  "Add one data lane, or COUNT. New jobs use them; running jobs stay where they are. A lane cannot be removed.",
+		Long:  "Add one data lane, or COUNT. New jobs go there until the lanes are about even; running jobs stay where they are. A lane cannot be removed.",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
 		count, err := parseCount("number of lanes", append(args, "1")[0])
@@ -29,8 +33,7 @@ func newLaneCommands() []*cobra.Command {
 			return "", err
 		}
 		total := uint32(len(status.Lanes)-1) + count
-		request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: total}}
-		return fmt.Sprintf("The cluster has %d data lanes.", total), cluster.Change(ctx, request)
+		return fmt.Sprintf("The cluster has %d data lanes.", total), cluster.Change(ctx, lanesRequest(total))
 	})
 	replicas := patient(&cobra.Command{
 		Use:     "replicas LANE NODE...",

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -114,6 +116,24 @@ func (f folder) addJournal(ctx context.Context, hosts []string) (model.NodeID, e
 	return id, f.live.AwaitReady(ctx, id, time.Time{})
 }
 
+// addLaneFor keeps a cluster at the default number of data lanes, if that is what it had without a new journal node. It returns their number.
+func (f folder) addLaneFor(ctx context.Context, added model.NodeID) (int, error) {
+	status, err := f.live.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	suits := func(without model.NodeID) int {
+		return config.DefaultLanes(slices.DeleteFunc(slices.Clone(f.Journals), func(j config.Journal) bool {
+			return config.ID(j.Name) == without || !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == j.Name && !n.Drained })
+		}), runtime.GOMAXPROCS(0))
+	}
+	lanes, wanted := len(status.Lanes)-1, suits(0)
+	if lanes != suits(added) || lanes == wanted {
+		return lanes, nil
+	}
+	return wanted, f.live.Change(ctx, lanesRequest(uint32(wanted)))
+}
+
 func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 	if err := f.live.Remove(ctx, id, successor); err != nil {
 		return err
@@ -162,6 +182,7 @@ func newMemberCommands() []*cobra.Command {
 		Use:   "add-journal [HOST[:PORT]]",
 		Short: "Add a journal node, and give it its share of the lanes",
 		Long: "Add a journal node on HOST, wait until you have started it there, and balance the lanes.\n" +
+			"A cluster that has the default number of lanes for its machines gets another when they allow one.\n" +
 			"In a cluster from `reprise up`, leave HOST out: the node is started on this machine.",
 		Example: "  reprise cluster add-journal --dir grid j4.example.org",
 		Args:    cobra.MaximumNArgs(1),
@@ -170,7 +191,11 @@ func newMemberCommands() []*cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		return fmt.Sprintf("Added %s.", id), f.live.Change(ctx, balanceRequest)
+		lanes, err := f.addLaneFor(ctx, id)
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("Added %s. Data lanes: %d.", id, lanes), f.live.Change(ctx, balanceRequest)
 	})
 	drain := patient(&cobra.Command{Use: "drain NODE", Short: "Move a worker's shards, or a journal node's replicas, to others", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {

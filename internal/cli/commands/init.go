@@ -28,7 +28,7 @@ func newInitCommand() *cobra.Command {
 		Long: "Create the configuration and credentials of a cluster with a journal node on each HOST.\n\n" +
 			"A journal node serves the API on PORT (default 7400) and other nodes on the next port.\n" +
 			"Copy reprise.toml and its own credentials to each machine, and run `reprise node` there.",
-		Example: "  reprise init --dir grid --workers 20 --lanes 4 j1.example.org j2.example.org j3.example.org",
+		Example: "  reprise init --dir grid --workers 20 j1.example.org j2.example.org j3.example.org",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, hosts []string) error {
 			journals := make([]config.Journal, len(hosts))

@@ -8,7 +8,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -90,7 +89,6 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.Sites < 0 || o.Sites > replay.MaxMachines || o.Sites > 0 && o.Cluster == "" {
 		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to %d", replay.MaxMachines)
 	}
-	o.Shape.Lanes = cmp.Or(o.Shape.Lanes, lanesFor(o.Workload))
 	err = onCluster(ctx, &o, func(r *run) (passed bool, err error) {
 		if err := r.offer(ctx); err != nil {
 			return false, err

@@ -57,13 +57,6 @@ type cluster struct {
 	replayers chan io.ReadWriteCloser
 }
 
-// lanesFor sizes a local cluster as an operator would, by docs/operations.md. On one machine, more than a few lanes only add commits.
-func lanesFor(w *workload.Workload) int {
-	const messagesPerLane, handlerCoresPerLane, bytesPerLane, mostLanes = 400_000, 2, 25e6, 3
-	load := max(w.MessagesPerS()/messagesPerLane, w.HandlerCores()/handlerCoresPerLane, w.EnteringBytesPerS()/bytesPerLane)
-	return min(1+int(load), mostLanes)
-}
-
 // openCluster starts a cluster in dir, or if the options give one, connects to that.
 func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err error) {
 	c = &cluster{owned: o.Cluster == "", nextAgent: firstAgent + rand.IntN(firstAgent)}

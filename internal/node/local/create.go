@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -28,7 +29,8 @@ var DefaultProviders = []string{"alpha", "beta"}
 // Config returns the configuration of a cluster of that shape with those journal nodes.
 func (s Shape) Config(journals []config.Journal) *config.Cluster {
 	c := &config.Cluster{
-		Journals: journals, Lanes: cmp.Or(s.Lanes, max(1, len(journals)/3)), Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
+		Journals: journals, Lanes: cmp.Or(s.Lanes, config.DefaultLanes(journals, runtime.GOMAXPROCS(0))),
+		Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
 		Epoch: config.Duration(s.Epoch), CheckpointEvery: config.Duration(s.CheckpointEvery), Archive: s.Archive,
 	}
 	for i := range s.Providers {

@@ -22,11 +22,11 @@ func TestOnlyLanesThatAreWellAheadGiveUpTurns(t *testing.T) {
 		"idle":                {[]Load{{}, {}}, nil},
 		"light":               {[]Load{{1e6, 300, 40}, {}}, nil},
 		"full and near even":  {[]Load{{20e6, 0, 2000}, {17e6, 0, 2000}}, nil},
-		"two streams":         {[]Load{{10e6, 0, 1}, {}, {10e6, 0, 1}}, []uint32{1, 0, 1}},
-		"one among many":      {[]Load{{11e6, 0, 101}, {1e6, 0, 100}}, []uint32{158, 0}},
-		"computing":           {[]Load{{0, 4000, 8}, {0, 1000, 2}}, []uint32{6, 0}},
-		"a new lane":          {[]Load{{0, 0, 4096}, {}}, []uint32{4096, 0}},
-		"its jobs have ended": {[]Load{{10e6, 0, 0}, {}}, []uint32{1, 0}},
+		"two streams":         {[]Load{{10e6, 0, 1}, {}, {10e6, 0, 1}}, []uint32{2, 0, 2}},
+		"one among many":      {[]Load{{11e6, 0, 101}, {1e6, 0, 100}}, []uint32{315, 0}},
+		"computing":           {[]Load{{0, 4000, 8}, {0, 1000, 2}}, []uint32{12, 0}},
+		"a new lane":          {[]Load{{0, 0, 4096}, {}}, []uint32{8192, 0}},
+		"its jobs have ended": {[]Load{{10e6, 0, 0}, {}}, []uint32{2, 0}},
 	} {
 		if got := (Survey{Loads: c.loads}).Passes(limits); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the lanes give up %v turns, want %v", name, got, c.want)

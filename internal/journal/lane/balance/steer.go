@@ -13,8 +13,8 @@ func (l Limits) weight(load Load) float64 {
 	return max(load.BytesPerS/l.BytesPerS, load.Millicores/l.Millicores) + load.Cells/l.Cells
 }
 
-// Passes returns how many turns each lane should give up, or nil if none is heavy. That is the number of cells
-// of the mean weight by which it is ahead, so a burst of jobs is not all sent to the lightest before their load shows.
+// Passes returns how many turns each lane should give up, or nil if none is heavy. That is twice the number of cells of the mean
+// weight by which it is ahead. So a burst of jobs, whose load does not show yet, at worst turns the imbalance round.
 func (s Survey) Passes(limits Limits) (passes []uint32) {
 	var weights []float64
 	var total, cells float64
@@ -28,7 +28,7 @@ func (s Survey) Passes(limits Limits) (passes []uint32) {
 			if passes == nil {
 				passes = make([]uint32, len(weights))
 			}
-			passes[i] = uint32(math.Ceil(ahead / mean))
+			passes[i] = uint32(math.Ceil(2 * ahead / mean))
 		}
 	}
 	return passes

@@ -22,21 +22,6 @@ func (w *Workload) MessagesPerS() (rate float64) {
 	return rate
 }
 
-// EnteringBytesPerS returns the payload that enters jobs from outside them, and so is saved in the
-// journal however they are split: results, client messages, and the calls and answers of services.
-func (w *Workload) EnteringBytesPerS() (rate float64) {
-	for _, c := range w.Classes {
-		rate += c.ClientPerS * float64(c.MessageBytes)
-		for _, p := range c.Pools {
-			rate += float64(p.Devices) * p.ResultsPerS * (1 - p.Timeouts) * float64(p.ResultBytes)
-		}
-		if _, routes := c.rates(); c.Linked {
-			rate += routes * float64(c.MessageBytes+w.Service().MessageBytes)
-		}
-	}
-	return rate
-}
-
 // RouteMessages returns how many messages an input that is not noisy causes
 // inside its own job. A linked class causes one more at the service.
 func (c *Class) RouteMessages() int {
@@ -139,14 +124,6 @@ func (w *Workload) handled(c *Class) (rate float64) {
 		}
 	}
 	return rate
-}
-
-// HandlerCores returns the cores that one copy of all the handlers' mixing takes.
-func (w *Workload) HandlerCores() (cores float64) {
-	for _, c := range w.Classes {
-		cores += w.handled(c) * float64(c.Work) * RoundSeconds
-	}
-	return cores
 }
 
 // peakBurst returns the highest factor at any time. Bursts that overlap multiply.

@@ -1,0 +1,35 @@
+package config
+
+import (
+	"net"
+)
+
+const (
+	// A lane's leader is held back by its link, and its followers' links are used too. More lanes than this only add packets.
+	machinesPerLane = 3
+	// On one machine there is no link, and a lane is good for the work of coresPerLane.
+	coresPerLane = 16
+)
+
+// Host returns the machine that a journal node runs on.
+func (j Journal) Host() string {
+	host, _, _ := net.SplitHostPort(j.Mesh)
+	return host
+}
+
+// OnLoopback reports whether a journal node, and so its whole cluster, runs on this machine.
+func (j Journal) OnLoopback() bool {
+	return j.Host() == "localhost" || net.ParseIP(j.Host()).IsLoopback()
+}
+
+// DefaultLanes returns how many data lanes suit those journal nodes, given the cores of this machine.
+func DefaultLanes(journals []Journal, cores int) int {
+	machines := map[string]bool{}
+	for _, j := range journals {
+		if j.OnLoopback() {
+			return max(1, cores/coresPerLane)
+		}
+		machines[j.Host()] = true
+	}
+	return max(1, len(machines)/machinesPerLane)
+}

@@ -1,0 +1,28 @@
+package config
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestLanesFollowTheMachines(t *testing.T) {
+	for _, c := range []struct {
+		address            string
+		nodes, cores, want int
+	}{
+		{"127.0.0.1:%d", 3, 2, 1},
+		{"127.0.0.1:%d", 9, 8, 1},
+		{"localhost:%d", 3, 32, 2},
+		{"j%d.example.org:7401", 5, 64, 1},
+		{"j%d.example.org:7401", 48, 2, 16},
+		{"j.example.org:%d", 9, 64, 1},
+	} {
+		var journals []Journal
+		for i := range c.nodes {
+			journals = append(journals, Journal{Mesh: fmt.Sprintf(c.address, i+1)})
+		}
+		if got := DefaultLanes(journals, c.cores); got != c.want {
+			t.Errorf("%d nodes at %s, from a machine of %d cores, get %d lanes, want %d", c.nodes, c.address, c.cores, got, c.want)
+		}
+	}
+}

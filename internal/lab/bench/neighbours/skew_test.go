@@ -84,9 +84,9 @@ func (r *run) skewed(span time.Duration, start func(stream func(job *reprisev1.J
 		all.Go(func() { r.stream(ctx, job, rounds) })
 	})
 	time.Sleep(time.Until(r.began.Add(span - measured)))
-	before := r.cluster(r.Context())
+	before, since := r.cluster(r.Context()), time.Now()
 	<-ctx.Done()
-	reportLoad(before, r.cluster(r.Context()))
+	reportLoad(before, r.cluster(r.Context()), time.Since(since))
 	all.Wait()
 	r.reportWaits()
 	for _, job := range jobs {
@@ -133,11 +133,11 @@ func (r *run) stream(ctx context.Context, job *reprisev1.Job, rounds uint64) {
 	}
 }
 
-func reportLoad(before, after *reprisev1.GetClusterResponse) {
+func reportLoad(before, after *reprisev1.GetClusterResponse, between time.Duration) {
 	var lanes []int
 	leaders, workers := map[string]int{}, map[string]uint32{}
 	for i, lane := range after.GetLanes()[1:] {
-		megabytes := int(float64(lane.Bytes-before.Lanes[i+1].Bytes)/measured.Seconds()/1e6 + 0.5)
+		megabytes := int(float64(lane.Bytes-before.Lanes[i+1].Bytes)/between.Seconds()/1e6 + 0.5)
 		lanes, leaders[lane.Leader] = append(lanes, megabytes), leaders[lane.Leader]+megabytes
 		for _, shard := range lane.Shards {
 			for _, worker := range shard.Workers {

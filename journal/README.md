@@ -10,6 +10,7 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [peers](peers.md) | What Restate, JetStream and bare Raft reach, and why only inputs are stored |
 | [lanes](lanes.md) | Why there is no barrier, and what goes into a lane |
+| [spreading](spreading.md) | Steering new jobs, lending workers and moving leads; why a running job keeps its lane; how many lanes |
 | [stamps-or-lockstep](stamps-or-lockstep.md) | Arrival stamps, measured against Calvin's lockstep |
 | [two-copies](two-copies.md) | Two live copies of a cell, measured against one and a checkpoint |
 | [wrong-copies](wrong-copies.md) | Catching a corrupt copy that dies before it is compared |

@@ -29,7 +29,7 @@ The first run with two lanes fell behind, to 1.17M inputs/s. It was the machine'
 ## What we chose
 
 One lane carries 1.24M inputs/s, and saves about 1.5 cores on `corvane` and 1 on `stream`. Differences in p99 are within the spread between runs.
-We kept two lanes as the default: the saving meets no further target, every route would depend on one leader, and we have not tried
+We kept two lanes as the default, until [one rule](spreading.md#how-many-lanes) replaced that: the saving meets no further target, every route would depend on one leader, and we have not tried
 one lane with node faults, large messages or `corvane --scale 4`.
 
 The epoch length hardly changes a route's wait, since inputs are delivered without waiting for the seal. Epochs of 2 ms cost about 0.6 of a core more.

@@ -33,6 +33,9 @@ Only the last was built.
 - **Files are unlinked when they are made.** A slot, several checkpoints and an upload can all refer to one, and the collector already knows when the last has gone. A crash leaves nothing to clean up.
 - **Admission** is the control leader's, from what workers and lanes report anyway. Counting each new job at the mean size would have stopped bursts sooner,
   but beside a few large jobs it lets in only a few short ones a second. Bursts spill instead.
+- **Only owners with a fair share wait.** At first a full cluster held back everyone. Workers know sizes and the grid knows owners, and joining them for 40,000 jobs each second would cost more than the rest of
+  admission. So each copy names the cells in the middle of 16 equal portions of its memory, and its worker asks whose those are. An owner who holds nothing is never named. The share is a
+  level to which the room fills, not an equal part, or 2,000 small owners would wait beside one large one. What is let in beyond the room spills.
 
 ## Measured
 
@@ -48,6 +51,5 @@ One run each, on a busy machine of 32 cores.
 
 - A journal node does not spill. With 1 GiB and 400 MiB of jobs, deriving the *whole grid's* records for the audit was refused for lack of room, so
   the `memory` scenario shrinks only the workers. One job's logs and replay load only its own parts.
-- A full cluster holds back everyone's submissions, and not only those of the owner who filled it.
 - Parts that are all busy and do not fit together take turns at the disk's speed, and fall behind if their inputs come faster.
 - Pieces of a checkpoint are written on the shard's thread, so a stalled disk stalls that copy. Its twin answers meanwhile.

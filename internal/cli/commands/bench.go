@@ -77,7 +77,7 @@ func newBenchCommand() *cobra.Command {
 // addBenchFlags adds the flags that choose a benchmark's cluster and the form of its report.
 func addBenchFlags(command *cobra.Command, options *bench.Options, asJSON *bool) {
 	flags := command.Flags()
-	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "add this round trip, such as 20ms, between all nodes, agents and clients")
+	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "add this round trip, such as 20ms, between all nodes, agents and clients, which then count as separate machines")
 	flags.BoolVar(asJSON, "json", false, "print the report as one JSON object")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.StringVar(&options.Dir, "dir", "", "keep the new cluster's files in `DIR` (default: a temporary folder)")

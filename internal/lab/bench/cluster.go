@@ -63,7 +63,9 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 	if !c.owned {
 		c.Cluster, err = local.Open(o.Cluster)
 	} else {
-		c.Cluster, err = local.Create(dir, o.Shape)
+		shape := o.Shape
+		shape.Apart = o.RoundTrip > 0
+		c.Cluster, err = local.Create(dir, shape)
 	}
 	if err != nil {
 		return nil, err

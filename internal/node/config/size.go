@@ -7,8 +7,8 @@ import (
 const (
 	// A lane's leader is held back by its link, and its followers' links are used too. More lanes than this only add packets.
 	machinesPerLane = 3
-	// On one machine there is no link, and a lane is good for the work of coresPerLane.
-	coresPerLane = 16
+	// On one machine there is no link. A lane is good for the work of coresPerLane, and a node leads one at most.
+	coresPerLane = 10
 )
 
 // Host returns the machine that a journal node runs on.
@@ -27,9 +27,12 @@ func DefaultLanes(journals []Journal, cores int) int {
 	machines := map[string]bool{}
 	for _, j := range journals {
 		if j.OnLoopback() {
-			return max(1, cores/coresPerLane)
+			return max(1, min(cores/coresPerLane, len(journals)))
 		}
 		machines[j.Host()] = true
 	}
-	return max(1, len(machines)/machinesPerLane)
+	return LanesOnMachines(len(machines))
 }
+
+// LanesOnMachines is DefaultLanes for journal nodes on that many separate machines.
+func LanesOnMachines(machines int) int { return max(1, machines/machinesPerLane) }

@@ -12,7 +12,8 @@ func TestLanesFollowTheMachines(t *testing.T) {
 	}{
 		{"127.0.0.1:%d", 3, 2, 1},
 		{"127.0.0.1:%d", 9, 8, 1},
-		{"localhost:%d", 3, 32, 2},
+		{"localhost:%d", 3, 24, 2},
+		{"[::1]:%d", 3, 64, 3},
 		{"j%d.example.org:7401", 5, 64, 1},
 		{"j%d.example.org:7401", 48, 2, 16},
 		{"j.example.org:%d", 9, 64, 1},

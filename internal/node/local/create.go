@@ -21,6 +21,8 @@ type Shape struct {
 	Providers              []string
 	Epoch, CheckpointEvery time.Duration
 	Archive                string
+	// Apart says that the nodes stand for separate machines, as when delays are put between them.
+	Apart bool
 }
 
 // DefaultProviders are those that `reprise up` starts.
@@ -28,9 +30,12 @@ var DefaultProviders = []string{"alpha", "beta"}
 
 // Config returns the configuration of a cluster of that shape with those journal nodes.
 func (s Shape) Config(journals []config.Journal) *config.Cluster {
+	lanes := config.DefaultLanes(journals, runtime.GOMAXPROCS(0))
+	if s.Apart {
+		lanes = config.LanesOnMachines(len(journals))
+	}
 	c := &config.Cluster{
-		Journals: journals, Lanes: cmp.Or(s.Lanes, config.DefaultLanes(journals, runtime.GOMAXPROCS(0))),
-		Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
+		Journals: journals, Lanes: cmp.Or(s.Lanes, lanes), Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
 		Epoch: config.Duration(s.Epoch), CheckpointEvery: config.Duration(s.CheckpointEvery), Archive: s.Archive,
 	}
 	for i := range s.Providers {

@@ -52,7 +52,7 @@ func BenchmarkSkewedArrivals(b *testing.B) {
 // BenchmarkSkewAmongRunningJobs starts many equal jobs. Then three in one lane get streams that
 // take computing, and two in another lane, which has the same leader, get plain ones.
 func BenchmarkSkewAmongRunningJobs(b *testing.B) {
-	const lanes, rounds = 4, 600_000
+	const lanes, rounds = 4, 450_000
 	r := newRun(b, "--lanes", strconv.Itoa(lanes), "--workers", "8")
 	r.skewed(*duration, func(stream func(*reprisev1.Job, uint64)) {
 		byLane := map[model.LaneID][]*reprisev1.Job{}

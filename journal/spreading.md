@@ -64,6 +64,12 @@ at least 138 moved a lead. One seed lost replies between a restarted relay and a
 On separate machines, one for every three journal nodes is what the runs of [scale](scale.md) used. On one machine, with three journal nodes and 32 cores, and other work
 that gave a load average of 50 to 150, one run of 8 s each:
 
-LANES
+| Workload | 1 lane | 2 | 3 |
+|---|---|---|---|
+| `corvane`: p99 in ms, and cores | 29, 9.3 | 129, 9.4 | |
+| The same, in a later pair | 46, 9.6 | | 110, 9.9 |
+| `corvane --scale 4`, which does not fit: messages/s | 755,000 | 855,000 | 1,068,000 |
+| `stream --scale 4`: messages/s | 1,190,000 | 697,000 | |
 
-One rule cannot be best for both loads. We chose a lane for every ten cores, since too few cannot be mended for running jobs, and too many cost little.
+These runs were starved by different amounts, and settle little. In [quieter ones](lanes-and-epochs.md), more lanes cost 1 to 3 cores and no time, but suffered more whenever the machine was contended.
+We chose a lane for every ten cores, which is what the benchmark gave its heavy loads, since too few lanes cannot be mended for running jobs. A light load on a large machine pays for that.

@@ -7,16 +7,28 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// segmentsAhead are read at once for one cell. Each holds at most two pieces of the answer.
-const segmentsAhead = 32
+const (
+	// readsAhead are made at once for one cell. Each holds at most two full pieces of the answer.
+	readsAhead = 32
+	// Once that many are under way, one takes up to lightAtOnce segments that hold no input and
+	// no more than lightBytes of digests, since it costs more to start a read than to do one of those.
+	lightAtOnce, lightBytes = 8, 4 << 10
+)
 
-// segmentRead is the reading of one segment, which may begin before its turn.
+// segmentRead is the reading of some segments, which may begin before its turn.
 type segmentRead struct {
+	steps []step
 	// turn is closed once all before it has been sent.
 	turn   chan struct{}
 	pieces chan piece
 	// err is set before pieces is closed.
 	err error
+}
+
+// step is the epochs of one segment, and their reader.
+type step struct {
+	from, end model.Epoch
+	write     span
 }
 
 type piece struct {
@@ -52,7 +64,13 @@ func (l *Lane) lookAhead(ctx context.Context, cell model.CellID, reach Measure, 
 		return read.err
 	}
 	// A reader may want only the first few, so the queue grows as it is used.
-	window := 1
+	window, next := 1, &segmentRead{turn: make(chan struct{})}
+	begin := func() {
+		read := next
+		read.pieces, next = make(chan piece, len(read.steps)), &segmentRead{turn: make(chan struct{})}
+		queue = append(queue, read)
+		reading.Go(func() { read.run(ctx, last) })
+	}
 	for at := range l.presence.places(cell, first.Number) {
 		s, err := l.segment(at.segment)
 		if err != nil || s.builder != nil || reach(s.End) >= uint64(last) {
@@ -62,16 +80,21 @@ func (l *Lane) lookAhead(ctx context.Context, cell model.CellID, reach Measure, 
 		if from = max(from, model.Epoch(reach(s.End))+1); start == from {
 			continue
 		}
-		read := &segmentRead{turn: make(chan struct{}), pieces: make(chan piece, 1)}
-		queue = append(queue, read)
-		write := spanOf(at, read.turn)
-		reading.Go(func() { read.run(ctx, write, start, model.Epoch(reach(s.End)), last) })
-		if len(queue) >= window {
+		if !at.light() && len(next.steps) > 0 {
+			begin()
+		}
+		next.steps = append(next.steps, step{start, from - 1, spanOf(at, next.turn)})
+		if !at.light() || window < readsAhead || len(next.steps) == lightAtOnce {
+			begin()
+		}
+		for ; len(queue) >= window; window = min(window+1, readsAhead) {
 			if err := sendFirst(); err != nil {
 				return 0, err
 			}
-			window = min(window+1, segmentsAhead)
 		}
+	}
+	if len(next.steps) > 0 {
+		begin()
 	}
 	for len(queue) > 0 {
 		if err := sendFirst(); err != nil {
@@ -81,7 +104,7 @@ func (l *Lane) lookAhead(ctx context.Context, cell model.CellID, reach Measure, 
 	return from, nil
 }
 
-func (r *segmentRead) run(ctx context.Context, write span, from, end, last model.Epoch) {
+func (r *segmentRead) run(ctx context.Context, last model.Epoch) {
 	defer close(r.pieces)
 	out := &answer{emit: func(data []byte, whole model.Epoch) error {
 		select {
@@ -91,12 +114,22 @@ func (r *segmentRead) run(ctx context.Context, write span, from, end, last model
 			return ctx.Err()
 		}
 	}}
-	for from <= end && r.err == nil {
-		var done model.Epoch
-		if done, r.err = write(ctx, from, last, out); r.err == nil {
-			from, r.err = done+1, out.flush(done)
+	for _, s := range r.steps {
+		for s.from <= s.end && r.err == nil {
+			var done model.Epoch
+			if done, r.err = s.write(ctx, s.from, last, out); r.err == nil {
+				s.from, r.err = done+1, out.flush(done)
+			}
 		}
 	}
+}
+
+func (at cellPlace) light() bool {
+	if len(at.row) != cellRowBytes-cellIDBytes {
+		return false
+	}
+	section, entriesBytes := readCellRow(at.row)
+	return entriesBytes == 0 && section.Size <= lightBytes
 }
 
 // inTurn returns the filter for one of several segments that are read at once. Its carrier needs them in order.

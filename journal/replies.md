@@ -4,7 +4,7 @@
 
 On a starved host, four runs of the benchmark missed 35 to 2,908 replies, and nothing said so. Replies were sent once by each of two copies, which
 covers a node that dies but not a listener that stalls. We paused the workers of `small`, then the benchmark with its agents for 4 or 7 s, and let the workers go on
-1.5 s before it. That lost 433 and 157 replies, and 525 in the first release, which had only been lucky. The starved runs themselves were not repeated. Reading the path found five ways to lose one:
+1.5 s before it. That lost 433 and 157 replies, and 525 in the first release, which had only been lucky. Reading the path found five ways to lose one:
 
 | Where | When |
 |---|---|
@@ -26,7 +26,8 @@ covers a node that dies but not a listener that stalls. We paused the workers of
 One sender and one receiver serve both hops. Nothing is repeated on a timer, which would load a link that is only slow. A sender keeps 32 MiB, and a relay
 waits a minute; past either, an agent's driver is told and a `Replies` stream ends. A Go session knows whether one of its two streams has stayed whole, and otherwise reads the logs.
 
-The same pause of 7 s now loses none. The simulator demands every reply at each agent that has not restarted or been told of a loss, and catches a planted receiver that never asks again.
+The same pauses now lose none. With all of `corvane` ×0.3 on one core, where routes wait 35 to 50 s, the build before missed 1,294 replies, and this one 4, 0 and 0.
+The four were not traced: the benchmark does not count notices of loss, and gives up after 10 s without a reply. The simulator demands every reply at each agent that has not restarted or been told of a loss, and catches a planted receiver that never asks again.
 
 It then found one more way, in one seed of 500: both copies used one relay, which confirmed their replies and died before the agent had them. A relay now lets
 a copy forget only what its listeners have confirmed, waiting up to 5 s. Our first guess at that seed was wrong, but real too: a listener that first reaches a relay late. The relay now remembers whom it had replies for.

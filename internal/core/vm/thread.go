@@ -155,8 +155,7 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 const warmRegisters = 64
 
 // Warm reads the start of what the threads will use when they next run, and changes nothing. Running them
-// would wait for one cache miss after another. Here the threads, then their registers, and then the
-// objects in those, each take one wait for all.
+// would wait for one cache miss after another. Here the threads, and then their registers, each take one wait for all.
 func (m *Machine) Warm(threads []*Thread) {
 	var sum uint64
 	for _, t := range threads {
@@ -166,13 +165,6 @@ func (m *Machine) Warm(threads []*Thread) {
 		regs := t.stack[max(0, len(t.stack)-warmRegisters):]
 		for i := len(regs) - 1; i >= 0; i -= 4 {
 			sum += regs[i].n
-		}
-	}
-	for _, t := range threads {
-		for _, v := range t.stack[max(0, len(t.stack)-warmRegisters):] {
-			if h := v.header(); h != nil {
-				sum += uint64(*h)
-			}
 		}
 	}
 	m.warmed = sum

@@ -106,6 +106,7 @@ from, and *early trials* are the measurements behind it.
 | [running-ahead](running-ahead.md) | Running one copy before the commit, and why crossings to other lanes still wait |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [interpreter-and-overlap](interpreter-and-overlap.md) | A faster inner loop, overlapping the mixes of several cells, and new prices of fuel |
+| [worker-cores](worker-cores.md) | The twin's batches, the collector's goal, and why overload spread |
 | [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |
 | [bursts-of-submissions](bursts-of-submissions.md) | Where thousands of submissions at once waited, and where they still do |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |

@@ -51,3 +51,38 @@ containers, and plain recursion, still lose. No quiet machine was free, so old a
 
 The fastest run of `parsing` fell from 360 to 258 ms, which the medians do not show. Scattering small objects over a million-element list took 4.2 ns for each unit of fuel
 under that load, which is over our bound of 3. Without its instructions for `mix`, the benchmark's handler pays 581 fuel for a message, where it paid 541.
+
+## Calls, pairs and loops
+
+Eight more programs, written as a researcher would, showed that the first ten had flattered us: five of them lost clearly, by up to five times.
+
+| Cost | Change | Changes fuel? |
+|---|---|---|
+| A call or return left the inner loop twice | Both happen in it, with no call in Go, if the stack has room. So do unpacking, appending, negative indexes, and constant keys of small dicts. | No |
+| Defaults and keywords went through the general binding | A short path, which declines whatever would fail | No |
+| An allocation takes about 35 ns | Pairs of numbers and short strings come four to a block. A dict literal holds its first entries. A comprehension without a filter is sized by its loop. | No |
+| `zip`, `enumerate` and `items` made a tuple for each round of a loop | A loop that unpacks them goes through one flat list | Yes, in semantics 2 |
+
+Lazy iterators would spare the flat list too, but a loop may change what it goes through, and they would be a new kind of saved value.
+Freeing the tuples unseen was rejected: a stale register can still hold one, and is saved.
+A test runs programs with and without the new cases of the inner loop, and compares fuel and saved state after every slice.
+
+Shares of CPython 3.11's processor time, on a loaded machine. "Before" is two runs and "after" three, not in turn.
+
+| Program | Before | After |
+|---|---|---|
+| The three that were reported: numbers, word count, sorts | 0.35, 0.20; 1.27, 0.82; 0.19, 0.35 | 0.26 to 0.42; 0.69 to 0.81; 0.27 to 0.30 |
+| `calls` | 1.80, 1.23 | 0.49 to 0.97 |
+| `records` | 1.05, 1.10 | 0.76 to 0.88 |
+| `expectation` | 1.86, 3.10 | 0.57 to 0.82 |
+| `descent` | 0.93, 1.11 | 0.38 to 0.60 |
+| `keywords` | 1.59, 1.68 | 0.93 to 0.96 |
+| `stack` | 1.17, 0.99 | 0.84 to 0.99 |
+| `int_keys` | 0.84, 0.88 | 0.80 to **1.22** |
+| `grouping` | 1.07, 1.26 | **1.17 to 1.19** |
+| `parsing` | 1.16, 1.22 | **1.07 to 1.33** |
+| `trees` | 1.92, 2.26 | **1.29 to 1.40** |
+| `search` | 2.39, 1.75 | **1.22 to 1.65** |
+| `matrices` | 4.33, 5.16 | **1.17 to 2.10** |
+
+The other six took 0.27 to 0.77. What still loses spends a third of its time allocating. CPython also makes a constant of a literal such as `(0, 1)`, which we do not.

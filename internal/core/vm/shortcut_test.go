@@ -80,7 +80,8 @@ def main():
 
 // What the inner loop does for an instruction must cost and leave exactly what its general case would.
 func TestTheInnerLoopLeavesTheSameFuelAndState(t *testing.T) {
-	sources := []string{awkward, loops}
+	const garbage = "def main():\n  for n in range(200):\n    x, y = [], [{'a': i} for i in range(n % 9)] + [i for i in range(n)]\n    for i in range(n): x.append(i)"
+	sources := []string{awkward, garbage, loops, loops}
 	for seed := range uint64(60) {
 		sources = append(sources, generateProgram(seed))
 	}

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 )
 
 const spin = "while True: [i * i for i in range(1000)]; recv(timeout = 0)"
@@ -72,3 +74,27 @@ func TestPlacesGoByRankAndThenInOrder(t *testing.T) {
 		t.Errorf("the tasks ran in the order %v", got)
 	}
 }
+
+func TestABusyCellsBacklogLeavesTheFeedOpenWhileMemoryIsPlentiful(t *testing.T) {
+	for memory, open := range map[int64]bool{1 << 40: true, 1: false} {
+		b := newBench(t, 1<<40, spin)
+		for b.Set.Run(sliceFuel) {
+		}
+		if err := b.Push(&model.Input{Kind: model.KindClient, Cell: cellOf(1), Body: make([]byte, 8<<20)}); err != nil {
+			t.Fatal(err)
+		}
+		c := &shardCopy{cells: b.managed, governor: governor{pool: budget.New(memory, fullHeap{}), errands: len(b.away)}}
+		if backlog := c.Backlog(); open != (backlog == 0) {
+			t.Errorf("with %d bytes of memory and %d cells away, %d bytes count against the feed", memory, len(b.away), backlog)
+		}
+		b.managed.Close()
+		b.finishErrands()
+	}
+}
+
+// fullHeap holds a gibibyte.
+type fullHeap struct{}
+
+func (fullHeap) Bytes() int64   { return 1 << 30 }
+func (fullHeap) Live() int64    { return 1 << 30 }
+func (fullHeap) Collect(func()) {}

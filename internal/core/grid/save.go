@@ -34,10 +34,10 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
 		})
 	}
-	for i, d := range g.allDevices() {
-		d.index, head.Devices = i, append(head.Devices, d.save(g.Rules()))
-	}
 	now(head)
+	for i, d := range g.allDevices() {
+		d.index, pieces = i, d.appendPieces(pieces, g.Rules())
+	}
 
 	ended := slices.Clone(g.ended)
 	pieces = append(pieces, func() []byte {
@@ -84,15 +84,36 @@ func packSpentRequests(requests []spentRequest) []byte {
 	return packed
 }
 
+// appendPieces takes several steps for a device that has very many spans of freed time.
+func (d *device) appendPieces(pieces []func() []byte, set rules.Set) []func() []byte {
+	const stepSpans = 8 * stepWeight
+	saved, spare, voided := d.save(set), new(spans.Packer), new(spans.Packer)
+	if set.SharesFreedTime() {
+		spare, voided = d.spare.Packer(), d.voided.Packer()
+	}
+	step := func() []byte {
+		spare.Step(stepSpans)
+		voided.Step(stepSpans)
+		return nil
+	}
+	for range max(d.spare.Len(), d.voided.Len()) / stepSpans {
+		pieces = append(pieces, step)
+	}
+	return append(pieces, func() []byte {
+		step()
+		saved.PackedSpare, saved.PackedVoided = spare.Packed, voided.Packed
+		return model.Marshal(&journalpb.GridState{Devices: []*journalpb.GridDevice{saved}})
+	})
+}
+
+// save leaves out what is packed in steps.
 func (d *device) save(set rules.Set) *journalpb.GridDevice {
 	saved := &journalpb.GridDevice{
 		Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
-		Maintenance: d.maintenance,
+		Maintenance: slices.Clone(d.maintenance),
 		LookAt:      int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End), OfferWithheld: d.offerWithheld,
 	}
-	if set.SharesFreedTime() {
-		saved.PackedSpare, saved.PackedVoided = d.spare.Pack(), d.voided.Pack()
-	} else {
+	if !set.SharesFreedTime() {
 		saved.Calendar, saved.Spare, saved.Voided = packSpans(&d.calendar), packSpans(&d.spare), packSpans(&d.voided)
 	}
 	if d.offered != nil {

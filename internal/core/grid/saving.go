@@ -57,9 +57,7 @@ func (s *Saving) Done() bool { return s.grid.saving != s }
 // Step returns the next bytes, which may be none. It must not be called between Decide and Report.
 func (s *Saving) Step() []byte {
 	if len(s.pieces) > 0 {
-		piece := s.pieces[0]
-		s.pieces = s.pieces[1:]
-		return piece()
+		return s.stepPieces()
 	}
 	state, weight := new(journalpb.GridState), 0
 	s.jobs.Ascend(s.next, func(id model.JobID, j *job) bool {
@@ -78,6 +76,22 @@ func (s *Saving) Step() []byte {
 		s.grid.saving = nil
 	}
 	return model.Marshal(state)
+}
+
+// stepPieces joins small pieces, of which each device has one. A piece without bytes has used up its step.
+func (s *Saving) stepPieces() (joined []byte) {
+	const stepBytes = 16 << 10
+	for len(s.pieces) > 0 && len(joined) < stepBytes {
+		piece := s.pieces[0]()
+		if s.pieces = s.pieces[1:]; len(piece) == 0 {
+			break
+		} else if joined == nil {
+			joined = piece
+		} else {
+			joined = append(joined, piece...)
+		}
+	}
+	return joined
 }
 
 func (s *Saving) lacks(id model.JobID) bool { return s != nil && s.next <= id && id <= s.last }

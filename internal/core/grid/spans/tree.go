@@ -32,6 +32,8 @@ type node[T any] struct {
 	items []Item[T]
 	kids  []node[T]
 	count int
+	// frozen says that Freeze has given the items out.
+	frozen bool
 	// end is that of its last span.
 	end model.Time
 	// No span that a search by length can find lies outside these bounds. A search that they mislead tightens them.
@@ -178,6 +180,25 @@ func (n *node[T]) cover(item *Item[T]) {
 	}
 }
 
+// Freeze returns all the spans, in runs that later changes leave alone. It copies none: a change copies its own run first.
+func (t *Tree[T]) Freeze() [][]Item[T] { return t.root.freeze(nil) }
+
+func (n *node[T]) freeze(runs [][]Item[T]) [][]Item[T] {
+	if len(n.items) > 0 {
+		n.frozen, runs = true, append(runs, n.items)
+	}
+	for i := range n.kids {
+		runs = n.kids[i].freeze(runs)
+	}
+	return runs
+}
+
+func (n *node[T]) thaw() {
+	if n.frozen {
+		n.frozen, n.items = false, slices.Clone(n.items)
+	}
+}
+
 // Insert adds a span, which must not be empty or overlap another.
 func (t *Tree[T]) Insert(item Item[T]) {
 	if t.root.count == 0 {
@@ -191,6 +212,7 @@ func (t *Tree[T]) Insert(item Item[T]) {
 
 // insert returns the node's later part, if it has had to split.
 func (n *node[T]) insert(item *Item[T]) (later node[T], split bool) {
+	n.thaw()
 	i, atEnd := n.locate(item.Start), item.Start >= n.end
 	n.count, n.end = n.count+1, max(n.end, item.End)
 	n.cover(item)
@@ -230,6 +252,7 @@ func (t *Tree[T]) Replace(start model.Time, item Item[T]) {
 			n.end = item.End
 		}
 		if n.kids == nil {
+			n.thaw()
 			n.items[i] = item
 			return
 		}
@@ -264,6 +287,7 @@ func (n *node[T]) delete(start model.Time) {
 	i := n.locate(start)
 	wasLast := i == len(n.items)+len(n.kids)-1
 	if n.kids == nil {
+		n.thaw()
 		n.items = without(n.items, i)
 	} else if n.kids[i].delete(start); n.kids[i].count == 0 {
 		n.kids = without(n.kids, i)

@@ -22,7 +22,8 @@ func TestTreeAgreesWithASortedList(t *testing.T) {
 	const slots, slotLength, turn = 6000, 50, 12_000
 	random := rand.New(rand.NewPCG(3, 3))
 	var tree Tree[int]
-	var list []Item[int]
+	var list, listThen []Item[int]
+	var frozen [][]Item[int]
 	tallest := 0
 	for step := range 4 * turn {
 		growing := step/turn%2 == 0
@@ -61,6 +62,12 @@ func TestTreeAgreesWithASortedList(t *testing.T) {
 			if got, found := tree.FirstWithLength(at, bounds[0], bounds[1]); found != (want >= 0) || found && got != list[rank+want] {
 				t.Fatalf("step %d: the first from %d with a length in %v is not %v", step, at, bounds, got)
 			}
+		}
+		if step%50 == 0 {
+			if !slices.Equal(slices.Concat(frozen...), listThen) {
+				t.Fatalf("step %d: what was frozen has changed", step)
+			}
+			frozen, listThen = tree.Freeze(), slices.Clone(list)
 		}
 		if step%500 == 0 && !slices.Equal(slices.Collect(tree.From(at)), slices.DeleteFunc(slices.Clone(list), func(e Item[int]) bool { return e.Start < at })) {
 			t.Fatalf("step %d: the spans from %d differ", step, at)

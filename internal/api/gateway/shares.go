@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,10 +24,14 @@ const (
 	callWeight, listWeight         = 16 << 10, 4
 	// A turn ends by itself after its lease, so that a call which waits for news keeps out no other.
 	workLease, followLease = 100 * time.Millisecond, 10 * time.Millisecond
+	// A call with one answer says when it waits, so its lease is long. With a short one, a flood that slowed the node would get more turns.
+	callLease = 2 * time.Second
 	// A stream takes another turn after a response of busyResponse bytes, as it probably has more to read.
 	busyResponse = 64 << 10
 	// Other calls have lightTurns. Until its answer is weighed, any may turn out to be large.
 	lightTurns = 32
+	// So until one has been smaller than busyResponse, and after any that is not, each call takes waryTurns of them.
+	waryTurns = lightTurns / 2
 	// openControls of one researcher are the most that the control lane takes in an epoch.
 	openControls = 1024
 )
@@ -55,13 +60,16 @@ var costs = map[string]cost{
 type share struct {
 	pace *rate.Limiter
 	// Only the call that holds the gate waits for the pace. The rest would otherwise book it far ahead at their least weight.
-	gate, light, heavy, controls, replays *semaphore.Weighted
+	gate, queue, light, heavy, controls, replays *semaphore.Weighted
+	// small says that the latest answer to a light call was.
+	small atomic.Bool
 }
 
 func newShare() *share {
 	return &share{
 		pace: rate.NewLimiter(readWeightPerSecond, readBurst),
-		gate: semaphore.NewWeighted(1), light: semaphore.NewWeighted(lightTurns), heavy: semaphore.NewWeighted(min(max(2, spareCores()), 4)),
+		gate: semaphore.NewWeighted(1), queue: semaphore.NewWeighted(1),
+		light: semaphore.NewWeighted(lightTurns), heavy: semaphore.NewWeighted(min(max(2, spareCores()), 4)),
 		controls: semaphore.NewWeighted(openControls), replays: semaphore.NewWeighted(max(1, spareCores()/2)),
 	}
 }
@@ -82,12 +90,28 @@ type turn struct {
 
 // takeTurn waits for a turn, and then for the pace.
 func (s *share) takeTurn(ctx context.Context, turns *semaphore.Weighted, lease time.Duration) (turn, error) {
-	if err := turns.Acquire(ctx, 1); err != nil {
+	taken, err := s.acquire(ctx, turns)
+	if err != nil {
 		return turn{}, err
 	}
-	release := sync.OnceFunc(func() { turns.Release(1) })
-	err := s.enter(ctx)
+	release := sync.OnceFunc(func() { turns.Release(taken) })
+	err = s.enter(ctx)
 	return turn{release, time.AfterFunc(lease, release)}, err
+}
+
+// acquire decides how many turns a light call takes only once it is first in the queue.
+func (s *share) acquire(ctx context.Context, turns *semaphore.Weighted) (taken int64, _ error) {
+	if turns != s.light {
+		return 1, turns.Acquire(ctx, 1)
+	}
+	if err := s.queue.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer s.queue.Release(1)
+	if taken = waryTurns; s.small.Load() {
+		taken = 1
+	}
+	return taken, turns.Acquire(ctx, taken)
 }
 
 func (t turn) end() {
@@ -148,24 +172,33 @@ func (i shares) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, req)
 		case paced, heavy:
 		}
-		turns, weight := s.light, 1
-		if cost == heavy {
-			turns, weight = s.heavy, listWeight
-		}
-		t, err := s.takeTurn(ctx, turns, workLease)
-		defer t.end()
-		if err != nil {
-			return nil, err
-		}
-		response, err := next(context.WithValue(ctx, turnKey{}, t), req)
-		if err != nil {
-			return nil, err
-		}
-		// The turn lasts until the answer is paid for, or more would be made meanwhile.
-		t.lease.Stop()
-		// That holds even if its caller has left, as one does who has had it from another node.
-		return response, awaitWeight(context.WithoutCancel(ctx), s.pace, weight*proto.Size(response.Any().(proto.Message)))
+		return s.read(ctx, cost, req, next)
 	}
+}
+
+// read makes a call that is paced or heavy.
+func (s *share) read(ctx context.Context, cost cost, req connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
+	turns, weight := s.light, 1
+	if cost == heavy {
+		turns, weight = s.heavy, listWeight
+	}
+	t, err := s.takeTurn(ctx, turns, callLease)
+	defer t.end()
+	if err != nil {
+		return nil, err
+	}
+	response, err := next(context.WithValue(ctx, turnKey{}, t), req)
+	if err != nil {
+		return nil, err
+	}
+	// The turn lasts until the answer is paid for, or more would be made meanwhile.
+	t.lease.Stop()
+	// That holds even if its caller has left, as one does who has had it from another node.
+	size := proto.Size(response.Any().(proto.Message))
+	if cost != heavy {
+		s.small.Store(size < busyResponse)
+	}
+	return response, awaitWeight(context.WithoutCancel(ctx), s.pace, weight*size)
 }
 
 func (i shares) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {

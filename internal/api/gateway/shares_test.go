@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 )
 
@@ -127,6 +130,30 @@ func TestConnectionsAreBoundedForEachCallerAndForStrangers(t *testing.T) {
 		first.Close()
 		if _, allowed := connect("ada"); !allowed {
 			t.Error("a closed connection still counts")
+		}
+	})
+}
+
+func TestFewLargeAnswersAreMadeAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShare()
+		for _, burst := range []struct{ bytes, wantAtOnce int }{{4 << 20, 2}, {1, lightTurns}} {
+			var open, most atomic.Int64
+			answer := connect.NewResponse(&reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, burst.bytes)}})
+			get := func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+				most.Store(max(most.Load(), open.Add(1)))
+				time.Sleep(3 * workLease) // as on a node that the flood has slowed
+				open.Add(-1)
+				return answer, nil
+			}
+			var calls sync.WaitGroup
+			for range 100 {
+				calls.Go(func() { must(s.read(t.Context(), paced, nil, get)) })
+				synctest.Wait()
+			}
+			if calls.Wait(); most.Load() > int64(burst.wantAtOnce) || most.Load() <= int64(burst.wantAtOnce/2) {
+				t.Errorf("%d answers of %d bytes were made at once, want about %d", most.Load(), burst.bytes, burst.wantAtOnce)
+			}
 		}
 	})
 }

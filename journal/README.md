@@ -31,6 +31,7 @@ from, and *early trials* are the measurements behind it.
 | [late-retries](late-retries.md) | Recognising a retry at any age, with bounded memory |
 | [replies](replies.md) | Why pushed replies went missing, and how each hop now repeats them |
 | [client-messages](client-messages.md) | A reply in the same call, sending ahead, and why plain HTTP is no faster |
+| [client-speed](client-speed.md) | Callers who share a request, requests that share a packet, and where a plain call's time goes |
 | [reads](reads.md) | Lists from the catalog, and a share of each node for each researcher |
 | [gateway](gateway.md) | Taking any request at any node, and telling slow from cut off |
 | [operations](operations.md) | Moving replicas and workers under load, and the scrub |

@@ -31,3 +31,4 @@ The aim was twice the rate of one message for each call, on eight cores that the
 caller's own `net/http` takes 46 and the workers 10. Of the journal nodes' 87, about 22 are `net/http` and TLS, 8 Connect, 7 decoding JSON, 10 the gateway, and
 most of the rest is commits. On a loaded machine, a server that does nothing but answer cost, with its caller, 132 and 162 µs beside our 255 and 304: half, with no cluster at all.
 By those shares, going around Connect would save a tenth, so we did not build it. Another HTTP server was not tried. Batches are the remedy: a hundred messages a call carry twelve times as many.
+A [second attempt](client-speed.md) did no better.

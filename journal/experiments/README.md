@@ -12,6 +12,7 @@ check out the commit beside one, and then `git apply` it.
 | [overlapping-mixes.patch](overlapping-mixes.patch) | Running the long `mix` calls of four cells together. The shard's calls of it are left out, as its scheduler has changed; `6c412bb` has the whole. | `5082edc` | [interpreter-and-overlap](../interpreter-and-overlap.md#overlapping-mixes) |
 | [replay-busiest-first.patch](replay-busiest-first.patch) | Giving a replay's threads to the stations that have most work left | The commit that added it | [replay](../replay.md) |
 | [replay-laggards-first.patch](replay-laggards-first.patch) | Giving a replay's threads to the stations that are furthest behind | `b718e32` | [replay](../replay.md) |
+| [direct-api-sockets.patch](direct-api-sockets.patch) | Reading and writing the API's sockets without telling Go's scheduler | `31cedca` | [client-speed](../client-speed.md) |
 | [shared-beats.patch](shared-beats.patch) | Firing all nodes' periodic timers together, to idle more cheaply | `dda7a4a` | [history-index](../history-index.md) |
 | [calendar-no-offers.patch](calendar-no-offers.patch) | Giving freed time only to new bookings | `6246615` | [freed-time](../freed-time.md) |
 | [calendar-no-passing.patch](calendar-no-passing.patch) | Letting a waiting window move up, but never pass another | `6246615` | [freed-time](../freed-time.md) |

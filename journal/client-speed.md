@@ -1,0 +1,77 @@
+# Speed of clients' messages
+
+The aim was twice the first release's rates, with the cluster and its callers on the same eight cores. **It is not met.** The Go client's waiting calls
+gained 1.5 to 2.6 times. Plain HTTP is about a tenth slower than the release. [Performance](../docs/performance.md#messages-from-clients) has the table.
+
+All runs were on a machine whose other 24 cores were busy: a message cost 200 to 400 µs of processor time, against 143 when it was [idle](client-messages.md#plain-http-did-not-get-faster).
+One build's rate moved by a factor of two within half an hour, so only runs side by side say anything, and none shows less than about 15%.
+
+## Two different limits
+
+**`Send` waits.** With 256 callers a quarter of the cores were idle, and the rate was the callers over the time of a commit. With 2,048 callers the same build carried 230,000 a second, not 60,000.
+
+**Plain HTTP computes,** in no one place. The caller's own `net/http` takes a third of all the time, much of it collecting: `GOGC=800` in the caller alone gave 17 to 52% more.
+A gateway that took all the calls spent, with about 6 KB allocated for each:
+
+| Share of the node | One message a call | A hundred |
+|---|---|---|
+| `net/http`, TLS and their system calls | 41% | 10% |
+| Decoding JSON | 10% | 51% |
+| The rest of Connect | 9% | 4% |
+| Token, limits, metrics and routing | 9% | 2% |
+| `Send` itself, with the offer | 7% | 6% |
+| The journal and Go's scheduler | 24% | 27% |
+
+If all our own layers, Connect and JSON cost nothing, the node would save 35%, and the caller nothing. So no tuning of them doubles the rate.
+
+## Callers who come back together
+
+When a request was answered, the first of its callers to send again started a request alone. The others slept out a gap, and took a later commit.
+A gap of 100 µs lasts a millisecond, since an idle Go process waits in whole milliseconds.
+
+| Option, with 256 callers | Thousands a second | Beside, unchanged |
+|---|---|---|
+| Yield the processor in place of sleeping | 53, 56 | 59 |
+| Eight requests with no gap, not two | 42 | 59 |
+| Lanes' entries 250 µs apart, not 1 ms | 35 | 52, 55 |
+| Wait up to 1 ms for the callers just answered, and leave when the last is back | 33, 37, 37 | 23, 20, 32 |
+| The same, and also for those whose answers are still due (chosen) | 33, 42, 35 | 23, 20, 32 |
+
+The first three send sooner or more often, and we expected that to help. What helps is fewer requests. The last two cannot be told apart on real processes, but in virtual time
+only the last ever joins a burst that has been split. With 16 callers it gave 4,600 for 3,200, and with 2,048 nothing. Both send two requests at once over HTTP/1.1, not one.
+
+Callers who rest pay for it: 64 that paused 20 ms on average had a median of 5.6 ms, not 4.7. With 256 that paused 10 ms it was 6.2, not 8.6. A lone caller never waits.
+
+## At the gateway
+
+| Option, for plain HTTP with 256 and 900 callers | Thousands a second | Beside, without it | |
+|---|---|---|---|
+| Requests leave for the leader together, up to 1 ms apart | 21.6, 21.5 (256 only) | 17.3, 18.2 | Kept |
+| Four threads for a local journal node, not two | 24.7, 30.8 | 22.8, 27.7 | Kept |
+| The same, with all calls at one node | 13.8 (256 only) | 9.9 | |
+| [API sockets that do not tell Go's scheduler of each call](experiments/direct-api-sockets.patch), as the mesh's do not | 24.7, 30.8 | 28.0, 36.8 | Lost |
+
+Requests that leave together share a packet and a wake-up, and stay separate offers. One offer for all would save about 4% more by the profile, and let one caller's gap or
+future epoch hold up the others. It was not built. Nor was a JSON decoder of our own for `Send`, which would be a second reading of the API's format, and help only batches much.
+
+Those runs came before a lane's entries were spaced by its load. Afterwards, one caller program took turns at three builds:
+
+| Cores | First release | Without the two kept changes | With them |
+|---|---|---|---|
+| Eight | 12.4, 12.9, 12.5 | 11.7, 11.3, 11.7 | 11.8, 11.9, 10.9 |
+| Four, where a node still has two threads | 8.0, 11.0 | 10.4, 10.9 | 13.4, 13.2 |
+
+So on eight cores the gain did not repeat. There the caller spent about 145 µs on a call to either new build, and 120 on one to the release, and we do not know why.
+The changes stay for the four-core runs and the earlier ones. They should be timed again on an idle machine.
+
+With both kept changes, `corvane --scale 0.25` on eight cores had a route p99 of 53 and 33 ms, and without them 44 and 47, at the same processor time.
+
+## What is slower than the first release
+
+Posting 4 KB of JSON at a time is about a quarter slower. It is as slow without these changes, and we did not find the cause. Checking that the payload is JSON takes 9% of the cluster's time.
+
+A flood of 600,000 small posts that want no reply was saved at 233,000 to 265,000 a second, against the release's 381,000 to 449,000. On four cores it was 435,000 against 372,000.
+Without these changes it was 188,000 and 235,000. A node allows a researcher 250,000 a second, so we believe that such a run measures
+how often a refused client moves on to the next node's burst.
+
+Python is no faster or slower. One caller's `ask` made 245 to 332 round trips a second, and 234 to 392 with the release. `send_all` and `receive` made 50,000 to 54,000, and 49,000 to 58,000.

@@ -2,7 +2,6 @@ package provider
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -129,11 +128,7 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 }
 
 func (dev *device) read(t *runner.Task, r runner.Request) (*Circuit, error) {
-	var source string
-	if json.Unmarshal(r.Program, &source) != nil {
-		return nil, errors.New("a quantum device's program is OpenQASM text")
-	}
-	program, err := qasm.Parse(source)
+	program, err := r.Circuit()
 	if err != nil {
 		return nil, err
 	}

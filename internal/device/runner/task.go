@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/device/qasm"
 )
 
 // maxUnreported bounds the answers that wait for a poll. A command that
@@ -79,6 +81,15 @@ func (t *Task) Request() (r Request, err error) {
 		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs and stream: %w", err)
 	}
 	return r, nil
+}
+
+// Circuit parses the program of a command to a quantum device.
+func (r Request) Circuit() (*qasm.Program, error) {
+	var source string
+	if json.Unmarshal(r.Program, &source) != nil {
+		return nil, errors.New("a quantum device's program is OpenQASM text")
+	}
+	return qasm.Parse(source)
 }
 
 // Context ends when the command is abandoned.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/device/analog"
-	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
 	"github.com/reprise-grid/reprise/internal/device/runner"
 )
@@ -55,11 +54,7 @@ func (t *task) execute() (any, error) {
 }
 
 func (t *task) runCircuit(r runner.Request) (any, error) {
-	var source string
-	if json.Unmarshal(r.Program, &source) != nil {
-		return nil, errors.New("a quantum device's program is OpenQASM text")
-	}
-	program, err := qasm.Parse(source)
+	program, err := r.Circuit()
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func losingEntries(seed uint64) (w *world, restarts *int) {
 				*restarts++
 				delete(ranAhead, at)
 			}
-		case *meshpb.ReplicaMessage:
+		case *meshpb.ReplicaMessage, *meshpb.Onward:
 			return now >= cutOff[from]
 		}
 		return true

@@ -47,16 +47,19 @@ func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 // The planted bug is a leader that never names itself, so that producers find it only by asking again.
 func TestProducersReachANewLeaderWithoutAskingAgain(t *testing.T) {
 	t.Parallel()
-	// Polling can be lucky, so the planted bug need show in only one seed.
-	var polled time.Duration
-	for seed := range uint64(3) {
-		if told := untilFirstOffer(t, seed, true); told > 4*time.Millisecond {
+	// Polling can be lucky, so the planted bug must show in two seeds of four.
+	const limit = 4 * time.Millisecond
+	shown := 0
+	for seed := range uint64(4) {
+		if told := untilFirstOffer(t, seed, true); told > limit {
 			t.Errorf("seed %d: %v", seed, told)
 		}
-		polled = max(polled, untilFirstOffer(t, seed, false))
+		if shown < 2 && untilFirstOffer(t, seed, false) > limit {
+			shown++
+		}
 	}
-	if polled <= 4*time.Millisecond {
-		t.Errorf("at most %v with the planted bug", polled)
+	if shown < 2 {
+		t.Errorf("the planted bug showed in %d seeds", shown)
 	}
 }
 

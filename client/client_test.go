@@ -165,6 +165,14 @@ func TestSessionSavesEachMessageOnceAndInOrder(t *testing.T) {
 	lane := &node{send: func(r *reprisev1.SendRequest) error {
 		mu.Lock()
 		defer mu.Unlock()
+		// One request may overtake another, but within each, a job's messages follow on.
+		before := map[uint64]uint64{}
+		for _, m := range r.Messages {
+			if seq, later := before[m.Job]; later && m.Seq != seq+1 {
+				t.Errorf("message %v came after %d in one request", m, seq)
+			}
+			before[m.Job] = m.Seq
+		}
 		for _, m := range r.Messages {
 			switch last := uint64(len(saved[m.Job])); {
 			case m.Job == refusedJob:

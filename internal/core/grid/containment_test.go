@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -447,11 +448,18 @@ func askEverything(g *grid.Grid) {
 
 // An agent that follows the changes has the whole schedule, with no overlap and nothing near on a device that is down.
 func TestSchedulesAddUp(t *testing.T) {
+	checkSchedules(t, 1, math.MaxInt64) // a fault revoked every window then
+	checkSchedules(t, model.Semantics, grid.Near)
+}
+
+// checkSchedules allows a window on a device that is down only if it starts that far ahead.
+func checkSchedules(t *testing.T, semantics uint32, far model.Time) {
 	byPlace := func(a, b *journalpb.Window) int {
 		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Start, b.Start))
 	}
 	for seed := range uint64(*seeds) {
 		d, known := newDriver(), map[uint32][]*journalpb.Window{}
+		d.semantics = semantics
 		for _, e := range randomLane(seed) {
 			d.apply(e.inputs...)
 			for _, change := range d.seal(e.after).Schedules {
@@ -471,7 +479,7 @@ func TestSchedulesAddUp(t *testing.T) {
 					t.Fatalf("seed %d, epoch %d: the changes give\n%v, not\n%v", seed, d.Epoch(), windows, whole.Added)
 				}
 				for i, w := range windows {
-					if !slices.Contains(agent.Up, w.Device) && model.Time(w.Start) < d.now+grid.Near || i > 0 && windows[i-1].Device == w.Device && windows[i-1].End > w.Start {
+					if !slices.Contains(agent.Up, w.Device) && model.Time(w.Start)-d.now < far || i > 0 && windows[i-1].Device == w.Device && windows[i-1].End > w.Start {
 						t.Fatalf("seed %d, epoch %d: %v cannot be honoured", seed, d.Epoch(), w)
 					}
 				}

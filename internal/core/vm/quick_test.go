@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 var edgeValues = strings.Fields(`0 1 -1 2 3 63 64 -9223372036854775808 9223372036854775807 9007199254740993
@@ -65,11 +67,13 @@ func TestTheInnerLoopAgreesWithTheGeneralCases(t *testing.T) {
 					cases = append(cases, fmt.Sprintf("def f%d():\n  x, y = %s, %s\n  %s\n", len(cases), x, y, line))
 				}
 			}
-			program := mustCompile(t, source.String()+strings.Join(cases, ""))
-			got, want := outcomes(t, program), outcomes(t, withoutShortCuts(program))
-			for i := range cases {
-				if got[i] != want[i] {
-					t.Fatalf("got %s, want %s from\n%s", got[i], want[i], cases[i])
+			for _, set := range []rules.Set{{}, rules.Latest()} {
+				program := mustCompileUnder(t, set, source.String()+strings.Join(cases, ""))
+				got, want := outcomes(t, program), outcomes(t, withoutShortCuts(program))
+				for i := range cases {
+					if got[i] != want[i] {
+						t.Fatalf("semantics %d: got %s, want %s from\n%s", set.Version(), got[i], want[i], cases[i])
+					}
 				}
 			}
 		}

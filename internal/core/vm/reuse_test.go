@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // reuseStatements keep, borrow and pass on arrays and structs in every way that the compiler tells apart.
@@ -43,7 +45,7 @@ def main():
 func TestReusedMemoryIsNeverSeen(t *testing.T) {
 	for seed := range uint64(300) {
 		source := reuseProgram(seed)
-		reusing, _ := checkSavedAtEveryStep(t, source, 0)
+		reusing, _ := checkSavedAtEveryStep(t, rules.Latest(), source, 0)
 
 		// The reference frees nothing, as no call site says that it may.
 		program := mustCompile(t, source)

@@ -14,9 +14,9 @@ import (
 
 // checkSavedAtEveryStep runs a program twice: straight through, and from its
 // decoded bytecode with a save and restore after every instruction.
-func checkSavedAtEveryStep(t *testing.T, source string, limit int64) (whole *runner, steps int) {
+func checkSavedAtEveryStep(t *testing.T, set rules.Set, source string, limit int64) (whole *runner, steps int) {
 	t.Helper()
-	program := mustCompile(t, source)
+	program := mustCompileUnder(t, set, source)
 	whole = newRunner(t, program, limit).run(testBudget)
 	stepped := newRunner(t, must(DecodeProgram(program.Encode())), limit)
 	for ; stepped.step(1); steps++ {
@@ -37,15 +37,20 @@ func outcome(r *runner) string {
 }
 
 func TestSavingAtEveryInstructionChangesNothing(t *testing.T) {
-	sources := append(languagePrograms(t), laterPrograms(t)...)
+	sources := languagePrograms(t)
 	for seed := range uint64(300) {
 		sources = append(sources, generateProgram(seed))
 	}
+	checkAllSavedAtEveryStep(t, rules.Set{}, sources)
+	checkAllSavedAtEveryStep(t, rules.Latest(), append(sources, laterPrograms(t)...))
+}
+
+func checkAllSavedAtEveryStep(t *testing.T, set rules.Set, sources []string) {
 	total, outOfMemory := 0, 0
 	for i, source := range sources {
-		_, steps := checkSavedAtEveryStep(t, source, 0)
+		_, steps := checkSavedAtEveryStep(t, set, source, 0)
 		// A limit near the program's needs makes the census run all the time.
-		tight, more := checkSavedAtEveryStep(t, source, 1500+int64(i%20)*100)
+		tight, more := checkSavedAtEveryStep(t, set, source, 1500+int64(i%20)*100)
 		total += steps + more
 		outOfMemory += count(tight.err != nil && tight.err.Code == CodeMemory)
 	}
@@ -56,8 +61,8 @@ func TestSavingAtEveryInstructionChangesNothing(t *testing.T) {
 }
 
 func TestSharingSurvivesARestore(t *testing.T) {
-	r, _ := checkSavedAtEveryStep(t, `
-CONSTANT = "`+strings.Repeat("c", 5000)+`"
+	source := `
+CONSTANT = "` + strings.Repeat("c", 5000) + `"
 def main():
     long, kept, d = "x" * 3000, [], {}
     for i in range(1000):
@@ -65,9 +70,12 @@ def main():
         d[str(i)] = kept
         d.pop(str(i - 11 - i % 3), None)
         note(i)
-`, 21_000)
-	if r.err == nil || r.err.Code != CodeMemory || len(r.notes) < 100 {
-		t.Errorf("after %d rounds: %s", len(r.notes), outcome(r))
+`
+	for set, limit := range map[rules.Set]int64{{}: 20_000, rules.Latest(): 21_000} {
+		r, _ := checkSavedAtEveryStep(t, set, source, limit)
+		if r.err == nil || r.err.Code != CodeMemory || len(r.notes) < 100 {
+			t.Errorf("semantics %d, after %d rounds: %s", set.Version(), len(r.notes), outcome(r))
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -168,6 +169,30 @@ func TestLaneGoesOnSoonAfterItsLeaderIsLostAndReturns(t *testing.T) {
 				t.Error("too long")
 			}
 		})
+	}
+}
+
+// The one follower that still hears the leader may pass its entries on to another, and then either may win.
+func TestALongestLogWinsWithCouriers(t *testing.T) {
+	for seed := range uint64(4) {
+		c, leader := paired(t, seed)
+		followers := c.others(leader.self)
+		for i, id := range followers {
+			if i != int(seed) {
+				c.sim.Cut(leader.self, id)
+			}
+		}
+		c.sim.Run(10 * ms)
+		c.sim.Node(leader.self).Crash()
+		c.sim.Run(10 * ms)
+		last := map[model.NodeID]uint64{}
+		for _, id := range followers {
+			last[id] = c.host(id, 0).last.index
+		}
+		c.await(time.Second, "a new leader", func() bool { return c.leader(0) != nil })
+		if winner := c.leader(0).self; last[winner] != slices.Max(slices.Collect(maps.Values(last))) {
+			t.Errorf("seed %d: %s leads, and the logs ended at %v", seed, winner, last)
+		}
 	}
 }
 

@@ -37,3 +37,9 @@ The waits did not measurably change (p99 11 and 8 ms before, 12 and 49 after).
 Making 40,000 tokens would have been quadratic: each grant read the whole table from the grid, and so did every gateway after each change and every second.
 A grant now asks for one token, and a gateway for the changes since a mark. The mark is a sum of the tokens' digests and not a count, so it means the same on every
 host and after a reload, and a host that does not know it answers in full. With three gateways, 40,000 tokens and the first jobs of `small` took 6 s, once, on a busy machine.
+
+## A second look
+
+With flat loops over `items`, 2,000 jobs made 75,000 iterations a second at a p99 of 71 ms, against 86,000 and 54 at `5aa794a`: one run each on a loaded machine, the first under the profiler.
+An iteration took about 105 µs of the system's processor time in both. No thread was near saturation, so the rate is set by how long an iteration waits, and we did not find where.
+Quoting and decoding JSON allocate less since, which was not timed alone.

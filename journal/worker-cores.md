@@ -67,4 +67,18 @@ The block asks for huge pages. A chase through 256 MiB took 210 ns a step with t
 
 ## Results
 
-They are still to be measured.
+Unchecked runs of 9 or 12 s, in turn, on a machine at a load of 50 to 85. Cores are those of 4 or 6 s of steady load, which include making memory ready.
+"After" is `bb1998a`, which has other changes too.
+
+| Run | Build | Workers' cores | Journal nodes' | Route p99, ms | Peak memory, GB |
+|---|---|---|---|---|---|
+| `corvane` without events, one lane | The release | 4.94, 5.07 | 4.63, 4.63 | 29, 185 | 2.6, 2.7 |
+| | `5aa794a` | 6.29 | 5.39 | 45 | 2.7 |
+| | After | 5.38, 5.38 | 4.96, 5.46 | 48, 34 | 4.4, 4.0 |
+| The same, three lanes | After | 6.30 | 6.72 | 262 | 4.5 |
+| `corvane` ×4 | The release | 16.1 | 8.8 | 929 | 9.9 |
+| | After | 15.5 | 7.9 | **15,210** | 13.2 |
+| `stream` ×4 | The release | 9.6 | 7.9 | 96 | 5.8 |
+| | After | 10.7 | 8.3 | 116 | 9.1 |
+
+So about two thirds of the workers' loss is won back, and `corvane` ×4 still collapses on a machine that is short of cores. Without its events, and with only the twin's batches, it had kept up at a p99 of 486 ms.

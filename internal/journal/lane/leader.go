@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// With pacedEntries uncommitted, inputs wait until one commits or they fill an entry.
+	// With pacedEntries uncommitted, beyond what distance explains, inputs wait until one commits or they fill an entry.
 	pacedEntries = 16
 	// entryBytes closes an entry.
 	entryBytes = 1 << 20
@@ -142,7 +142,7 @@ func (l *leader) flush() {
 	l.journalDigests()
 	l.duties.flush()
 	switch due := l.proposedAt + l.pace.beat(); {
-	case len(l.entry) == 0 || l.raft.Pending() >= pacedEntries:
+	case len(l.entry) == 0 || l.raft.Pending() >= l.pace.window():
 	case l.env.Uptime() >= due:
 		l.propose()
 	default:

@@ -19,6 +19,10 @@ const (
 	beatsPerQueue = 2
 	// floorTicks of the leader is how long the fastest commit is remembered, at least.
 	floorTicks = 50
+	// The most entries that distance adds to those that may be uncommitted.
+	distantEntries = 112
+	// A producer has at most 32 offers unanswered, each for two commits' time, so it may make only so many in one.
+	offersPerCommit = 12
 )
 
 // pace is a leader's measure of its lane's load.
@@ -67,7 +71,11 @@ func (p *pace) beat() time.Duration {
 	return max(p.least, min((p.usual-p.floor())/beatsPerQueue, longestBeat))
 }
 
+// window is how many entries may be uncommitted. Those that are merely on their way to distant replicas are no queue.
+func (p *pace) window() int { return pacedEntries + int(min(p.floor()/p.least, distantEntries)) }
+
 // offerGap is the least time between two offers of one producer.
 func (p *pace) offerGap() time.Duration {
-	return min(p.beat()*time.Duration(max(p.producers, len(p.heard)))/offersPerBeat, longestBeat)
+	share := p.beat() * time.Duration(max(p.producers, len(p.heard))) / offersPerBeat
+	return min(max(share, p.floor()/offersPerCommit), longestBeat)
 }

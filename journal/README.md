@@ -105,6 +105,7 @@ from, and *early trials* are the measurements behind it.
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |
 | [running-ahead](running-ahead.md) | Running one copy before the commit, and why crossings to other lanes still wait |
+| [leaderless](leaderless.md) | Running ahead everywhere, and workers that order their own inputs, measured in a prototype |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [interpreter-and-overlap](interpreter-and-overlap.md) | A faster inner loop, overlapping the mixes of several cells, and new prices of fuel |
 | [worker-cores](worker-cores.md) | The twin's batches, the collector's goal, and why overload spread |

@@ -22,7 +22,7 @@ bytes and frames by type, the turns of each actor, commits, the delay of each li
   In the next stall of that kind, with 24 changes of leader, no copy began again.
 - **Repeats back off**, from 25 to 150 ms, until one is saved.
 - **One rule for batching.** A lane has a beat of 1 ms, which grows to 5 ms with the time for which commits queue. In each beat the leader proposes one entry, and its producers
-  share ten offers; it tells them their gap. Feeds and replies follow the entries. Distance is in the fastest commit, so it lengthens nothing.
+  share ten offers; it tells them their gap. Feeds and replies follow the entries. Distance is in the fastest commit, so it does not lengthen the beat.
   The only other timer on a route is the twin's 10 ms, which no route waits for in calm.
 - **Couriers**, in a lane of over 26 MiB/s: the leader sends each entry to two followers, and each passes it on to another. It then sends its bytes three times, not five.
 

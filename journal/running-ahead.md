@@ -15,8 +15,8 @@ A hop is half a round trip. "Across" means that the job and the service are in d
 | Followers tell workers what they hold, and workers count | 5 | 11 | 11 | No | No |
 | **Run ahead; hold crossings to other lanes at the worker** | 4 | 8 | 12 | One copy | Kept |
 | Run ahead; the leader holds them and forwards them | 4 | 8 | 10 | One copy | Lost: commit `af6eb57` |
-| Run ahead everywhere, and void stamps whose source was lost | 4 | 8 | 8 | Any copy downstream | No |
-| The worker orders its shard and writes to all replicas | 3 | 5 | 5 | One copy | No |
+| Run ahead everywhere, and void stamps whose source was lost | 4 | 8 | 8 | Any copy downstream | As [a prototype](leaderless.md) |
+| The same, and the worker orders its shard and writes to all replicas | 3 | 5 | 5 | Any copy downstream | As a prototype |
 
 The starting sketch let a crossing be stamped before its source had committed, and then needed records that void stamps, a rewind of
 streams, and a bound on how far a loss spreads. Counting showed that little of that is needed:
@@ -28,8 +28,8 @@ streams, and a bound on how far a loss spreads. Counting showed that little of t
 
 So nothing in any journal rests on an uncommitted entry, no format or rule of replay changes, and a loss touches one copy of each shard of one lane.
 
-Taking the leader off the route is the only design that gets under 8 hops, because workers and agents talk only to journal nodes. It was not
-built. It sends five frames where one goes now, and the measurements below show that frames, not hops, limit these machines.
+Taking the leader off the route is the only design that gets under 8 hops, because workers and agents talk only to journal nodes. We left it
+out, expecting five frames where one goes now, on machines that frames limit. That guess was wrong: with 16 workers, [a prototype](leaderless.md) sent fewer frames than this design, and was faster.
 
 ## The way back
 

@@ -43,7 +43,7 @@ type plan struct {
 	sample, ringBytes, slow          int
 	sameLane                         bool
 	warmUp, duration                 time.Duration
-	offerGap, entryGap               time.Duration
+	offerGap, entryGap, twinGap      time.Duration
 	roundTrip, slowBy                time.Duration
 }
 

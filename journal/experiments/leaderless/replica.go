@@ -24,7 +24,7 @@ func (p *process) replicate(e entry) {
 	for l.unfed = append(l.unfed, e); l.unfed[0].index <= e.commit; l.unfed = l.unfed[1:] {
 		for r := reader(l.unfed[0].items); len(r) > 0; {
 			it := r.item()
-			p.out.item(p.twin(it.last().shard), 0, twinRecord, &it)
+			p.out.item(p.twin(it.last().shard), p.twinGap, twinRecord, &it)
 		}
 	}
 }

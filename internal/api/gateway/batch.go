@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"runtime/debug"
 	"time"
 
 	"connectrpc.com/connect"
@@ -131,7 +132,14 @@ func procedureOf(call *reprisev1.JobCall) string {
 	return ""
 }
 
-func (b batches) call(ctx context.Context, call *reprisev1.JobCall, sources []string) (*reprisev1.Job, error) {
+func (b batches) call(ctx context.Context, call *reprisev1.JobCall, sources []string) (_ *reprisev1.Job, err error) {
+	// The HTTP server does this for a call that comes alone.
+	defer func() {
+		if cause := recover(); cause != nil {
+			b.g.log.Error("a call has panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = refuse(connect.CodeInternal, "this call has met a bug; the node's log has the details")
+		}
+	}()
 	if finish := call.GetFinish(); finish != nil {
 		return jobIn(b.g.Finish(ctx, connect.NewRequest(finish)))
 	} else if cancel := call.GetCancel(); cancel != nil {

@@ -1,16 +1,20 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 func TestEachCallOfABatchIsJudgedAsIfAlone(t *testing.T) {
@@ -85,5 +89,55 @@ func TestABurstAndItsRetriesMakeOneJobForEachRequest(t *testing.T) {
 	done.Wait()
 	if listed := call(t, ada, client.API.ListJobs, &reprisev1.ListJobsRequest{Limit: 1000}).Jobs; len(listed) != requests || [requests]uint64(ids[:]) != [requests]uint64(ids[requests:]) {
 		t.Errorf("there are %d jobs, and the requests gave %v", len(listed), ids)
+	}
+}
+
+// changeJobs returns the results of a batch, in the order of its calls.
+func (c *testCluster) changeJobs(as *client.Client, sources ...string) []*reprisev1.JobCallResult {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	request, results := &reprisev1.ChangeJobsRequest{}, make([]*reprisev1.JobCallResult, len(sources))
+	for _, source := range sources {
+		request.Calls = append(request.Calls, &reprisev1.JobCall{Kind: &reprisev1.JobCall_Submit{Submit: &reprisev1.SubmitRequest{Source: source}}})
+	}
+	stream, err := reprisev1connect.NewBatchServiceClient(as.HTTP(), c.endpoints[0]).ChangeJobs(ctx, connect.NewRequest(request))
+	for err == nil && stream.Receive() {
+		for _, result := range stream.Msg().Results {
+			results[result.Call] = result
+		}
+	}
+	if err != nil || stream.Err() != nil {
+		c.t.Fatal("the batch failed:", err, ctx.Err())
+	}
+	return results
+}
+
+func TestABatchIsNoRead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	ada, _ := c.researcher("ada")
+	d := c.gateways[0].door
+	d.mu.Lock()
+	reading := d.allowanceOf(access.Caller{User: "ada"}).share.gate
+	d.mu.Unlock()
+	if err := reading.Acquire(t.Context(), 1); err != nil { // as a read that waits for her pace does
+		t.Fatal(err)
+	}
+	if result := c.changeJobs(ada, echoProgram)[0]; result.GetJob() == nil {
+		t.Error(result)
+	}
+}
+
+// The planted bug is a compiler that panics. A client would take that program to each node in turn.
+func TestAPanicFailsOnlyItsOwnCallOfABatch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	const poison = "# poison"
+	programs := c.gateways[0].programs
+	programs.mu.Lock()
+	programs.cache = map[programKey]func() (*program, error){{model.Semantics, "main.star", poison}: func() (*program, error) { panic("planted") }}
+	programs.mu.Unlock()
+	if results := c.changeJobs(c.operator, poison, echoProgram); connect.Code(results[0].GetCode()) != connect.CodeInternal || results[1].GetJob() == nil {
+		t.Error(results)
 	}
 }

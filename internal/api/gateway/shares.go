@@ -54,7 +54,7 @@ var costs = map[string]cost{
 	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "DescribeDevice": heavy, "Logs": heavy, "ExportTelemetry": heavy,
 	"SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy,
 	"Submit": control, "Cancel": control, "Finish": control, "Share": control,
-	"Send": free,
+	"Send": free, "ChangeJobs": free,
 }
 
 type share struct {

@@ -29,7 +29,7 @@ follow a cell across lanes. If it is ever needed, the cleaner way is to keep ids
 - **A lane gives up a number of turns**, and is not closed. With one stream on one of two lanes, closing it would send all of the next 10,000 jobs to the other. The first
   number that we tried, as many mean cells as the lane is ahead, was used up by idle jobs: eight streams fell 3, 1, 2, 2. Twice that can at worst turn an imbalance round.
 - **An idle cell counts**, as a 5,000th of a full lane, since it may wake. That also fills a new lane.
-- **A stalled lane looks light.** So loads fall slowly, and nothing is decided while any lane is silent.
+- **A stalled lane looks light.** So loads fall slowly, and nothing is decided while any lane is silent. An average that rose fast and fell slowly took bursts of 12 MB/s for 18, so the average is now even, and only its peak is held.
 - **Workers are lent, not taken.** Squeezing an idle lane onto three workers could leave its state no room. A fourth worker that has other work can make things worse, so a loan must lighten the busiest by a fifth.
   A new leader keeps the loans that it finds, or each election would move shards twice.
 
@@ -41,19 +41,22 @@ loopback, so it shows where the load goes, and not what that gains. No run was m
 | | Before | After |
 |---|---|---|
 | Eight equal streams arrive among idle jobs: streams in each of four lanes, four seeds | 0 5 2 1; 2 4 1 1; 3 0 0 5; 1 3 4 0 | 2 2 2 2 each time |
-RUNNING
+| Running jobs in two lanes with one leader get 12 and 8 MB/s: MB/s by leader, two runs | 20, 0, 0 | 12, 8, 0 after about 12 s |
+
+Lending was seen on a real cluster only in its log, where a lane whose three workers needed 1.9 cores each was lent five. That run was cut off before its report, and the others had too few cores for a loan.
+The simulator shows the workers arriving. On a starved machine, five of six runs kept their lead where it was. In the one that was traced, the topology had changed, and the chosen replica did not take over.
 
 `TestSteeringLightensTheHeaviestLane` is a model of eight lanes and jobs whose loads have a heavy tail. It gives the heaviest lane's load, in even shares:
 
 | Jobs a second, and their mean life | Turns | Steering | If jobs could move, at best |
 |---|---|---|---|
-| 1, 60 s | 2.14 | 1.69 | 1.19 |
-| 1, 600 s | 1.76 | 1.47 | 1.11 |
-| 20, 60 s | 1.74 | 1.45 | 1.08 |
-| 1, 60 s, idle for the first half | 2.46 | 2.38 | 1.58 |
-| 1, 600 s, idle for the first half | 2.14 | 2.14 | 1.39 |
+| 1, 60 s | 2.14 | 1.72 | 1.19 |
+| 1, 600 s | 1.76 | 1.43 | 1.11 |
+| 20, 60 s | 1.74 | 1.49 | 1.08 |
+| 1, 60 s, idle for the first half | 2.46 | 2.46 | 1.58 |
+| 1, 600 s, idle for the first half | 2.14 | 2.04 | 1.39 |
 
-So steering gets about half of what moving jobs could, and nothing if jobs turn heavy long after they start. Those are helped only by workers and leads, and
+So steering gets about half of what moving jobs could, and next to nothing if jobs turn heavy long after they start. Those are helped only by workers and leads, and
 a lead moves only where a node has several, which the default number of lanes avoids.
 
 One simulator seed in nine has four lanes, some of which report a heavy load. Its planted bug is steering that is not in the journal. In 500 such seeds, lanes were passed over 1,439 times, and
@@ -72,4 +75,5 @@ that gave a load average of 50 to 150, one run of 8 s each:
 | `stream --scale 4`: messages/s | 1,190,000 | 697,000 | |
 
 These runs were starved by different amounts, and settle little. In [quieter ones](lanes-and-epochs.md), more lanes cost 1 to 3 cores and no time, but suffered more whenever the machine was contended.
-We chose a lane for every ten cores, which is what the benchmark gave its heavy loads, since too few lanes cannot be mended for running jobs. A light load on a large machine pays for that.
+We chose a lane for every ten cores, which is what the benchmark gave its heavy loads, since too few lanes cannot be mended for running jobs. A light load on a large machine pays for that:
+`corvane` took 13.0 cores on three lanes in another run, against 10.3 and 10.8 on one.

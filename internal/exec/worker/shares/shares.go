@@ -220,8 +220,8 @@ func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
 		wanted := c.sent
 		if c.needsCeiling() {
 			cut := max(leastCut, 1-owed/shares)
-			if c.driven() && c.overrun {
-				cut = max(cut, busyShare)
+			if c.driven() {
+				cut = max(cut, busyShare) // what it does not run now waits in its mailbox
 			}
 			wanted, c.neededAt = c.millicores(c.share*cut), now
 		} else if now-c.neededAt > liftAfter {

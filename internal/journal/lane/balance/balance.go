@@ -28,7 +28,7 @@ func (l Limits) OrDefaults() Limits {
 }
 
 const (
-	// A load rises within riseTime and falls within fallTime, so that a lane that has stalled does not look free.
+	// A load is averaged over riseTime. It falls only within fallTime, so that a lane that has stalled does not look free.
 	riseTime = 500 * time.Millisecond
 	fallTime = 3 * time.Second
 	// Bytes are counted over at least sampleTime.
@@ -50,7 +50,8 @@ type Load struct{ BytesPerS, Millicores, Cells float64 }
 
 type lane struct {
 	Load
-	last Sample
+	recent Load
+	last   Sample
 	// at is when the last sample came. measured says that it was not the first.
 	at       time.Duration
 	measured bool
@@ -75,16 +76,14 @@ func (m *Meter) Note(now time.Duration, id model.LaneID, s Sample) {
 	if elapsed < sampleTime || s.Bytes < l.last.Bytes { // the latter is from a deposed leader
 		return
 	}
-	follow := func(load *float64, sample float64) {
-		within := fallTime
-		if sample > *load {
-			within = riseTime
-		}
-		*load += (sample - *load) * (1 - math.Exp(-float64(elapsed)/float64(within)))
+	kept := func(within time.Duration) float64 { return math.Exp(-float64(elapsed) / float64(within)) }
+	follow := func(load, recent *float64, sample float64) {
+		*recent = sample + (*recent-sample)*kept(riseTime)
+		*load = max(*recent, *recent+(*load-*recent)*kept(fallTime))
 	}
-	follow(&l.BytesPerS, float64(s.Bytes-l.last.Bytes)/elapsed.Seconds())
-	follow(&l.Millicores, float64(s.Millicores))
-	follow(&l.Cells, float64(s.Cells))
+	follow(&l.BytesPerS, &l.recent.BytesPerS, float64(s.Bytes-l.last.Bytes)/elapsed.Seconds())
+	follow(&l.Millicores, &l.recent.Millicores, float64(s.Millicores))
+	follow(&l.Cells, &l.recent.Cells, float64(s.Cells))
 	l.last, l.at, l.measured = s, now, true
 }
 

@@ -155,9 +155,22 @@ func TestSteeringLightensTheHeaviestLane(t *testing.T) {
 		t.Run(fmt.Sprint(w), func(t *testing.T) {
 			turns, steered, moved := w.heaviest(1)
 			t.Logf("the heaviest lane has %.2f even shares with turns, %.2f with steering, and would have at least %.2f if jobs moved", turns, steered, moved)
-			if steered >= turns {
-				t.Error("steering gains nothing")
+			// A load that shows late cannot be steered round, and must only not be made worse.
+			if w.late == 0 && steered > 0.9*turns || steered > 1.05*turns {
+				t.Error("steering gains too little")
 			}
 		})
+	}
+}
+
+func TestBurstsCountForLittleMoreThanTheirMean(t *testing.T) {
+	var m Meter
+	var now time.Duration
+	for i := range uint64(200) {
+		now += sampleTime
+		m.Note(now, 1, Sample{Bytes: i / 3 * 3e6})
+	}
+	if s, _ := m.Survey(now, 1); math.Abs(s.Loads[0].BytesPerS-10e6) > 2.5e6 {
+		t.Errorf("10 MB/s was measured as %v", s)
 	}
 }

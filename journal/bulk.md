@@ -65,3 +65,17 @@ The simulator's new check of order found an older fault: a batch that filled dur
 Letting only the cancellation in left the job `cancelling` for ever, since its end follows all that it has sent. Letting crossings in all the time would let a chatty job use up the reserve.
 So a cancellation opens every lane to crossings for 10 s. That passed in the simulator and failed on a real full disk: a refused producer asks with empty offers, which were still refused,
 and the simulated jobs had had nothing to send. The test now has a job that does. On real processes `cancel` then took 0.6 s.
+
+## Checked again
+
+On real processes, after packs were paced anew. The first four rows had checkpoints every 4 s, an archive, and one lane.
+
+| Claim | Seen |
+|---|---|
+| Checkpoints stay out of the lane, and unchanged state is nearly free | Ten checkpoints of an unchanged 100 MiB added 470 KB to the lanes, markers included, 880 KB to the archive, and nothing to the packs. |
+| Old ones are thinned | After 20 MiB was rewritten ten times, a replica held two versions, and then one. |
+| Changes of members cover packs and large inputs | A journal node was replaced, and its successor had all the packs. |
+| So does repair | Then both other nodes were wiped, one after the other, the second along with all workers. Both jobs answered rightly, and they and the grid replayed. |
+| Light jobs keep 50 ms beside 5 GB of state and 100 MB/s of results | A p99 of 20 ms, and 33 for the large results, in one run of 25 s with all checks passed. |
+| A disk warns by default | On 1.2 GB that were filling slowly, after the ten minutes that a forecast needs. Days ahead is tested only on made-up samples. |
+| `cancel` works on a full disk | 1.0 s |

@@ -63,10 +63,48 @@ Journaling each cell's digests as soon as they agree would change the index, the
 that is not journaled yet. So while the chain is over 25 epochs behind, a query asks the lane's leader, which compares the two copies for that one cell. It costs nothing until it is
 needed, and stores nothing. `status` uses the same question.
 
+## Cancelling, and the long lags
+
+A cancelled cell must first run all the fuel that it has earned. Its first ceiling came 100 to 200 ms after its start, by when it had earned 300 million, at 2 to 5 ns each. Under churn that
+debt alone can fill a small cluster, whatever the ceilings. And an hour's run had once shown a hash 28 s behind. On two cores we saw 21 s within the first minute, growing by a second each second: one cell was getting no turns at all.
+Slowed cells go idle between epochs, so they ranked as short work and went first. The starved one had used no core, so it counted as owing nothing, and nobody was cut for it.
+
+| Change | Why |
+|---|---|
+| A slowed cell ranks as lengthy, and every fourth turn goes to lengthy work | Nobody starves |
+| What a cell owes follows its ceiling, and cuts go to an eighth | A starved cell's neighbours make room |
+| A cell that is to stop takes a place at once | It had waited for another's trip between each two of its own |
+| A worker names the owners who are short, and their new jobs begin under a ceiling for 300 ms | No debt under churn. A stranger's job is not touched. |
+| The control lane's leader names an owner who starts more cells than there are cores | The first burst. Quicker notes at the worker did not do: collections held them up for 50 ms at a time. |
+
+A slow start for every job needs no input, but would cost a lone computation up to 100 ms. It was not built.
+
+| Longest wait in ms | Before | After |
+|---|---|---|
+| 128 jobs start at once on 32 cores; one run of 8 s before, and three of 7 s after: a cancellation | 1,772 | 106, 160, 113 |
+| The same: the hash | 7,710 | 1,680, 1,110, 1,560 |
+| 8 jobs on 2 cores; 15 minutes before, and the first 43 of an hour after: a cancellation, after the first 5 s | 1,641 | 964 |
+| The same: the hash, whose median went from 2,030 to 230 over the whole runs | 21,210 | 4,280 |
+
+That hour ran on a machine with a load average of 25 to 160, and each second we logged the cores that the cluster got and the time of a sync. No route, log or replay of the first 43 minutes
+took 0.7 s. A cancellation in the first 5 s took 2.3 s, before the threshold for a burst was lowered to the number of cores. Then other work was given priority. All the long waits lie in seconds
+in which the cluster had little more than one core, or a sync took 0.15 to 1 s, but for a cancellation of 1.1 s and the tail of the longest lag. So the hour as a whole missed its aims:
+
+| Wait in ms | Count | Median | p99 | Longest |
+|---|---|---|---|---|
+| Route | 617,075 | 11 | 138 | 2,362 |
+| Logs; replay | 4,833 | 179; 165 | 388; 325 | 1,105; 1,134 |
+| Cancellation | 6,085 | 43 | 317 | over 10,000, twice |
+| Lag of the hash | 6,979 | 230 | 11,270 | 36,590 |
+
+Every answer was right. The stalls of routes came with those of the disk. The cancellations came while each worker had 0.18 of a core, which new jobs used up even at 200 millicores. So a worker now names
+a pace for them that is no higher than its own ceilings. With the whole cluster on one core, in two pairs of 50 s, the longest cancellation went from 4.0 and 1.8 s to 0.8 and 1.0, and the median lag from 3.3 and 3.7 s to 1.2 and 1.1.
+No hour has been run since.
+
 ## Still open
 
-- A ceiling takes about 100 ms to arrive, and the fuel until then is owed. The hash then lags by that, times how many busy jobs start on each core.
-- With 128 busy jobs on 32 cores that was 5 to 11 s, since their fuel took about 2.5 ns. A busy job that is also sent messages is slowed only after 5 to 10 s, and only until its worker has caught up, so the hash lags in waves.
+- A ceiling takes 100 to 200 ms to arrive, and the fuel until then is owed. That still counts in full for old jobs that turn busy together, and for many owners who each start one.
+- A busy job that is also sent messages is slowed only after 5 to 10 s, and only until its worker has caught up, so the hash lags in waves.
 - Shards still move whole between workers, so one worker can be short while another is not, until the imbalance has lasted 5 s.
 - A worker that stays slow lowers the ceilings of its jobs, although their twins could keep up.
 - Jobs that each end within 100 ms never get a ceiling, and one operation of up to a second is not cut up.

@@ -52,3 +52,8 @@ is a queue in front of every route. They are now spread over up to 200 ms of log
 | Reusing the last checkpoint's memory | It would be held all the time, to save page faults twice a minute. |
 
 A cell still takes no input while it is saved, so one of 10 MB waits about 15 ms for itself.
+
+## One type for each job
+
+`Set` had 82 methods. The table of cells, the kept programs, late bodies, the checkpoints in the making and the state of its thread are now types of their own, and all that a worker
+adds is on `Governed`, which replay never sees. `Set` kept half of the methods: taking inputs, and giving cells their turns. The two still call each other, since a cell can be suspended in the middle of a turn.

@@ -44,7 +44,7 @@ loopback, so it shows where the load goes, and not what that gains. No run was m
 | Running jobs in two lanes with one leader get 12 and 8 MB/s: MB/s by leader, two runs | 20, 0, 0 | 12, 8, 0 after about 12 s |
 
 Lending was seen on a real cluster only in its log, where a lane whose three workers needed 1.9 cores each was lent five. That run was cut off before its report, and the others had too few cores for a loan.
-The simulator shows the workers arriving. On a starved machine, five of six runs kept their lead where it was. In the one that was traced, the topology had changed, and the chosen replica did not take over.
+The simulator shows the workers arriving. On a starved machine, four of five runs kept their lead where it was. In the one that was traced, the topology had changed, and the chosen replica did not take over.
 
 `TestSteeringLightensTheHeaviestLane` is a model of eight lanes and jobs whose loads have a heavy tail. It gives the heaviest lane's load, in even shares:
 

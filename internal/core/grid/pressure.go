@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -76,20 +77,20 @@ func (g *Grid) overload(worker model.NodeID, o *journalpb.Overload) {
 			g.slow(worker, ceiling.Millicores, p)
 		}
 	}
-	g.pressOwners(o.Owners)
+	g.pressOwners(o)
 }
 
 // pressOwners has the new jobs of those owners begin slowly.
-func (g *Grid) pressOwners(names []string) {
+func (g *Grid) pressOwners(o *journalpb.Overload) {
 	p := &g.pressure
 	p.slowed = slices.DeleteFunc(p.slowed, func(owner *journalpb.GridPressure_Owner) bool { return model.Time(owner.Until) <= g.now() })
-	for _, name := range names {
+	for _, name := range o.GetOwners() {
 		at, found := p.findSlowed(name)
 		if !found {
 			p.slowed = slices.Insert(p.slowed, at, nil)
 			g.slowRecentJobs(name)
 		}
-		p.slowed[at] = &journalpb.GridPressure_Owner{Name: name, Until: int64(g.now() + pressureLife)}
+		p.slowed[at] = &journalpb.GridPressure_Owner{Name: name, Until: int64(g.now() + pressureLife), Millicores: o.NewcomerMillicores}
 	}
 }
 
@@ -109,7 +110,7 @@ func (p *pressure) findSlowed(name string) (at int, found bool) {
 // worker's ceiling reached it would have to be run, however long that took.
 func (g *Grid) easeIn(j *job) {
 	if at, found := g.pressure.findSlowed(j.info.Owner); found && g.now() < model.Time(g.pressure.slowed[at].Until) {
-		g.slow(0, newcomerMillicores, j.parts...)
+		g.slow(0, min(cmp.Or(g.pressure.slowed[at].Millicores, newcomerMillicores), newcomerMillicores), j.parts...)
 	}
 }
 

@@ -70,7 +70,7 @@ func (m *Manager) planShares() {
 	m.askOwners()
 	before := o.planner.Slowed()
 	ceilings := o.planner.Plan(now)
-	input := journalpb.Overload{Owners: o.planner.Pressed()}
+	input := journalpb.Overload{Owners: o.planner.Pressed(), NewcomerMillicores: uint32(o.planner.NewcomerMillicores())}
 	for _, c := range ceilings {
 		input.Ceilings = append(input.Ceilings, &journalpb.Overload_Ceiling{Cell: uint64(c.Cell), Millicores: uint32(c.Millicores)})
 	}

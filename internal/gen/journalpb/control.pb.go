@@ -336,9 +336,11 @@ type Overload struct {
 	Ceilings []*Overload_Ceiling    `protobuf:"bytes,1,rep,name=ceilings,proto3" json:"ceilings,omitempty"`
 	// These owners' busy cells want more than their shares, so their new jobs should begin slowly.
 	// The control lane's leader names one too, who is starting more cells than there are cores.
-	Owners        []string `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owners []string `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
+	// How slowly, if that is less than usual.
+	NewcomerMillicores uint32 `protobuf:"varint,3,opt,name=newcomer_millicores,json=newcomerMillicores,proto3" json:"newcomer_millicores,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Overload) Reset() {
@@ -383,6 +385,13 @@ func (x *Overload) GetOwners() []string {
 		return x.Owners
 	}
 	return nil
+}
+
+func (x *Overload) GetNewcomerMillicores() uint32 {
+	if x != nil {
+		return x.NewcomerMillicores
+	}
+	return 0
 }
 
 // Some data lanes are heavier than others, so new jobs should pass them over. It replaces the last.
@@ -1492,10 +1501,11 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0eremoved_agents\x18\x14 \x01(\v2!.reprise.journal.v1.RemovedAgentsH\x00R\rremovedAgents\x12:\n" +
 	"\boverload\x18\x1e \x01(\v2\x1c.reprise.journal.v1.OverloadH\x00R\boverload\x121\n" +
 	"\x05steer\x18) \x01(\v2\x19.reprise.journal.v1.SteerH\x00R\x05steerB\x06\n" +
-	"\x04kind\"\xa3\x01\n" +
+	"\x04kind\"\xd4\x01\n" +
 	"\bOverload\x12@\n" +
 	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x12\x16\n" +
-	"\x06owners\x18\x02 \x03(\tR\x06owners\x1a=\n" +
+	"\x06owners\x18\x02 \x03(\tR\x06owners\x12/\n" +
+	"\x13newcomer_millicores\x18\x03 \x01(\rR\x12newcomerMillicores\x1a=\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +

@@ -1153,9 +1153,11 @@ func (x *GridRefund) GetFaults() []uint64 {
 }
 
 type GridPressure_Owner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Until int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// 0 stands for the usual pace.
+	Millicores    uint32 `protobuf:"varint,3,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1206,13 @@ func (x *GridPressure_Owner) GetUntil() int64 {
 	return 0
 }
 
+func (x *GridPressure_Owner) GetMillicores() uint32 {
+	if x != nil {
+		return x.Millicores
+	}
+	return 0
+}
+
 var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
@@ -1230,14 +1239,17 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"admissions\x18\x0f \x03(\v2\x1a.reprise.journal.v1.SubmitR\n" +
 	"admissions\x12\x1c\n" +
 	"\tsemantics\x18\x10 \x01(\rR\tsemantics\x12<\n" +
-	"\bpressure\x18) \x01(\v2 .reprise.journal.v1.GridPressureR\bpressure\"\xbc\x01\n" +
+	"\bpressure\x18) \x01(\v2 .reprise.journal.v1.GridPressureR\bpressure\"\xdc\x01\n" +
 	"\fGridPressure\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\x12!\n" +
 	"\fpasses_until\x18\x02 \x01(\x03R\vpassesUntil\x12>\n" +
-	"\x06slowed\x18\x03 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\x06slowed\x1a1\n" +
+	"\x06slowed\x18\x03 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\x06slowed\x1aQ\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"~\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1e\n" +
+	"\n" +
+	"millicores\x18\x03 \x01(\rR\n" +
+	"millicores\"~\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +

@@ -42,6 +42,8 @@ const (
 	// A ceiling is sent again when it is off by worthChanging, and well before it lapses.
 	worthChanging = 0.15
 	renewAfter    = cell.CeilingLife / 3
+	// leastNewcomer lets a light job begin at once, however short the cores are.
+	leastNewcomer = 20
 	// It is lifted when the cell has not needed it for liftAfter.
 	liftAfter = time.Second
 	// An owner whose cells get less than crowded cores each may start no more.
@@ -141,6 +143,14 @@ func (p *Planner) Crowding() []string { return p.crowding }
 
 // Pressed lists the owners whose busy cells want more than their share, in order. Their new jobs should begin slowly.
 func (p *Planner) Pressed() []string { return p.pressed }
+
+// NewcomerMillicores returns a pace for those jobs that is in keeping with the highest of the ceilings.
+func (p *Planner) NewcomerMillicores() (millicores int) {
+	for _, c := range p.cells {
+		millicores = max(millicores, c.sent)
+	}
+	return max(millicores, leastNewcomer)
+}
 
 // Slowed returns how many cells have a ceiling from this worker.
 func (p *Planner) Slowed() (n int) {

@@ -61,7 +61,18 @@ The four designs ran in turn, twice, and every check passed. Cells give the medi
 16 feeds, and a follower into 16 more for the twins. A worker that orders its own inputs sends no feed at all. B pays in syncs, 50,000 a second against 34,000, and its busiest
 worker sent 93 MB/s where the busiest leader sent 114.
 
-Three things favour B in this table. The twins were fed at every entry, where the product waits 10 ms. B's orderers had 8 cores, and the leaders 5 or 6. And 16 workers make only 16 logs.
+At twice that load for 8 s, one run each, all checked:
+
+| Design | Unlinked | Linked | Wide |
+|---|---|---|---|
+| Today | 16.4, 296 | 53.9, 567 | 136, 642 |
+| A | 22.3, 135 | 48.9, 194 | 127, 373 |
+| B | 11.3, 40 | 32.5, 81 | 54.5, 92 |
+| AB | 11.9, 33 | 21.9, 54 | 34.6, 64 |
+
+The busiest leader then sent 226 MB/s, at which these links stall. The product spares such a leader with [couriers](one-beat.md), and the prototype does not.
+
+Three more things favour B in these tables. The twins were fed at every entry, where the product waits 10 ms. B's orderers had 8 cores, and the leaders 5 or 6. And 16 workers make only 16 logs.
 
 **400 workers were not measured**, as the machines could not be had. That is B's bad case. At Corvane's own load, 12 lanes make at most 12,000 entries a second. With 192 workers that each order their own,
 we estimate 60,000, at ten frames each.
@@ -75,6 +86,23 @@ Nothing takes over in the prototype, so these are the waits *until* something do
 |---|---|---|---|
 | Today | 9.3, 15 | 57, 95 | 26, 53 |
 | AB | 4.8, 9.6 | 5.0, 11 | 23, 48 |
+## The product, against that floor
+
+The prototype's 4.30 round trips within one lane are the best that the product could hope for on this machine. `--round-trip` itself was 0.2 to 0.3 ms late on each hop, which is 0.1 of a round trip over the route.
+
+Two windows that suit near replicas were full in every round trip. A commit took 22 beats, and only 16 entries could be uncommitted. An offer was answered after 44 ms, and a producer keeps 32 unanswered, under 1 ms apart.
+The leader now widens the first by its fastest commit, and spaces offers to fit the second.
+
+`corvane` without its events, `--scale 0.2 --duration 5 --journals 5 --replicas 5 --lanes 1 --round-trip 20ms`, alternately, at a load average of 60 to 80 on 32 cores. Every check passed. Devices' results, in ms:
+
+| | Linked p50 | p99 | Unlinked p50 |
+|---|---|---|---|
+| Before | 97, 107, 99 | 110, 127, 153 | 48, 52, 49 |
+| After | 91, 101, 98 | 97, 130, 113 | 45, 51, 49 |
+
+So the gain is 1 to 6 ms, which is less than the machine's noise, and the route takes 4.6 round trips at best. Simply making both windows four times as large gave 91 and 92 in two other runs. It lets a
+producer put four times the bytes into a stalled link, so we did not keep it. At full scale that machine was overloaded: the linked median was 139 and 675 ms before, and 164, 276 and 1,827 after.
+
 ## What each would still need
 
 None of this is built, simulated or model-checked.

@@ -30,8 +30,8 @@ const (
 	busyResponse = 64 << 10
 	// Other calls have lightTurns. Until its answer is weighed, any may turn out to be large.
 	lightTurns = 32
-	// So until one has been smaller than busyResponse, and after any that is not, each call takes waryTurns of them.
-	waryTurns = lightTurns / 2
+	// So each call takes waryTurns of them, unless the latest answer was smaller than busyResponse, and came within waryAfter.
+	waryTurns, waryAfter = lightTurns / 2, 500 * time.Millisecond
 	// openControls of one researcher are the most that the control lane takes in an epoch.
 	openControls = 1024
 )
@@ -61,8 +61,8 @@ type share struct {
 	pace *rate.Limiter
 	// Only the call that holds the gate waits for the pace. The rest would otherwise book it far ahead at their least weight.
 	gate, queue, light, heavy, controls, replays *semaphore.Weighted
-	// small says that the latest answer to a light call was.
-	small atomic.Bool
+	// smallAt is when the latest light call was answered, or nil if that answer was large.
+	smallAt atomic.Pointer[time.Time]
 }
 
 func newShare() *share {
@@ -108,7 +108,8 @@ func (s *share) acquire(ctx context.Context, turns *semaphore.Weighted) (taken i
 		return 0, err
 	}
 	defer s.queue.Release(1)
-	if taken = waryTurns; s.small.Load() {
+	taken = waryTurns
+	if at := s.smallAt.Load(); at != nil && time.Since(*at) < waryAfter {
 		taken = 1
 	}
 	return taken, turns.Acquire(ctx, taken)
@@ -195,8 +196,10 @@ func (s *share) read(ctx context.Context, cost cost, req connect.AnyRequest, nex
 	t.lease.Stop()
 	// That holds even if its caller has left, as one does who has had it from another node.
 	size := proto.Size(response.Any().(proto.Message))
-	if cost != heavy {
-		s.small.Store(size < busyResponse)
+	if cost != heavy && size < busyResponse {
+		s.smallAt.Store(new(time.Now()))
+	} else if cost != heavy {
+		s.smallAt.Store(nil)
 	}
 	return response, awaitWeight(context.WithoutCancel(ctx), s.pace, weight*size)
 }

@@ -137,7 +137,8 @@ func TestConnectionsAreBoundedForEachCallerAndForStrangers(t *testing.T) {
 func TestFewLargeAnswersAreMadeAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newShare()
-		for _, burst := range []struct{ bytes, wantAtOnce int }{{4 << 20, 2}, {1, lightTurns}} {
+		for _, burst := range []struct{ bytes, wantAtOnce int }{{4 << 20, 2}, {1, lightTurns}, {4 << 20, 2}} {
+			time.Sleep(waryAfter)
 			var open, most atomic.Int64
 			answer := connect.NewResponse(&reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, burst.bytes)}})
 			get := func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {

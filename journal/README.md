@@ -50,7 +50,7 @@ from, and *early trials* are the measurements behind it.
 | [hostile-jobs](hostile-jobs.md) | Keeping one job from stopping a worker or delaying its neighbours |
 | [cell](cell.md) | Steps, fuel and mailboxes |
 | [shard](shard.md) | Thousands of cells on one feed, and checkpoints without a pause |
-| [grid](grid.md) | Bounding the grid's work in each epoch |
+| [grid](grid.md) | Bounding the grid's work in each epoch, and saving it without a pause |
 | [short-starts](short-starts.md) | Sending a program to each shard once, while a job still replays alone |
 | [lending](lending.md) | A calendar that never sees faults, and lending the time that they void |
 | [freed-time](freed-time.md) | Windows that survive faults, sharing the time that faults free, and a calendar of a million windows |

@@ -21,9 +21,9 @@ timed each submission at the client, at the gateway and in the grid, and profile
 Raising both limits to 1,024 and changing nothing else gained nothing (1.4 s against 1.2 s, one run each): the calls were still waiting in the client.
 A fixed 1,024 would also let a flood put every marker ever further behind, which is why the grid's progress sets the pace.
 
-## Result
+## Result of the first round
 
-The target is missed. These are submit p99s in ms, in alternating runs on 32 cores that other work overloaded. The later build has other changes too.
+The target was missed. These are submit p99s in ms, in alternating runs on 32 cores that other work overloaded. The later build has other changes too.
 
 | Workload | Load average | Before | After |
 |---|---|---|---|
@@ -34,11 +34,39 @@ The target is missed. These are submit p99s in ms, in alternating runs on 32 cor
 
 The last row mostly measures the other work. Journal nodes used 4.6 to 5.5 cores in `tiny-jobs`, down from 5.5 to 5.9.
 
-## What is left
+## A second round
 
-- **The grid's one thread.** In the 1.8 s after the outage at ×10 it was busy for 1.5 s, and up to 370 ms behind. Admission was 7% of its time
-  in the profile; bookings, and the windows of jobs that end, were about half. No admission rule can mend that. The calendars must be split by provider.
-- **Checkpoints** stop that thread to save 20 MB, which takes 90 to 140 ms of CPU time. The longest turns on separate machines, 300 to 580 ms,
-  came in the 5 s that held both the checkpoint and the outage. We did not tell the two apart there.
-- **The benchmark** replaces 1,024 jobs at a time from one process, and counts the wait for a turn. So 3,000 jobs take three round trips, and those at ×10 about seven.
-- **The look-up** is still one call between nodes for each named request. Ids that the clients make up skip it.
+We timed each submission at seven points, under the jobs, devices and outage of `corvane.json --scale 20` with few messages. That outage ends 13,000 jobs at once.
+Each row is one run on 32 cores that other work kept at a load average of 30 to 110, so only large differences mean anything.
+
+| Build | p99, ms | What it showed |
+|---|---|---|
+| Before | 4,940 | The grid was 1.2 s behind. The generator's 1,024 open calls turned that into several round trips. |
+| A [cheaper grid](grid.md#twenty-and-thirty-three-times); calls and look-ups in batches; 8,192 open | 1,430 | The ends of the old jobs reach the grid before the submissions, and are most of its work. It was 750 ms behind. |
+| The lane admits at the grid's pace, requests first | 13,170 | A collapse, on a starved machine. Gateways repeated the offers that the lane held, and it admitted each repeat. Clients sent their waiting calls to the other nodes too. |
+| The lane drops repeats of held offers; a waiting batch says that its node is well | 2,360 | Still starved. A host that was 30 epochs behind counted as lost, which let all crossings in at once. |
+| The bounds stay while a host is lost; the nodes run at a higher priority | 800 | One offer held 7,000 ends. Each epoch's least share admitted a whole offer, so crossings passed requests. |
+| Offers of crossings are admitted in pieces; 32,768 open | 660 | |
+
+| Choice | Why |
+|---|---|
+| The lane holds work back, and the grid's rules stay | When an input arrives is journaled anyway. A rule that paced the ends of jobs would let a fault delay outsiders in replay too. |
+| Requests go before crossings | Somebody waits for each, whereas cells book ahead. A worker with only a few crossings passes the others' bursts. Bookings from a worker in the burst wait for it, as they did behind the late grid. |
+| A call of `ChangeJobs` may bring its own token | One process may act for many researchers, as a portal or the benchmark does. |
+| The Go client batches below its retries | Each call still fails over alone. If a batch fails, as at a node of the first release, its calls go singly. |
+| A Bloom filter for each of the catalog's files, in memory only | A new request id cost a block of every file. Files from before a restart, and those past 4 million tables, have none. |
+
+## Result of the second round
+
+The target is still missed. These are p99s in ms of all submissions, in alternating runs with a fresh seed and without the checks, at a load average of 50 to 100:
+
+| Workload | Before | After |
+|---|---|---|
+| The light ×10, 9 s: 6,400 jobs end at once, and 2,000 several times | 1,540; 1,344; 3,013 | 332; 379; 864 |
+| `tiny-jobs`, 8 s: 3,000 end at once | 328; 643 | 164; 279 |
+
+The grid hosts of those ×10 runs were at most 410 to 830 ms behind before, and 90 to 250 after (one, 570).
+Part of the gain is the generator's, which had 1,024 replacements open and now has 32,768. Outside a burst the median is 15 to 20 ms.
+
+What is left is spread along the path. At ×10, the wait for the grid is about 100 ms. As much again is in the generator, one process that
+also runs the devices, and whose collector stops calls for 100 to 200 ms. The gateway that it prefers adds most of the rest.

@@ -69,5 +69,8 @@ Each of three grid hosts sent every epoch's changed jobs to up to five gateways,
 frames between nodes for each such epoch, and in a large outage it was megabytes encoded on the grid's thread. Now a host tells only the gateway in its own
 process, which needs no encoding, and the tree hangs from those.
 
-The price is that a gateway's news is as late as its one source. A submission then asks after 50 ms, as it does for a retry. A gateway whose source's latest
-seal is 1.6 s old watches every host too. It used to stop doing so as soon as they had brought it up to date, and so fell silent again every few seconds; it now judges the source alone.
+The price is that a gateway's news is as late as its one source. A submission then asks after 50 ms, as it does for a retry.
+
+A gateway whose source's latest seal was 1.6 s old used to watch every host too. When the grid itself was late, all did, and each renewal repeated what was still on its way:
+one host sent 137 MB/s. Now it asks the gateway of one other host, which serves it only if it is 0.8 s ahead of that source. A renewal asks for repeats only after a gap, and the parent supplies them.
+In a test of 20 gateways, each update is sent 17 times whether the grid is on time or 4 s late, and at most 18 with a node dead.

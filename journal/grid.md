@@ -5,7 +5,7 @@ The grid is one thread that every epoch passes through, on every control replica
 
 All that is ever listed or saved lies in B-trees (`tidwall/btree`), which gives one order without sorting and keeps map iteration
 out. Reservations expire from a heap that supports removal, since leaving released ones in it would let a book-and-release loop grow
-it for a year. A ledger is a sorted slice of holes: a busy calendar has few, however many windows it has.
+it for a year. A calendar is a set of holes: a busy one has few, however many windows it has.
 
 At that size, on an AMD EPYC whose 32 cores were mostly busy with other work (`go test ./internal/core/grid -bench .`):
 
@@ -71,15 +71,45 @@ The aims were 0.5 and 30 ms. **Both are missed.** We expected encoding to be the
 | One pass over a fault's jobs | Two passes fetched each from memory twice |
 | A grid host tells only the gateway beside it of changed jobs | It encoded an outage's jobs for five gateways, on the grid's thread. See [gateway](gateway.md#who-tells-a-gateway-of-jobs). |
 
-Reading ahead in batches of 32, so that misses overlap, gave 0.75 and 0.89 ms against 0.89 and 0.95, and 40 and 42 against 51 and 38 for the outage. That
-is within the noise for 80 lines, so it is only [a patch](experiments/warm-grid.patch). Sorted slices in place of the small trees would save misses, but
-a part may hold 65,536 windows and release them in any order, which would stall the grid for seconds.
+### Twenty and thirty-three times
+
+At ×20 the thread was 40% busy in calm. We recorded 14 s of that control lane, with an outage (66,000 jobs, 1,800 devices), and played it to the grid alone.
+A booking and its expiry took 11 µs, nearly all of it cache misses. A quarter was the AVL trees of spans, each step of which was two misses.
+
+| Change | Deciding the 14 s, each beside the one before |
+|---|---|
+| Huge pages for the heap (not kept) | 5.7 to 5.2 s |
+| One wide B-tree for a device's windows and for sets of spans, with nodes inside their parents. It replaces the second tree of windows that may pass others. A part's few windows lie in a list, and become a tree past 64. Only devices with outages are visited for them. | 5.1 to 3.5 s, not side by side |
+| Reading ahead in batches of 32, so that misses overlap; the list inside its part; grants packed by hand | 3.1 to 2.8 s, and calm seconds from 145 to 105 ms |
+
+Reading ahead had been tried before, and was lost in the noise while the trees were most of the misses. Every record, decision and checkpoint of the recording is unchanged.
+
+These are a thread's processor times, in three alternating runs at a load average of 50 to 100:
+
+| Deciding | Before | After |
+|---|---|---|
+| The recording, in s | 8.3, 7.6, 7.1 | 3.4, 2.9, 3.2 |
+| An ordinary epoch at ×33, in ms | 5.0, 5.3, 5.5 | 2.0, 1.9, 2.0 |
+| An outage that reaches 28,813 jobs at ×33 | 157, 261, 152 | 84, 112, 106 |
+| 256 replacements at ×33 | 25, 23, 22 | 12, 13, 12 |
+
+We did not split the grid by device. Quotas, groups, scopes and the order of records tie an epoch's requests together, and calm work now fits one thread
+three times over at ×33. The outage's own epoch is what it would still help. Decoding, `Report` and the markers' encoding are a quarter of the thread, and are still on it.
 
 ### Checkpoints
 
-All three hosts save at the same seal, so none can cover for another. Saving a little in each epoch, and a job just before it changes, needs a hook at every
-change; one that is missed gives a wrong checkpoint on which all hosts agree. Instead the jobs are saved in steps of 1,024, on all cores. The markers of the
-checkpoint's own epoch leave first, and the next ones still wait. At ×10 that is 47 ms on nine cores, against 119 before. On one core it is now 151, as changed jobs are encoded here.
+All hosts save at the same seal, so none can cover for another, and markers stopped for the whole save: 0.6 to 1 s of processor time at ×33, shared among the cores.
+
+| Option | Fault |
+|---|---|
+| A second grid that only saves | Doubles the work and the memory |
+| Keep each job encoded | Every job books every few seconds |
+| Copy the state, and encode the copy elsewhere | The copy has the same cache misses |
+| Encode in steps between epochs, and a job just before it changes (chosen) | Needs a call before every change |
+
+We had rejected the last one, because a missed call gives a wrong checkpoint on which all hosts may agree. So the tests run each epoch of the transcripts and the random lanes during a save that has
+not yet taken a step, and compare it with one made at once. That found every one of 15 calls missing but two, for deferred answers, which now have a test of their own.
+The longest step took 1.5 to 12 ms at ×33. With a million freed windows on one device, packing those took 85 ms at the start, so its sets are frozen and packed in steps too, which leaves 11 ms. The price is that the epoch's hash waits for the save, which now has one core.
 
 ### What waits for a late grid
 

@@ -185,4 +185,4 @@ What the traces showed, and what came of it:
 - Each refusal had a producer send its whole window again: agents sent 124 MB/s for 50 MB/s of results. Repeats now start at 512 KiB, and grow as the leader saves them.
 - Leads move during stalls that would pass by themselves, and at this scale a move costs hundreds of milliseconds. Not fixed.
 - Each worker sends a checkpoint's packs to every replica within about 5 s, at 57 MB/s. The first release took 15 s. Most leads moved just after the cluster began, about when it took its first checkpoint. Not fixed.
-- At ×20 the grid's thread is 40% busy in calm, and saturates in a burst. Once it is 1.6 s behind, every gateway watches every grid host, one of which then sent 137 MB/s of updates. Not fixed.
+- At ×20 the grid's thread is 40% busy in calm, and saturates in a burst. Once it is 1.6 s behind, every gateway watches every grid host, one of which then sent 137 MB/s of updates. See [grid](grid.md#twenty-and-thirty-three-times) and [gateway](gateway.md#who-tells-a-gateway-of-jobs) for what came of that.

@@ -17,7 +17,6 @@ check out the commit beside one, and then `git apply` it.
 | [calendar-no-offers.patch](calendar-no-offers.patch) | Giving freed time only to new bookings | `6246615` | [freed-time](../freed-time.md) |
 | [calendar-no-passing.patch](calendar-no-passing.patch) | Letting a waiting window move up, but never pass another | `6246615` | [freed-time](../freed-time.md) |
 | [calendar-blind-moves.patch](calendar-blind-moves.patch) | Moving waiting windows without an offer | `6246615` | [freed-time](../freed-time.md) |
-| [warm-grid.patch](warm-grid.patch) | Reading the grid's state ahead in batches, so that cache misses overlap | `c9a405c` | [grid](../grid.md) |
 | [warming/objects-and-batches.patch](warming/objects-and-batches.patch) | Reading the next processes' registers and arrays before they run | `8fea529` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
 | [warming/whole-cell.patch](warming/whole-cell.patch) | Reading all processes of a small cell at each batch of results | `92a2d7f` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
 | [warming/one-array.patch](warming/one-array.patch) | Keeping the benchmark program's tally and state in one array | `ced75f2` | [interpreter-and-overlap](../interpreter-and-overlap.md) |

@@ -40,6 +40,7 @@ host and after a reload, and a host that does not know it answers in full. With 
 
 ## A second look
 
-With flat loops over `items`, 2,000 jobs made 75,000 iterations a second at a p99 of 71 ms, against 86,000 and 54 at `5aa794a`: one run each on a loaded machine, the first under the profiler.
-An iteration took about 105 µs of the system's processor time in both. No thread was near saturation, so the rate is set by how long an iteration waits, and we did not find where.
-Quoting and decoding JSON allocate less since, which was not timed alone.
+Two pairs of runs of 7 s with 2,000 jobs, on a loaded machine. `5aa794a` made 86,000 and 119,000 iterations a second, at a p99 of 54 and 35 ms. With flat loops over `items`, it was
+75,000 at 71 ms (under the profiler), and then 135,000 at 34 ms, where the default had become three lanes. So no gain is established. An iteration took 100 to 106 µs of the system's processor time in all four.
+No node was near saturation, so the rate is set by how long an iteration waits, and we did not find where.
+The last run also has a quicker quoting and decoding of JSON.

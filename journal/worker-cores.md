@@ -77,8 +77,10 @@ Unchecked runs of 9 or 12 s, in turn, on a machine at a load of 50 to 85. Cores 
 | | After | 5.38, 5.38 | 4.96, 5.46 | 48, 34 | 4.4, 4.0 |
 | The same, three lanes | After | 6.30 | 6.72 | 262 | 4.5 |
 | `corvane` ×4 | The release | 16.1 | 8.8 | 929 | 9.9 |
-| | After | 15.5 | 7.9 | **15,210** | 13.2 |
+| | After | 15.5, 16.7 | 7.9, 7.9 | **15,210, 7,211** | 13.2, 12.4 |
+| | After, with `GOGC=100` in place of the steady goal | 16.5 | 8.5 | 8,541 | 9.2 |
 | `stream` ×4 | The release | 9.6 | 7.9 | 96 | 5.8 |
 | | After | 10.7 | 8.3 | 116 | 9.1 |
 
 So about two thirds of the workers' loss is won back, and `corvane` ×4 still collapses on a machine that is short of cores. Without its events, and with only the twin's batches, it had kept up at a p99 of 486 ms.
+In the run whose logs we kept, only the wide job was seconds behind, and one of its parts had been given a ceiling of 1 millicore. We suspect those ceilings, and have not proved it.

@@ -71,6 +71,8 @@ type stream struct {
 	repeatAt, repeatWait time.Duration
 	// repeatable is how many more bytes may be sent a second time. Each byte that is saved allows two.
 	repeatable int
+	// newLeader says that the target has had none of the requests, so all are repeated.
+	newLeader bool
 
 	added, saved uint64
 	epoch        model.Epoch
@@ -224,6 +226,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 	if reign := p.reign(lane); reign != s.target {
 		s.target, s.backoff, s.repeatAt, s.repeatWait = reign, minResend, 0, 0
 		s.goBack()
+		s.newLeader = true
 	}
 	if s.inFlight == 0 {
 		s.probeAt, s.probes, s.refused = p.env.Uptime()+s.backoff, s.probes[:0], false
@@ -233,6 +236,8 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 		case o.over:
 		case o.request == nil && (s.inFlight >= maxOffers || o.sent && s.repeatable <= 0):
 			return
+		case o.sent && s.repeatable <= 0 && !s.newLeader:
+			// The request is more likely slow than lost, so it waits for the next round, and lets new ones pass.
 		case o.request == nil || o.request.Wanted():
 			if o.sent {
 				s.repeatable -= len(o.msg.Inputs)
@@ -244,7 +249,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 }
 
 // goBack has the offers sent again from the first.
-func (s *stream) goBack() { s.inFlight, s.repeatable = 0, firstRepeatBytes }
+func (s *stream) goBack() { s.inFlight, s.repeatable, s.newLeader = 0, firstRepeatBytes, false }
 
 func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 	if slices.Contains(s.probes, reply.Id) {

@@ -99,3 +99,23 @@ func TestNothingIsSentForACallerWhoHasGone(t *testing.T) {
 		t.Errorf("%d offers were sent, and the request ended in %v", len(again), g.ended[0])
 	}
 }
+
+func TestASlowLeaderIsNotSentEveryRequestAgain(t *testing.T) {
+	const requests, size = 40, 64 << 10
+	g, _ := newGateway(t, 0)
+	offer := func() {
+		g.Offer(&Request{Inputs: make([]byte, size), Wanted: func() bool { return true }, Done: func(model.Epoch, error) {}})
+	}
+	for range requests {
+		offer()
+	}
+	g.after(0)
+	offer()
+	if sent := g.after(minResend); len(sent) != firstRepeatBytes/size+1 {
+		t.Errorf("%d requests left, want the oldest %d and the new one", len(sent), firstRepeatBytes/size)
+	}
+	g.Receive(actor.Addr{Node: journal(3), Port: actor.LanePort(0)}, &meshpb.Leader{Node: uint32(journal(3)), Term: 2})
+	if sent := g.after(0); len(sent) != requests+1 {
+		t.Errorf("a new leader got %d requests of %d", len(sent), requests+1)
+	}
+}

@@ -33,7 +33,7 @@ Turns have leases, because a log stream that waits for news looks like one that 
 ## Measured
 
 A cluster on eight cores has 40,000 live jobs. One researcher floods it for 4 s, while another sends 100 messages a second to 16 jobs. Other work kept the machine
-at a load average of 35 to 100, and shared those cores. Cells give the bystander's p99 in ms, for each run. The first release's are from [an earlier day](measurements.md#beside-a-flood).
+at a load average of 35 to 100, and shared those cores. Cells give the bystander's p99 in ms, for each run. The runs before the changes had one data lane. The first release's are from [an earlier day](measurements.md#beside-a-flood).
 
 | Flood | First release | Before the changes below | After, with three data lanes |
 |---|---|---|---|
@@ -41,9 +41,9 @@ at a load average of 35 to 100, and shared those cores. Cells give the bystander
 | 512 readers of a 4 MB result | 1,328 to 3,064 | 88, 6, 648 | 315 before the last change, then 28 |
 | 512 callers of `ListReservations`; 128 readers of a log; 64 replays | Up to 1,833; 161; 73 | 8; 8; 18 | Not run |
 | 8,192 connections | No report | 16, 12 | 25, 24 |
-| 30,000 submissions | 50 to 59 | 70, 89 | 195, 182 |
-| 250,000 messages a second | Not run | 107, 226, 107, 68 | 357, 287 |
-| Submissions with 500 KB of arguments | Not run | Not run | 262, 224 |
+| 30,000 submissions | 50 to 59 | 70, 89 | 195, 182; 56 with one lane |
+| 250,000 messages a second | Not run | 107, 226, 107, 68 | 357, 287; 214 with one |
+| Submissions with 500 KB of arguments | Not run | Not run | 262, 224; 272 with one |
 
 | Found | Change |
 |---|---|
@@ -53,5 +53,5 @@ at a load average of 35 to 100, and shared those cores. Cells give the bystander
 | Messages past the rate were decoded and then refused, which was over a quarter of the journal nodes' time | They are refused unread |
 | Batches let one researcher start 28,000 jobs a second, which took all eight cores | A pace for each data lane |
 
-Floods of reads and connections now stay under 50 ms. **Floods of submissions and messages do not**, and the last two changes are not shown to help them.
+Floods of reads and connections now stay under 50 ms. **Floods of submissions and messages do not**, and the last two changes help them little if at all. The pace is for each node, and that flood still reached 18,000 a second.
 The long waits that we traced came with collections of 100 to 250 ms on cores that three journal nodes and the workers had filled: each node's limits assume that it has its machine to itself.

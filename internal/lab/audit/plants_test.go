@@ -88,6 +88,16 @@ func afterGrant(change func(*reprisev1.ReservationEvent)) func(*trace.Trace) {
 	}
 }
 
+// loseReply drops the reply to the first such input that had one, and all that could excuse that.
+func loseReply(such func(*trace.Input) bool) func(*trace.Trace) {
+	return func(t *trace.Trace) {
+		lost := t.Replies[slices.IndexFunc(t.Replies, func(r trace.Reply) bool {
+			return slices.ContainsFunc(t.Inputs, func(in *trace.Input) bool { return in.Tag == r.Tag && such(in) })
+		})]
+		t.Replies, t.Warned, t.Faults = slices.DeleteFunc(t.Replies, func(r trace.Reply) bool { return r.Tag == lost.Tag }), nil, nil
+	}
+}
+
 const (
 	moved      = reprisev1.ReservationEvent_KIND_MOVED
 	fromClient = reprisev1.MessageKind_MESSAGE_KIND_CLIENT
@@ -106,6 +116,8 @@ var plants = []plant{
 		t.Probes = append(t.Probes, trace.Probe{Endpoint: s.Endpoint, Write: true, Asked: s.From, Answered: s.To})
 	}},
 	{"a message vanishes", trace.Delivery, "has 0 outcomes", func(t *trace.Trace) { drop(t, delivery(fromClient)) }},
+	{"a session misses a reply", trace.Delivery, "never came, and nothing said so", loseReply(func(in *trace.Input) bool { return in.Reservation == 0 })},
+	{"an agent misses a reply", trace.Delivery, "never came, and nothing said so", loseReply(func(in *trace.Input) bool { return in.Reservation != 0 })},
 	{"a call vanishes", trace.Delivery, "has 0 outcomes", func(t *trace.Trace) { drop(t, delivery(reprisev1.MessageKind_MESSAGE_KIND_CALL)) }},
 	{"a result comes twice", trace.Delivery, "out of its stream's order", func(t *trace.Trace) {
 		i := find(t, delivery(fromDevice))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -54,6 +55,36 @@ func (j *judge) checkReplies() {
 		}
 		agrees := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.count == r.Count && j.tallies[o.cell].had(r.State) })
 		j.expect(trace.Answers, agrees, "the reply to input %d, at %v, had %+v, which does not follow from the log: %+v", r.Tag, r.At, r.State, outcomes)
+	}
+}
+
+// lossReach is how far apart in time a reply may be from what excuses its loss: a relay keeps it for a minute.
+const lossReach = 70 * time.Second
+
+// checkLostReplies demands every reply that a program sent. A session reads those that it missed from the log. A provider may
+// miss one only if it was told, or killed, or if the input was under way in a fault of several nodes, which may have been all that held it.
+func (j *judge) checkLostReplies() {
+	replied := map[int64]bool{}
+	for _, r := range j.Replies {
+		replied[r.Tag] = true
+	}
+	for _, in := range j.Inputs {
+		if outcomes := j.outcomes[entryOf(in)]; len(outcomes) == 0 || outcomes[0].count == 0 || strings.HasPrefix(in.Sender, "probe") {
+			continue
+		}
+		excused := false
+		if !replied[in.Tag] {
+			j.verdict.LostReplies++
+			saved := max(in.Sent, in.Acknowledged)
+			warned := slices.ContainsFunc(j.Warned[in.Sender], func(at time.Duration) bool { return at >= in.Sent && at < saved+lossReach })
+			outnumbered := slices.ContainsFunc(j.Faults, func(f *trace.Fault) bool {
+				return !f.Single && in.Sent <= f.End && saved+MaxStall >= f.Start
+			})
+			if excused = in.Reservation != 0 && (warned || outnumbered); excused && !warned {
+				j.verdict.SilentLosses++
+			}
+		}
+		j.expect(trace.Delivery, replied[in.Tag] || excused, "the reply to input %d from %s, sent at %v, never came, and nothing said so", in.Tag, in.Sender, in.Sent)
 	}
 }
 

@@ -28,6 +28,8 @@ type Verdict struct {
 	Inputs      int `json:"inputs"`
 	Rejected    int `json:"rejected"`
 	LostReplies int `json:"lost_replies"`
+	// SilentLosses counts those of them that no notice announced, in faults of several nodes.
+	SilentLosses int `json:"silently_lost_replies"`
 	// Spread counts the results for another part than their window's, and Moves the windows that moved.
 	Spread int `json:"spread_results"`
 	Moves  int `json:"moved_windows"`
@@ -91,8 +93,8 @@ func Judge(t *trace.Trace) *Verdict {
 		return j.verdict
 	}
 	for _, step := range []func(){
-		j.readCells, j.checkCalendar, j.checkSaved, j.checkInputs, j.checkOrder, j.checkCommands, j.checkReplies, j.checkResults,
-		j.checkScopes, j.checkWhatIfs, j.checkViews, j.checkBulk, j.checkReplays, j.measureStalls,
+		j.readCells, j.checkCalendar, j.checkSaved, j.checkInputs, j.checkOrder, j.checkCommands, j.checkReplies, j.checkLostReplies,
+		j.checkResults, j.checkScopes, j.checkWhatIfs, j.checkViews, j.checkBulk, j.checkReplays, j.measureStalls,
 	} {
 		step()
 	}

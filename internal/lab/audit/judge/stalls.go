@@ -44,9 +44,6 @@ func (j *judge) waits() (waits []wait) {
 		if in.Acknowledged == 0 || strings.HasPrefix(in.Sender, "probe") {
 			continue // A probe insists on its node.
 		}
-		if outcomes := j.outcomes[entryOf(in)]; len(outcomes) > 0 && outcomes[0].count > 0 && replied[in.Tag] == 0 {
-			j.verdict.LostReplies++
-		}
 		waits = append(waits, wait{in.Sender, in.Sent, max(in.Acknowledged, replied[in.Tag])})
 	}
 	return waits

@@ -91,6 +91,7 @@ func (p *Provider) Kill() {
 	}
 	p.stop()
 	p.stop = nil
+	p.warn()
 	p.load.Recorder.Edit(func(*trace.Trace) {
 		for _, inputs := range p.driver.unsaved {
 			for _, in := range inputs {
@@ -209,7 +210,10 @@ func (d *driver) Saved(_ model.Time, w *agent.Window, results int) {
 	}
 }
 
-// RepliesLost does nothing, as a reply that never comes is counted anyway.
-func (*driver) RepliesLost(model.Time) {}
+func (d *driver) RepliesLost(model.Time) { d.warn() }
+
+func (p *Provider) warn() {
+	p.load.Recorder.Edit(func(t *trace.Trace) { t.Warned[p.Name] = append(t.Warned[p.Name], p.load.Recorder.Now()) })
+}
 
 func (d *driver) Reply(_ model.Time, reply agent.Reply) { d.load.noteReply(reply.Tag, reply.Payload) }

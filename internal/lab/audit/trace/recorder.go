@@ -20,6 +20,7 @@ type Recorder struct {
 func NewRecorder(scenario string, seed uint64) *Recorder {
 	return &Recorder{trace: &Trace{
 		Scenario: scenario, Seed: seed, Began: time.Now(), Listed: map[string][]uint64{}, PeakMemory: map[string]uint64{},
+		Warned: map[string][]time.Duration{},
 	}}
 }
 

@@ -52,6 +52,8 @@ type Trace struct {
 	// Outages holds the devices of each failure that a provider reported.
 	Outages [][]string
 	Trials  []Trial
+	// Warned holds when each provider was told that replies may be lost, or was killed.
+	Warned map[string][]time.Duration
 
 	// Log is the records of the grid and of the audit's jobs from FirstEpoch through LastEpoch, read at the end.
 	FirstEpoch, LastEpoch uint64

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -64,6 +65,8 @@ func (b *inbox) ask(job, epoch uint64) {
 	if _, known := b.asked[job]; !known {
 		b.asked[job] = epoch
 	}
+	b.asks++
+	b.lastAsked[job] = b.asks
 }
 
 // recoverReplies reads from the jobs' logs what may have been sent while no stream was whole, until the session ends.
@@ -77,11 +80,13 @@ func (s *Session) recoverReplies() error {
 		}
 		b.state.Lock()
 		streams, asked, address, needless := slices.Clone(b.streams), maps.Clone(b.asked), b.address, b.someWhole()
+		// A long session has asked many jobs, and those that it still talks to should not wait for the others.
+		jobs := slices.SortedFunc(maps.Keys(asked), func(x, y uint64) int { return cmp.Compare(b.lastAsked[y], b.lastAsked[x]) })
 		b.state.Unlock()
 		if needless {
 			continue
 		}
-		if err := s.readReplies(asked, address); err != nil {
+		if err := s.readReplies(jobs, asked, address); err != nil {
 			return fmt.Errorf("replies may have been missed, and cannot be read from the jobs' logs: %w", err)
 		}
 		b.state.Lock()
@@ -95,14 +100,15 @@ func (s *Session) recoverReplies() error {
 	}
 }
 
-func (s *Session) readReplies(asked map[uint64]uint64, address uint64) error {
+func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, address uint64) error {
 	now, err := Call(s.ctx, s.client, API.GetCluster, &reprisev1.GetClusterRequest{})
 	if err != nil {
 		return err
 	}
 	readers, ctx := errgroup.WithContext(s.ctx)
 	readers.SetLimit(parallelRecoveries)
-	for job, from := range asked {
+	for _, job := range jobs {
+		from := asked[job]
 		// The epoch after the last sealed one is open.
 		readers.Go(func() error { return s.readRepliesOf(ctx, job, address, from, max(from, now.Epoch+1)) })
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -83,5 +84,47 @@ func TestASessionEndsIfMissedRepliesCannotBeRead(t *testing.T) {
 	s, _ := openBroken(t, 5, func(<-chan struct{}, func(*reprisev1.LogsResponse) error) error { return failure(connect.CodeDataLoss) })
 	if <-s.Done(); !strings.Contains(s.Err().Error(), "replies may have been missed") {
 		t.Error(s.Err())
+	}
+}
+
+func TestTheLatestJobsRepliesAreReadFirst(t *testing.T) {
+	const jobs, latest = 200, 7
+	sent, read := make(chan struct{}), make(chan uint64, jobs)
+	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
+	n.logs = func(r *reprisev1.LogsRequest, _ func(*reprisev1.LogsResponse) error) error {
+		read <- r.Job
+		<-t.Context().Done()
+		return nil
+	}
+	n.replies = func(ctx context.Context, send func(*reprisev1.RepliesResponse) error) error {
+		end := (<-chan struct{})(sent)
+		select {
+		case <-sent:
+			end = ctx.Done()
+		default:
+		}
+		_ = send(&reprisev1.RepliesResponse{Address: 77})
+		<-end
+		return failure(connect.CodeUnavailable)
+	}
+	c, _ := serve(t, n, n)
+	s, err := c.OpenSession(t.Context(), func(*reprisev1.Reply) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for job := uint64(1); job <= jobs && err == nil; job++ {
+		err = s.Send(t.Context(), Message{Job: job, WantReply: true})
+	}
+	if err = cmp.Or(err, s.Send(t.Context(), Message{Job: latest, WantReply: true})); err != nil {
+		t.Fatal(err)
+	}
+	close(sent)
+	var first []uint64
+	for range parallelRecoveries {
+		first = append(first, <-read)
+	}
+	if slices.Sort(first); !slices.Equal(first, []uint64{latest, jobs - 2, jobs - 1, jobs}) {
+		t.Errorf("the logs of jobs %v were read first", first)
 	}
 }

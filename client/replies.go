@@ -32,6 +32,9 @@ type inbox struct {
 	streams   []replyStream
 	// asked has, for each job that may reply, an epoch before which all its replies have come.
 	asked map[uint64]uint64
+	// lastAsked numbers those jobs by their latest message that wanted a reply, of which there have been asks.
+	lastAsked map[uint64]uint64
+	asks      uint64
 	// address names the session in the jobs' logs.
 	address uint64
 	// gap has a value if replies may have been missed.
@@ -51,7 +54,7 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 	listeners := min(replyListeners, len(s.client.apis()))
 	s.replies = &inbox{
 		onReply: onReply, seen: map[uint64]map[uint32]*seenReplies{}, endpoints: slices.Repeat([]int{-1}, listeners),
-		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, gap: make(chan struct{}, 1),
+		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1),
 	}
 	s.tasks.Go(func() { s.close(s.recoverReplies()) })
 	listening := make(chan struct{}, listeners)
@@ -159,4 +162,5 @@ func (b *inbox) forget(job uint64) {
 	defer b.state.Unlock()
 	delete(b.seen, job)
 	delete(b.asked, job)
+	delete(b.lastAsked, job)
 }

@@ -50,6 +50,7 @@ missing size is allocated, filled by `MADV_POPULATE_WRITE` and dropped. It lies 
 
 In one pair of runs with a checkpoint every 8 s, the workers' faults in 14 s fell from 72,000 to 32,000, and a collection came every 7 s where it had come every 2. The waits did not differ on that machine, at a load of 159.
 That first version allowed 5 s and believed single bursts, and doubled the cluster's memory to 6.2 GB.
+Only workers now get that room. Journal nodes that served the audit's reads of whole logs grew to 1,044 to 2,752 MiB with it, against 526 before, and so failed its limit of 1 GiB.
 
 The block asks for huge pages. A chase through 256 MiB took 210 ns a step with them, and 360 to 460 without. `BenchmarkFleet` gained 15 and 17% in two pairs, and lost 3% in a third.
 

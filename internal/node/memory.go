@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 const (
@@ -57,7 +59,9 @@ func readHeap(began time.Time) heapState {
 // so at each checkpoint it takes memory from the system, and gives it back afterwards. On a virtual machine,
 // the first touch of a page can take fifty times as long as elsewhere, and a collection waits for a thread that is at it.
 type pacer struct {
-	last heapState
+	// frugal gives no room for turnover.
+	frugal bool
+	last   heapState
 	// turnover is what would be allocated in collectEvery, at the rate of the last cycle.
 	turnover, goal uint64
 	// neededAt is when the goal was last not too high.
@@ -69,7 +73,9 @@ func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64)
 	live, cycle := h.live-min(extension, h.live), h.at-p.last.at
 	turnover := uint64(float64(h.allocated-p.last.allocated) * float64(collectEvery) / float64(max(cycle, time.Millisecond)))
 	steady := min(turnover, p.turnover) // one burst earns nothing
-	p.last, p.turnover = h, turnover
+	if p.last, p.turnover = h, turnover; p.frugal {
+		steady = 0
+	}
 	most := live * mostPercent / 100
 	wanted := min(most, max(leastHeadroom, min(headroomPerLive*live, headroomPerScanned*h.scanned), min(steady, mostTurnover, h.limit/8)))
 	if p.goal <= live+2*wanted {
@@ -90,11 +96,18 @@ func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64)
 }
 
 // PaceCollector sets the heap's headroom after each collection, until the context ends, unless GOGC is set.
-func PaceCollector(ctx context.Context) {
+func PaceCollector(ctx context.Context) { pace(ctx, pacer{}) }
+
+// PaceNodesCollector is that for a node. Only a worker gets room for its turnover: a journal
+// node allocates most while it serves logs and replays, and one reader should not double its memory.
+func PaceNodesCollector(ctx context.Context, role model.Role) {
+	pace(ctx, pacer{frugal: role != model.Worker})
+}
+
+func pace(ctx context.Context, p pacer) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	var p pacer
 	var extension atomic.Uint64
 	began, collected := time.Now(), make(chan struct{}, 1)
 	for percent := 100; ; {

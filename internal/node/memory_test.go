@@ -58,3 +58,14 @@ func TestANodeNearItsLimitTakesNothingInAdvance(t *testing.T) {
 		t.Errorf("%d MiB are made ready", extend/mib)
 	}
 }
+
+func TestAFrugalGoalIgnoresTurnover(t *testing.T) {
+	p, h := pacer{frugal: true}, heapState{live: 200 * mib, scanned: 50 * mib, resident: 200 * mib, limit: 16 << 30}
+	for range 3 {
+		h.at, h.allocated = h.at+time.Second, h.allocated+2000*mib
+		p.next(h, 0)
+	}
+	if p.goal != 400*mib {
+		t.Errorf("the goal is %d MiB", p.goal/mib)
+	}
+}

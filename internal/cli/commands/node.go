@@ -50,7 +50,7 @@ func newNodeCommand() *cobra.Command {
 				options.Skew = node.SkewFrom(ctx, skew)
 			}
 			node.LimitMemory(options.Cluster)
-			go node.PaceCollector(ctx)
+			go node.PaceNodesCollector(ctx, options.ID.Role())
 			return node.Run(ctx, options)
 		},
 	}

@@ -53,7 +53,7 @@ type computing struct {
 	inRun bool
 	trips int
 	// These count since the last call of Loads.
-	taken          int
+	arrived        int
 	timedFuel      int64
 	timed          time.Duration
 	listedComputer bool // in Governed.computers
@@ -136,6 +136,6 @@ func (g *Governed) computeAway(sl *slot) (used int64) {
 		next := sl.inputs.pop()
 		g.backlog -= next.size()
 	}
-	sl.unsettled, sl.taken = !settled, sl.taken+taken
+	sl.unsettled = !settled
 	return used
 }

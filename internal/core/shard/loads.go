@@ -23,7 +23,7 @@ type Standing struct {
 	// Since the last call of Loads, it has been on other threads for AwayTime, and done AwayFuel there.
 	AwayTime time.Duration
 	AwayFuel int64
-	// Inputs counts those that it has taken meanwhile, apart from decisions.
+	// Inputs counts those that have come for it meanwhile, apart from decisions. One that is starved of cores takes none.
 	Inputs int
 }
 
@@ -44,7 +44,7 @@ func (g *Governed) Standing(id model.CellID) Standing {
 		load.Strained = time.Duration(load.At - sl.strainedSince)
 	}
 	load.Strain, load.Spilled, load.AwayTime, load.AwayFuel = sl.strain, sl.image != nil, sl.timed, sl.timedFuel
-	load.Inputs = sl.taken
+	load.Inputs = sl.arrived
 	return load
 }
 
@@ -55,7 +55,7 @@ func (g *Governed) Loads() (loads []Standing) {
 		if g.byID[sl.id] == sl {
 			loads = append(loads, g.Standing(sl.id))
 		}
-		sl.timed, sl.timedFuel, sl.taken, sl.listedComputer = 0, 0, 0, sl.inRun && g.byID[sl.id] == sl
+		sl.timed, sl.timedFuel, sl.arrived, sl.listedComputer = 0, 0, 0, sl.inRun && g.byID[sl.id] == sl
 		return !sl.listedComputer
 	})
 	return loads

@@ -173,9 +173,7 @@ func (s *Set) enter(sl *slot) {
 
 func (s *Set) apply(sl *slot) {
 	next := sl.inputs.first()
-	if s.backlog -= next.size(); next.input.Kind != model.KindDecision {
-		sl.taken++
-	}
+	s.backlog -= next.size()
 	if late := next.late; late != nil && late.decision != nil {
 		next.input, next.program = late.decision.input, late.decision.program
 	} else if late != nil {

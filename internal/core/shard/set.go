@@ -107,7 +107,11 @@ func (s *Set) queueInput(next pending) *slot {
 	if sl == nil {
 		sl = s.add(cell.New(next.input.Cell, s.env))
 	}
-	sl.decided = sl.decided || next.input.Kind == model.KindDecision
+	if next.input.Kind == model.KindDecision {
+		sl.decided = true
+	} else {
+		sl.arrived++
+	}
 	sl.inputs.push(next)
 	s.backlog += next.size()
 	s.rouse(sl)

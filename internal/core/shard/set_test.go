@@ -213,3 +213,12 @@ func TestMisuseIsAnError(t *testing.T) {
 		t.Error("a newer format was loaded")
 	}
 }
+
+// Otherwise it would look like a job that only computes, and be slowed just when it has to catch up.
+func TestInputsCountForACellThatHasHadNoTurn(t *testing.T) {
+	r := newRig(t, echo)
+	r.push(ping(first), ping(first))
+	if inputs := (&Governed{Set: r.Set}).Standing(first).Inputs; inputs != 2 {
+		t.Errorf("%d inputs count, want 2", inputs)
+	}
+}

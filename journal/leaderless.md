@@ -72,7 +72,14 @@ At twice that load for 8 s, one run each, all checked:
 
 The busiest leader then sent 226 MB/s, at which these links stall. The product spares such a leader with [couriers](one-beat.md), and the prototype does not.
 
-Three more things favour B in these tables. The twins were fed at every entry, where the product waits 10 ms. B's orderers had 8 cores, and the leaders 5 or 6. And 16 workers make only 16 logs.
+Those runs fed the twins at every entry, where the product waits 10 ms, and that was unfair to today's design. So two designs ran once more at ten times the load, with that wait, while the hosts took away 18 to 20 cores:
+
+| Design | Unlinked | Linked | Wide | Frames/s | Processes' cores | Machines' cores |
+|---|---|---|---|---|---|---|
+| Today | 15.6, 40 | 45.8, 87 | 62.3, 138 | 379,000 | 51 | 107 |
+| B | 11.1, 32 | 30.4, 65 | 45.8, 73 | 234,000 | 47 | 91 |
+
+B's lead shrank, and held. Two things still favour it: its orderers had 8 cores and the leaders 5 or 6, and 16 workers make only 16 logs.
 
 **400 workers were not measured**, as the machines could not be had. That is B's bad case. At Corvane's own load, 12 lanes make at most 12,000 entries a second. With 192 workers that each order their own,
 we estimate 60,000, at ten frames each.
@@ -136,7 +143,7 @@ AB needs both lists. Its voiding is harder than A's, since any worker's death ca
 
 ## Decision
 
-**B wins the measurement, and the product does not have it.** With few large workers, B cut the median of the routes that cross by 38 to 47%, on a fifth less of the machines' time. With A it halved them, and only
+**B wins the measurement, and the product does not have it.** With few large workers, B cut the median of the routes that cross by 26 to 34% in the fairest run, on 15% less of the machines' time. With A it halved them in the earlier runs, and only
 that pair gets under four round trips. Even so, no design kept the wide route's p99 under 50 ms at ten times the load, with jobs that do nothing.
 
 - **Do not build the rest of A alone.** It took 10 to 23% off those medians, added a sixth to the unlinked one, and did not clearly help the wide route's tail. For that it changes what a committed entry means to every reader.

@@ -22,7 +22,7 @@ func (r *run) nodes(role model.Role) []model.NodeID {
 // failNodes fails one node, a minority of journal nodes with a worker, every worker, or this process.
 func (r *run) failNodes(random *rand.Rand) {
 	journals, workers := r.nodes(model.Journal), r.nodes(model.Worker)
-	for r.sleep(2 * time.Second) {
+	for r.sleep(*calm) {
 		random.Shuffle(len(journals), func(i, k int) { journals[i], journals[k] = journals[k], journals[i] })
 		worker := workers[random.IntN(len(workers))]
 		choices := [][]model.NodeID{journals[:1], journals[:1], {worker}, append([]model.NodeID{worker}, journals[:r.cluster.Replicas/2]...), workers, nil}

@@ -31,7 +31,9 @@ func (r *run) bursts() {
 			page, err := client.Call(r.ctx, r.api, client.API.ListJobs, request)
 			r.must("listing", err)
 			for _, job := range page.GetJobs() {
-				listed[job.RequestId] = append(listed[job.RequestId], job.Id)
+				if *plant != "listing" || job.Id%7 != 0 {
+					listed[job.RequestId] = append(listed[job.RequestId], job.Id)
+				}
 			}
 			if request = (&reprisev1.ListJobsRequest{Owner: owner, Limit: 5000, Before: page.GetNextBefore()}); request.Before == 0 {
 				break
@@ -39,7 +41,7 @@ func (r *run) bursts() {
 		}
 	}
 	for request, job := range ids.Range {
-		r.expect("listing", *plant != "listing" && slices.Equal(listed[request.(string)], []uint64{job.(uint64)}), "request %v made job %v, and has %v", request, job, listed[request.(string)])
+		r.expect("listing", slices.Equal(listed[request.(string)], []uint64{job.(uint64)}), "request %v made job %v, and has %v", request, job, listed[request.(string)])
 	}
 }
 

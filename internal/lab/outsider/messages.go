@@ -76,7 +76,7 @@ func (r *run) finish(check string, c *conversation) {
 	r.expect(check, job.GetResult().GetJson() == strconv.Itoa(want), "job %d should return %d: %v, error %v", c.job, want, job, err)
 }
 
-// session demands each reply exactly once. It moves to a new job every 15 s, so that jobs are placed while lanes are heavy.
+// session demands each reply exactly once. It moves to a new job now and then, so that jobs are placed while lanes are heavy.
 func (r *run) session(check string, size int, gap time.Duration, blocking bool) {
 	for r.loading.Err() == nil {
 		c := r.converse(check)
@@ -97,14 +97,15 @@ func (r *run) session(check string, size int, gap time.Duration, blocking bool) 
 			return
 		}
 		var unsaved sync.WaitGroup
-		for began, n := time.Now(), 1; time.Since(began) < 15*time.Second && r.sleep(time.Until(began.Add(time.Duration(n)*gap))); n++ {
+		for began, n := time.Now(), 1; time.Since(began) < 13*time.Second+*calm && r.sleep(time.Until(began.Add(time.Duration(n)*gap))); n++ {
 			m := client.Message{Job: c.job, WantReply: true}
 			if m.Tag, m.Payload = c.next(size); blocking {
 				r.must(check, s.Send(r.ctx, m))
 				continue
 			}
 			unsaved.Add(1)
-			if !r.must(check, s.Post(m, func(err error) { r.must(check, err); unsaved.Done() })) {
+			sent := time.Now()
+			if !r.must(check, s.Post(m, func(err error) { r.must(check+" saved", err); r.waited(check+" saved", sent); unsaved.Done() })) {
 				unsaved.Done()
 			}
 		}

@@ -145,6 +145,9 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	if inForce.PassesEntriesOn() {
 		l.raft.UseCouriers(cmp.Or(l.CourierBytesPerS, defaultCourierBytesPerS))
 	}
+	if l.told != nil { // The store has started.
+		l.tellRoles()
+	}
 }
 
 // announceTopology tells the relay, which tells every lane of the node.

@@ -16,7 +16,7 @@ import (
 
 // What a replica tells its store.
 type (
-	// Roles comes each second.
+	// Roles comes each second, and with each topology.
 	Roles struct {
 		// Replicas are the wanted ones. Members may have one that is leaving.
 		Replicas, Members []model.NodeID

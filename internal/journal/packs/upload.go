@@ -158,8 +158,8 @@ func (u *upload) tick() {
 	case idle > stalledAfter || now > u.wanted+unwantedAfter:
 		u.end(ErrStalled)
 		return
-	case u.base == nil || idle > spareLeaderFor:
-		u.env.Send(u.store(u.replica), &meshpb.GetBase{Shard: uint32(u.Shard)})
+	case u.base == nil || idle > spareLeaderFor || u.stored():
+		u.askBase()
 	}
 	if u.base != nil && u.cutter == nil && now > u.progressed+headsWait {
 		u.startCutting()
@@ -168,6 +168,12 @@ func (u *upload) tick() {
 	}
 	u.env.After(uploadTickEvery, uploadTick{u.id})
 }
+
+func (u *upload) askBase() { u.env.Send(u.store(u.replica), &meshpb.GetBase{Shard: uint32(u.Shard)}) }
+
+// stored reports whether a majority of the replicas, as last named, hold every pack. The lane
+// may have moved since, and those that it leaves delete theirs, so it is asked once more.
+func (u *upload) stored() bool { return u.plan.layout != nil && u.durable >= len(u.plan.layout.Packs) }
 
 func (u *upload) lacksBase() bool {
 	return u.durable < len(u.plan.layout.GetPacks())-len(u.plan.fresh)
@@ -190,6 +196,9 @@ func (u *upload) gotBase(m *meshpb.Base) {
 		return
 	}
 	if u.roles = m; u.base != nil {
+		if u.durable = u.heldByMajority(); u.stored() {
+			u.end(nil)
+		}
 		return
 	}
 	known := u.Known
@@ -309,15 +318,18 @@ func (u *upload) gotHeld(node model.NodeID, count int) {
 		return
 	}
 	u.held[node] = count
+	if durable := u.heldByMajority(); durable > u.durable || u.needsLeader && node == model.NodeID(u.roles.Leader) {
+		if u.durable, u.progressed = durable, u.env.Uptime(); u.stored() {
+			u.askBase()
+		}
+	}
+}
+
+func (u *upload) heldByMajority() int {
 	var counts []int
 	for _, replica := range u.roles.Replicas {
 		counts = append(counts, u.held[model.NodeID(replica)])
 	}
 	slices.Sort(counts)
-	if durable := counts[(len(counts)-1)/2]; durable > u.durable || u.needsLeader && node == model.NodeID(u.roles.Leader) {
-		u.durable, u.progressed = durable, u.env.Uptime()
-	}
-	if u.durable >= len(u.plan.layout.Packs) {
-		u.end(nil)
-	}
+	return counts[(len(counts)-1)/2]
 }

@@ -12,12 +12,13 @@ import (
 
 func TestPlantedBugsInTheStoreOfPacksAreNoticed(t *testing.T) {
 	for want, bug := range map[string]func(from actor.Addr, msg any) bool{
-		// Replicas say that they hold what they have yet to fetch.
+		// Replicas say that they hold what they have failed to fetch.
 		"that no disk held": func(_ actor.Addr, msg any) bool {
 			if held, ok := msg.(*meshpb.HeldPacks); ok {
 				held.Count = 1 << 20
 			}
-			return true
+			_, piece := msg.(*meshpb.GotPiece)
+			return !piece
 		},
 		// Replicas do not repair each other.
 		"lacks the checkpoint": func(from actor.Addr, msg any) bool {

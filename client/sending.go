@@ -25,14 +25,14 @@ type run struct {
 
 // offer lists a stream that can send, and sees that somebody does. It needs the lock, as recruit does.
 func (s *Session) offer(stream *partStream) {
-	if !stream.listed && stream.maySend() {
+	if !stream.listed && s.maySend(stream) {
 		stream.listed, s.ready = true, append(s.ready, stream)
 		s.recruit()
 	}
 }
 
-func (p *partStream) maySend() bool {
-	return len(p.waiting) > 0 && (len(p.underWay) == 0 || p.bytes <= maxAheadBytes && !p.rewound)
+func (s *Session) maySend(p *partStream) bool {
+	return len(p.waiting) > 0 && (len(p.underWay) == 0 || p.bytes <= maxAheadBytes && !p.rewound && s.setBackAt.IsZero())
 }
 
 func (s *Session) recruit() {
@@ -74,13 +74,16 @@ func (s *Session) take(epoch uint64) (runs []*run, few bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.starting, s.startedAt = false, time.Now()
+	if s.startedAt.Sub(s.setBackAt) > waryFor {
+		s.setBackAt = time.Time{}
+	}
 	select {
 	case <-s.returned:
 	default:
 	}
 	for size := 0; len(s.ready) > 0 && size < maxRequestBytes; s.ready = s.ready[1:] {
 		stream := s.ready[0]
-		if stream.listed = false; !stream.maySend() {
+		if stream.listed = false; !s.maySend(stream) {
 			continue
 		}
 		r, n := &run{stream: stream, after: stream.numbered, acknowledged: stream.acknowledged}, 0
@@ -129,6 +132,7 @@ func (s *Session) rewind(early []*run) {
 	if !slices.ContainsFunc(early, func(r *run) bool { return slices.Contains(r.stream.underWay, r) }) {
 		return
 	}
+	wasted := 0
 	for stream := range s.sending {
 		if stream.rewound && !slices.Contains(early, stream.underWay[0]) {
 			continue // It is being sent again already.
@@ -136,6 +140,9 @@ func (s *Session) rewind(early []*run) {
 		var again []queuedMessage
 		for _, r := range stream.underWay {
 			again = append(again, r.messages...)
+		}
+		if wasted += stream.bytes; wasted > maxRequestBytes {
+			s.setBackAt = time.Now()
 		}
 		stream.waiting, stream.underWay, stream.bytes = append(again, stream.waiting...), nil, 0
 		stream.numbered, stream.rewound = stream.acknowledged, true
@@ -146,21 +153,27 @@ func (s *Session) rewind(early []*run) {
 
 var errOvertook = connect.NewError(connect.CodeFailedPrecondition, errors.New("a request came before an earlier one"))
 
-// sendAhead is API.Send for a request that would gain nothing from a retry before its predecessors are saved.
-func sendAhead(api API, ctx context.Context, req *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error) {
-	response, err := api.Send(ctx, req)
-	if err != nil && connect.CodeOf(err) == connect.CodeAborted {
-		err = errOvertook
+// attempt is API.Send. A request that is ahead would gain nothing from a retry before its predecessors are saved.
+func (s *Session) attempt(ahead bool) Method[reprisev1.SendRequest, reprisev1.SendResponse] {
+	return func(api API, ctx context.Context, req *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error) {
+		response, err := api.Send(ctx, req)
+		switch {
+		case err == nil:
+		case ahead && connect.CodeOf(err) == connect.CodeAborted:
+			err = errOvertook
+		case connect.CodeOf(err) == connect.CodeResourceExhausted:
+			s.mu.Lock()
+			s.setBackAt = time.Now()
+			s.mu.Unlock()
+		}
+		return response, err
 	}
-	return response, err
 }
 
 func (s *Session) save(runs []*run, few bool) error {
-	req, method := &reprisev1.SendRequest{Session: s.name}, API.Send
+	req, ahead := &reprisev1.SendRequest{Session: s.name}, false
 	for _, r := range runs {
-		if r.after > r.acknowledged {
-			method = sendAhead
-		}
+		ahead = ahead || r.after > r.acknowledged
 		for i := range r.messages {
 			req.AfterEpoch = max(req.AfterEpoch, r.messages[i].epoch)
 		}
@@ -183,7 +196,7 @@ func (s *Session) save(runs []*run, few bool) error {
 	if few {
 		call = callPlain
 	}
-	response, err := call(s.ctx, s.client, method, req)
+	response, err := call(s.ctx, s.client, s.attempt(ahead), req)
 	raise(&s.epoch, response.GetEpoch())
 	return err
 }

@@ -26,6 +26,9 @@ const (
 	// Behind so many unacknowledged bytes of one part, the next wait.
 	maxAheadBytes  = 2 << 20
 	maxQueuedBytes = 64 << 20
+	// Whatever is sent behind a refused or overtaken request is wasted, and still counts against the
+	// researcher's limit. So after a setback, nothing is sent ahead for waryFor.
+	waryFor = 2 * time.Second
 	// messageOverhead is charged on top of a payload, so that empty messages are bounded too.
 	messageOverhead = 128
 )
@@ -73,6 +76,8 @@ type Session struct {
 	// starting says that one of those requests has yet to take its messages.
 	starting  bool
 	startedAt time.Time
+	// setBackAt is when a node last refused a request for overload, or much had to be sent again. It is zero if that was long ago.
+	setBackAt time.Time
 	// returning counts the callers of Send who were answered at releasedAt or just before, and have not sent again.
 	// returned has a value once they all have.
 	returning  int

@@ -24,7 +24,9 @@ const (
 )
 
 // History returns the cluster's saved past.
-func History(api *client.Client) *cluster.Source { return cluster.Dial(api.BulkHTTP(), api.Endpoints()) }
+func History(api *client.Client) *cluster.Source {
+	return cluster.Dial(api.BulkHTTP(), api.Endpoints())
+}
 
 // Checkpoint takes a checkpoint of the whole grid, and returns its epoch once a replay can start from it.
 func Checkpoint(ctx context.Context, api *client.Client) (model.Epoch, error) {

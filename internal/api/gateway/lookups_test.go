@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,8 +20,12 @@ type slowCatalog struct {
 }
 
 func (s slowCatalog) Catalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {
-	<-s.released
-	return s.Saved.Catalog(ctx, query, atLeast)
+	select {
+	case <-s.released:
+		return s.Saved.Catalog(ctx, query, atLeast)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func TestAMessageDoesNotWaitForAnotherJobsLookUp(t *testing.T) {
@@ -34,7 +39,16 @@ func TestAMessageDoesNotWaitForAnotherJobsLookUp(t *testing.T) {
 	request, outcome := message(others, 1), make(chan error, 1)
 	request.Messages = append(request.Messages, &reprisev1.ClientMessage{Job: own, Seq: 1, Payload: jsonPayload("7")})
 	go func() {
-		_, err := ada.API().Send(t.Context(), connect.NewRequest(request))
+		// If the node gives up on the message that went ahead, only the client's retry sends it again.
+		_, err := whenAvailable(t, func() (*connect.Response[reprisev1.SendResponse], error) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			response, err := ada.API().Send(ctx, connect.NewRequest(request))
+			if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+				err = connect.NewError(connect.CodeUnavailable, err)
+			}
+			return response, err
+		})
 		outcome <- err
 	}()
 	if result := must(ada.Wait(t.Context(), own)).Result.GetJson(); result != "7" {

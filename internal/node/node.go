@@ -69,7 +69,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	o.DataDir = cmp.Or(o.DataDir, o.Cluster.DataDir(o.ID))
-	dir, err := disk.OpenDir(o.DataDir)
+	dir, err := openData(o.DataDir)
 	if err != nil {
 		return err
 	}

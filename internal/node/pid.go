@@ -1,15 +1,33 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // runningFile is locked by the node that uses a folder. The kernel names the
 // holder, so unlike a file with a process id in it, this is never stale.
 const runningFile = "running"
+
+// lockLinger bounds the wait for a folder whose node has ended.
+const lockLinger = 5 * time.Second
+
+// openData opens a node's folder. A process that ends gives up runningFile before the folder's
+// lock, on a busy machine long before, so whoever has seen it go may find the folder still locked.
+func openData(dataDir string) (*disk.Dir, error) {
+	for deadline := time.Now().Add(lockLinger); ; time.Sleep(10 * time.Millisecond) {
+		dir, err := disk.OpenDir(dataDir)
+		if !errors.Is(err, disk.ErrLocked) || PID(dataDir) != 0 || time.Now().After(deadline) {
+			return dir, err
+		}
+	}
+}
 
 func announce(dataDir string) (release func(), err error) {
 	file, err := os.Create(filepath.Join(dataDir, runningFile))

@@ -61,7 +61,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.fails("upgrade", "restore", "--from", archive, "--dir", "drill")
 	for _, name := range []string{"worker-3", "journal-3"} {
 		u.must(u.cluster().Kill(config.ID(name)))
-		u.fails("but this release knows only up to", "node", name, "--cluster", u.cluster().Path())
+		// A worker meets the version in a seal or in a checkpoint's bytecode, whichever comes first.
+		u.fails("semantics version "+next+", but this release", "node", name, "--cluster", u.cluster().Path())
 	}
 	upgraded.ok("up", "--detach", "--lanes", "2")
 	upgraded.change("wait")

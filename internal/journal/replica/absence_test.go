@@ -30,6 +30,7 @@ func (c *cluster) backUp() map[model.NodeID]*disk.Mem {
 }
 
 func TestReplicasRestartWithoutOnesThatAreGone(t *testing.T) {
+	t.Parallel()
 	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 2}} {
 		for fate, befall := range keptOrLost {
 			for _, powerCut := range []bool{false, true} {
@@ -74,6 +75,7 @@ func standIn(c *cluster) (leader, absent, other model.NodeID, backups map[model.
 }
 
 func TestAbsentReplicaStandsInAndIsThenWaitedFor(t *testing.T) {
+	t.Parallel()
 	run := func(t *testing.T, seed uint64, rolledBack ...model.NodeID) (c *cluster, absent, other model.NodeID) {
 		c = warm(t, seed, 3, withWorkers)
 		_, absent, other, backups := standIn(c)
@@ -108,6 +110,7 @@ func TestAbsentReplicaStandsInAndIsThenWaitedFor(t *testing.T) {
 }
 
 func TestAbsenceEndsWithoutItsWitnesses(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3, withWorkers)
 	absent := c.others(c.leader(0).self)[0]
 	c.sim.Node(absent).Crash()
@@ -120,6 +123,7 @@ func TestAbsenceEndsWithoutItsWitnesses(t *testing.T) {
 }
 
 func TestAbsenceOutlivesAWitness(t *testing.T) {
+	t.Parallel()
 	for _, wiped := range []bool{false, true} {
 		c := warm(t, 1, 3, withWorkers)
 		c.sim.Node(node(3)).Crash()
@@ -136,6 +140,7 @@ func TestAbsenceOutlivesAWitness(t *testing.T) {
 }
 
 func TestAbsentReplicaIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3, withWorkers)
 	c.sim.Node(node(3)).Crash()
 	c.sim.Run(settledWithin)
@@ -154,6 +159,7 @@ func (c *cluster) declareLost(lost []model.NodeID, to ...model.NodeID) {
 }
 
 func TestOperatorNamesWhatWasLostInAPowerCut(t *testing.T) {
+	t.Parallel()
 	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 2}} {
 		for fate, befall := range keptOrLost {
 			replicas, gone := size[0], size[1]
@@ -179,6 +185,7 @@ func TestOperatorNamesWhatWasLostInAPowerCut(t *testing.T) {
 }
 
 func TestRunningReplicaSaysWhatARestartedOneWaitsFor(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	c.sim.Node(node(1)).Crash()
 	c.sim.Node(node(2)).Crash()
@@ -190,6 +197,7 @@ func TestRunningReplicaSaysWhatARestartedOneWaitsFor(t *testing.T) {
 }
 
 func TestNodeThatIsHeardIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	leader := c.leader(0).self
 	restarted := c.others(leader)[0]
@@ -208,6 +216,7 @@ func TestNodeThatIsHeardIsNotTakenForLost(t *testing.T) {
 }
 
 func TestEldersBeginALaneWithoutADeadFounder(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		c := newCluster(t, 1, replicas, 1, func(c *cluster) { c.config = func(config *Config) { config.Elder = true } })
 		c.sim.Node(node(replicas)).Crash()

@@ -29,6 +29,7 @@ type chaos struct {
 }
 
 func TestChaos(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, *chaosSeeds, func(t *testing.T, seed uint64) {
 		t.Parallel()
 		runChaos(t, seed)
@@ -37,6 +38,7 @@ func TestChaos(t *testing.T) {
 
 // Here faults last long enough for absences to open and end.
 func TestChaosWithAbsences(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, *chaosSeeds/3, func(t *testing.T, seed uint64) {
 		t.Parallel()
 		runFaults(t, seed, slices.Repeat([]time.Duration{1500 * ms}, 30), true)
@@ -45,6 +47,7 @@ func TestChaosWithAbsences(t *testing.T) {
 
 // Faults seldom meet the few milliseconds in which a lane begins, unless they are aimed there.
 func TestChaosFromTheFirstMoment(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, *chaosSeeds, func(t *testing.T, seed uint64) {
 		t.Parallel()
 		runFaults(t, seed, slices.Concat(slices.Repeat([]time.Duration{2 * ms}, 6), slices.Repeat([]time.Duration{300 * ms}, 14)), false)
@@ -53,6 +56,7 @@ func TestChaosFromTheFirstMoment(t *testing.T) {
 
 // Here the messages of a run often arrive after those of the next, whose disk has forgotten them.
 func TestChaosOfLateMessages(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, *chaosSeeds/4, func(t *testing.T, seed uint64) {
 		t.Parallel()
 		c := &chaos{cluster: warm(t, seed, []int{3, 3, 3, 5}[seed%4])}
@@ -87,12 +91,14 @@ func TestChaosOfLateMessages(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{148, 655, 1204, 1346, 1376, 2367} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runChaos(t, seed) })
 	}
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
+	t.Parallel()
 	first := runChaos(t, 1)
 	if again := runChaos(t, 1); again != first {
 		t.Errorf("checksums %x and %x", first, again)

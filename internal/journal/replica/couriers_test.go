@@ -50,6 +50,7 @@ func (c *cluster) copiesSent(leader *host) float64 {
 }
 
 func TestCouriersHalveWhatALeaderSends(t *testing.T) {
+	t.Parallel()
 	c, leader := paired(t, 1)
 	if n := c.copiesSent(leader); n > 2.05 {
 		t.Errorf("with couriers, the leader sends each entry %.2f times", n)
@@ -62,6 +63,7 @@ func TestCouriersHalveWhatALeaderSends(t *testing.T) {
 }
 
 func TestNoOneFailureHoldsUpCommitsThroughCouriers(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []struct {
 		name    string
 		inject  func(c *cluster, leader, courier, passenger model.NodeID)
@@ -99,6 +101,7 @@ func TestNoOneFailureHoldsUpCommitsThroughCouriers(t *testing.T) {
 }
 
 func TestAVerySlowFollowerStillGetsItsEntriesThroughACourier(t *testing.T) {
+	t.Parallel()
 	c, leader := paired(t, 3)
 	c.sim.Node(leader.lead.couriers.pairs[0].courier.node).SendDelay = 200 * ms
 	c.sim.Run(time.Second)
@@ -109,6 +112,7 @@ func TestAVerySlowFollowerStillGetsItsEntriesThroughACourier(t *testing.T) {
 
 // What was meant for another run may assume a disk that is gone.
 func TestAPassengerRefusesWhatWasMeantForAnotherRun(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*meshpb.Onward){
 		"as sent": nil, "to": func(o *meshpb.Onward) { o.ToRun++ }, "from": func(o *meshpb.Onward) { o.FromRun++ },
 	} {

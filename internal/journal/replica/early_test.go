@@ -18,6 +18,7 @@ func (c *cluster) deafen(leader model.NodeID) {
 }
 
 func TestOnlyOneOfThreeCommitsBeforeItsLeader(t *testing.T) {
+	t.Parallel()
 	for replicas, want := range map[int]bool{3: true, 5: false} {
 		c := warm(t, 1, replicas)
 		leader := c.leader(0)
@@ -31,6 +32,7 @@ func TestOnlyOneOfThreeCommitsBeforeItsLeader(t *testing.T) {
 }
 
 func TestAFollowerWaitsForBothDisks(t *testing.T) {
+	t.Parallel()
 	for _, slowLeader := range []bool{true, false} {
 		c := warm(t, 1, 3)
 		leader := c.leader(0)
@@ -51,6 +53,7 @@ func TestAFollowerWaitsForBothDisks(t *testing.T) {
 
 // The entries that only a follower knew to be committed must outlive it and their leader's term.
 func TestAnEarlyCommitSurvivesItsLeader(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 20, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		leader := c.leader(0).self
@@ -77,6 +80,7 @@ func TestAnEarlyCommitSurvivesItsLeader(t *testing.T) {
 // A leader's word that it holds an entry may outlive its disk. By then the follower has told the
 // leader's next run that it lacks the entry, and others may have been elected on the strength of that.
 func TestALateWordFromAWipedLeaderCommitsNothing(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 10, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		leader := c.leader(0).self

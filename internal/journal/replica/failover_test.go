@@ -19,6 +19,7 @@ func preferFirst(c *cluster) { c.config = func(config *Config) { config.Preferre
 var slowDisk = disk.Speed{Access: 50 * ms, Sync: 400 * ms}
 
 func TestFailedLeaderIsReplacedInTime(t *testing.T) {
+	t.Parallel()
 	faults := []struct {
 		name   string
 		limit  time.Duration
@@ -53,6 +54,7 @@ func TestFailedLeaderIsReplacedInTime(t *testing.T) {
 }
 
 func TestLeaderThatCannotHearStepsDown(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	old := c.leader(0)
 	for _, id := range c.others(old.self) {
@@ -63,6 +65,7 @@ func TestLeaderThatCannotHearStepsDown(t *testing.T) {
 }
 
 func TestLeadReturnsOnlyToANodeThatIsFastAgain(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*simnet.Node){
 		"network": func(n *simnet.Node) { n.SendDelay = 200 * ms },
 		"disk":    func(n *simnet.Node) { n.Disk().SetSpeed(slowDisk) },
@@ -93,6 +96,7 @@ func TestLeadReturnsOnlyToANodeThatIsFastAgain(t *testing.T) {
 }
 
 func TestLeaderStaysWhenNoPeerWouldDoBetter(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*cluster, *simnet.Node){
 		"every disk":    func(_ *cluster, n *simnet.Node) { n.Disk().SetSpeed(disk.Speed{Sync: 100 * ms}) },
 		"every network": func(c *cluster, _ *simnet.Node) { c.sim.Network.Latency = 40 * ms },
@@ -120,6 +124,7 @@ func TestLeaderStaysWhenNoPeerWouldDoBetter(t *testing.T) {
 }
 
 func TestStarvedMachinesStopFlapping(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		// Every node is frozen for up to 400 ms at a time, and for about half of all time.
@@ -146,6 +151,7 @@ func TestStarvedMachinesStopFlapping(t *testing.T) {
 }
 
 func TestSlowDisksStillElect(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 10, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		for _, n := range c.sim.Nodes() {
@@ -158,6 +164,7 @@ func TestSlowDisksStillElect(t *testing.T) {
 }
 
 func TestLeadersSpreadAndIdleCheaply(t *testing.T) {
+	t.Parallel()
 	const lanes = 5
 	c := newCluster(t, 1, 3, lanes, func(c *cluster) {
 		c.pace = 0

@@ -37,6 +37,7 @@ func (c *cluster) restartAll(wiped ...model.NodeID) {
 }
 
 func TestDiskThatNeverHeldAnEntryIsMerelyBehind(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			c, _ := beginWithout(t, replicas)
@@ -49,6 +50,7 @@ func TestDiskThatNeverHeldAnEntryIsMerelyBehind(t *testing.T) {
 
 // Whenever in a lane's first moments a founder fails, it does not count against the disks that are wiped later.
 func TestFounderThatFailsAtOnceIsMerelyBehind(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for at := time.Duration(0); at < 20*ms; at += ms / 2 {
 			t.Run(fmt.Sprint(replicas, " replicas at ", at), func(t *testing.T) {
@@ -70,6 +72,7 @@ func TestFounderThatFailsAtOnceIsMerelyBehind(t *testing.T) {
 
 // A copy from before the first entry bears the mark, though the replica has acknowledged entries since.
 func TestMarkOnARolledBackDiskDoesNotLetItVote(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, 3, 1)
 		early := map[model.NodeID]*disk.Mem{}
@@ -95,6 +98,7 @@ func TestMarkOnARolledBackDiskDoesNotLetItVote(t *testing.T) {
 }
 
 func TestWipedDisksDoNotMarkThemselvesAgain(t *testing.T) {
+	t.Parallel()
 	c, behind := beginWithout(t, 3)
 	c.sim.Run(time.Second)
 	c.restartAll(node(1), behind)
@@ -108,6 +112,7 @@ func TestWipedDisksDoNotMarkThemselvesAgain(t *testing.T) {
 }
 
 func TestLaneBeginsOnlyWhenEveryDiskIsMarked(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 1)
 	full := c.sim.Node(node(3)).Disk()
 	full.SetCapacity(0)

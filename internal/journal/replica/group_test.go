@@ -17,6 +17,7 @@ import (
 )
 
 func TestCommitTakesOneWriteAndReachesFollowersAtOnce(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 1, func(c *cluster) { c.pace = 0 })
 	c.sim.Run(time.Second)
 	for _, n := range c.sim.Nodes() {
@@ -31,6 +32,7 @@ func TestCommitTakesOneWriteAndReachesFollowersAtOnce(t *testing.T) {
 }
 
 func TestProposalsAreRefusedOffTheLeaderAndPastTheLimit(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	leader := c.leader(0)
 	if _, err := c.host(c.others(leader.self)[0], 0).Propose([]byte{1}); !errors.Is(err, ErrNotLeader) {
@@ -44,6 +46,7 @@ func TestProposalsAreRefusedOffTheLeaderAndPastTheLimit(t *testing.T) {
 }
 
 func TestReadsOutliveALeaderButAreNeverStale(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	old := c.leader(0)
 	follower := c.host(c.others(old.self)[0], 0)
@@ -60,6 +63,7 @@ func TestReadsOutliveALeaderButAreNeverStale(t *testing.T) {
 }
 
 func TestRestartSkipsWhatTheMachineHas(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	n := c.sim.Node(c.others(c.leader(0).self)[0])
 	backup := n.Disk().Clone()
@@ -76,6 +80,7 @@ func TestRestartSkipsWhatTheMachineHas(t *testing.T) {
 }
 
 func TestFullDisksRefuseLoseNothingAndRecover(t *testing.T) {
+	t.Parallel()
 	for _, room := range []int64{0, reserveBytes / 2} {
 		c := warm(t, 1, 3)
 		for _, id := range c.others(c.leader(0).self) {
@@ -94,6 +99,7 @@ func TestFullDisksRefuseLoseNothingAndRecover(t *testing.T) {
 }
 
 func TestReplicasAreReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 10, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		if seed%2 == 0 {
@@ -128,6 +134,7 @@ func TestReplicasAreReplacedUnderLoad(t *testing.T) {
 }
 
 func TestOneReplicaGrowsToThree(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 1)
 	c.wanted = []model.NodeID{node(1), node(2), node(3)}
 	c.add(node(2))
@@ -144,6 +151,7 @@ func TestOneReplicaGrowsToThree(t *testing.T) {
 }
 
 func TestFollowerBehindACompactionGetsTheSnapshot(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	leader := c.leader(0).self
 	behind := c.host(c.others(leader)[0], 0)
@@ -171,6 +179,7 @@ func TestFollowerBehindACompactionGetsTheSnapshot(t *testing.T) {
 }
 
 func TestCatchUpDoesNotHoldTheLeader(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	leader := c.leader(0).self
 	behind := c.others(leader)[0]
@@ -204,6 +213,7 @@ func removeSegments(c *cluster, id model.NodeID, keepNewest int) {
 }
 
 func TestEveryReplicaRepairsItsOwnDamage(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	c.sim.Run(10 * time.Second)
 	for i, n := range c.sim.Nodes() {
@@ -219,6 +229,7 @@ func TestEveryReplicaRepairsItsOwnDamage(t *testing.T) {
 }
 
 func TestLostSegmentsAreRefilledOrReplacedByASnapshot(t *testing.T) {
+	t.Parallel()
 	for _, compacted := range []bool{false, true} {
 		c := warm(t, 1, 3)
 		c.sim.Run(5 * time.Second)
@@ -242,6 +253,7 @@ func TestLostSegmentsAreRefilledOrReplacedByASnapshot(t *testing.T) {
 
 // The best log at a cold start ends in entries that were never committed and can no longer be read.
 func TestUnreadableUncommittedEntriesAreGivenUp(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3, func(c *cluster) { c.entryBytes = 1 << 10 })
 	leader := c.leader(0).self
 	c.sim.Isolate(leader)

@@ -43,6 +43,7 @@ func forgetWhileLeaderIsDown(c *cluster, lose func(*simnet.Node, *disk.Mem)) (le
 }
 
 func TestWithoutTheGuardACommittedEntryIsOverwritten(t *testing.T) {
+	t.Parallel()
 	for name, lose := range losses {
 		t.Run(name, func(t *testing.T) {
 			c := warm(t, 1, 3)
@@ -56,6 +57,7 @@ func TestWithoutTheGuardACommittedEntryIsOverwritten(t *testing.T) {
 }
 
 func TestStaleReplicaWaitsForTheLeader(t *testing.T) {
+	t.Parallel()
 	for name, lose := range losses {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 5, func(t *testing.T, seed uint64) {
@@ -75,6 +77,7 @@ func TestStaleReplicaWaitsForTheLeader(t *testing.T) {
 
 // A follower votes in a new term and forgets it. The old leader, cut off all along, must not commit with its help.
 func TestForgottenTermDoesNotReviveAnOldLeader(t *testing.T) {
+	t.Parallel()
 	run := func(started func(*Group)) *cluster {
 		c := warm(t, 1, 3)
 		c.started = started
@@ -108,6 +111,7 @@ func TestForgottenTermDoesNotReviveAnOldLeader(t *testing.T) {
 }
 
 func TestNoVoteIsCastInATermThatAForgottenOneMayBeIn(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	leader := c.leader(0)
 	term, wiped, rival := leader.Term(), c.sim.Node(c.others(leader.self)[0]), c.others(leader.self)[1]
@@ -139,6 +143,7 @@ func (c *cluster) deliver(from, to model.NodeID, m *meshpb.RaftMessage) {
 }
 
 func TestWipedFollowerRejoinsUnderTheSameLeader(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{2, 3, 4, 5} {
 		c := warm(t, 1, replicas)
 		c.sim.Run(5 * time.Second) // past the log's cache
@@ -155,6 +160,7 @@ func TestWipedFollowerRejoinsUnderTheSameLeader(t *testing.T) {
 }
 
 func TestFiveReplicasRecoverOneWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 5)
 	down := c.leader(0).self
 	c.sim.Node(down).Crash()
@@ -166,6 +172,7 @@ func TestFiveReplicasRecoverOneWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestColdStartNeedsEveryReplica(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3, 5} {
 		c := warm(t, 1, replicas)
 		for _, n := range c.sim.Nodes() {
@@ -185,6 +192,7 @@ func TestColdStartNeedsEveryReplica(t *testing.T) {
 func acceptLoss(config *Config) { config.AcceptLoss = true }
 
 func TestOverrideGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		leader, forgetful, behind := forgetWhileLeaderIsDown(c, losses["wiped"])
@@ -232,6 +240,7 @@ func overwrite(c *cluster, n *simnet.Node, name string, offset int64, data []byt
 }
 
 func TestKnownLossOfAMajorityNeedsTheOverride(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		replicas int
 		lose     func(*cluster, *simnet.Node)
@@ -265,6 +274,7 @@ func TestKnownLossOfAMajorityNeedsTheOverride(t *testing.T) {
 }
 
 func TestOnlyWellFormedMessagesFromJournalNodesCount(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	leader := c.leader(0)
 	term, from := leader.Term(), c.others(leader.self)[0]

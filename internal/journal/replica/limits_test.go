@@ -11,6 +11,7 @@ import (
 )
 
 func TestRandomDamageOnEveryReplicaIsRepaired(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 10, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		c.sim.Run(10 * time.Second)
@@ -28,6 +29,7 @@ func TestRandomDamageOnEveryReplicaIsRepaired(t *testing.T) {
 }
 
 func TestPowerCutAtTheMomentThatMembersChange(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 10, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		c.wanted = []model.NodeID{node(4), node(5), node(6)}
@@ -66,6 +68,7 @@ func TestPowerCutAtTheMomentThatMembersChange(t *testing.T) {
 }
 
 func TestFoundersThatHaveLeftDoNotBeginTheLaneAgain(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		c := warm(t, 1, replicas)
 		successors := []model.NodeID{node(4), node(5), node(6)}

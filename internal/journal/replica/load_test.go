@@ -71,6 +71,7 @@ func calm(t *testing.T, seed uint64, replicas int) *cluster {
 }
 
 func TestLoadThatMovesWithTheLeadDoesNotKeepItMoving(t *testing.T) {
+	t.Parallel()
 	// Load that no replica can see takes one trial, after which the preferred leader gets the lead back.
 	for name, most := range map[string]int{"processor": 0, "network": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -92,6 +93,7 @@ func TestLoadThatMovesWithTheLeadDoesNotKeepItMoving(t *testing.T) {
 }
 
 func TestSickLeaderIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	for name, sicken := range map[string]func(*simnet.Node){
 		"paused":       (*simnet.Node).Pause,
 		"slow network": func(n *simnet.Node) { n.SendDelay = 200 * ms },
@@ -134,6 +136,7 @@ func spread(took []time.Duration) string {
 }
 
 func TestTakeoverThatHelpedExcusesNoLaterLeader(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		for range 2 {
@@ -147,6 +150,7 @@ func TestTakeoverThatHelpedExcusesNoLaterLeader(t *testing.T) {
 }
 
 func TestWeakMachineLosesTheLeadInTheEnd(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	weak := c.leader(0)
 	c.keepBusy(func(h *host) time.Duration {
@@ -165,6 +169,7 @@ var silencers = map[string]func(*simnet.Node){
 }
 
 func TestPunctualMachinesReplaceALeaderSooner(t *testing.T) {
+	t.Parallel()
 	for name, harm := range silencers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -180,6 +185,7 @@ func TestPunctualMachinesReplaceALeaderSooner(t *testing.T) {
 }
 
 func TestLeaderThatStallsNowAndThenIsReplacedAtMostOnce(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 2, func(t *testing.T, seed uint64) {
 		c := calm(t, seed, 3)
 		before, preferred := len(c.lanes[0].leaders), c.sim.Node(node(1))

@@ -39,6 +39,7 @@ var troubles = map[string]func(c *cluster){
 
 // The planted bug is replicas that forget the moves, and the delays that passed.
 func TestMovesThatDoNotHelpDieDown(t *testing.T) {
+	t.Parallel()
 	for name, most := range map[string]int{"bursts": 4, "advice": 20} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,6 +68,7 @@ func TestMovesThatDoNotHelpDieDown(t *testing.T) {
 }
 
 func TestFailuresDoNotDelayAdvice(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	for range 4 {
 		old := c.leader(0).self

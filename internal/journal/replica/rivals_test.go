@@ -12,6 +12,7 @@ import (
 
 // On a busy machine followers are held up together, and so stand together.
 func TestFollowersThatStandTogetherSoonAgree(t *testing.T) {
+	t.Parallel()
 	for name, harm := range silencers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,6 +41,7 @@ func TestFollowersThatStandTogetherSoonAgree(t *testing.T) {
 
 // A slow leader has the longest log, so once deposed it would win the next election, and stall the lane for two round trips.
 func TestSlowNodeIsNotElectedWhileOthersCanBe(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 10, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3, preferFirst)
 		old := c.leader(0)
@@ -57,6 +59,7 @@ func TestSlowNodeIsNotElectedWhileOthersCanBe(t *testing.T) {
 }
 
 func TestSlowNodeIsElectedWhenItAloneCanBe(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 3)
 	slow := c.leader(0)
 	others := c.others(slow.self)

@@ -56,6 +56,7 @@ func (h *host) lost() (n int) {
 func delayBy(d time.Duration) func(*simnet.Node) { return func(n *simnet.Node) { n.SendDelay = d } }
 
 func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []struct {
 		name      string
 		roundTrip time.Duration
@@ -97,6 +98,7 @@ func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
 
 // The planted bug is a leader that does not hear the request, like one of an older build. It also shows that lost can count.
 func TestLeaderThatDoesNotHandOverIsDeposed(t *testing.T) {
+	t.Parallel()
 	c := realistic(t, 1, 2*ms)
 	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
 		return to.Node != node(1) || direct(msg).GetAsksIn() == 0
@@ -110,6 +112,7 @@ func TestLeaderThatDoesNotHandOverIsDeposed(t *testing.T) {
 }
 
 func TestNoiseAndSlowFollowersLeaveTheLeadAlone(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{2 * ms, 20 * ms} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			t.Parallel()
@@ -130,6 +133,7 @@ func TestNoiseAndSlowFollowersLeaveTheLeadAlone(t *testing.T) {
 }
 
 func TestLanesOfASlowNodeGoToDifferentNodes(t *testing.T) {
+	t.Parallel()
 	const lanes = 4
 	c := newCluster(t, 1, 5, lanes, preferFirst)
 	c.sim.Run(electionMemory)
@@ -145,6 +149,7 @@ func TestLanesOfASlowNodeGoToDifferentNodes(t *testing.T) {
 }
 
 func TestLaneGoesOnSoonAfterItsLeaderIsLostAndReturns(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*cluster, *simnet.Node){
 		"power loss": func(_ *cluster, n *simnet.Node) { n.Crash() },
 		"cut off":    func(c *cluster, n *simnet.Node) { c.sim.Isolate(n.ID()) },
@@ -174,6 +179,7 @@ func TestLaneGoesOnSoonAfterItsLeaderIsLostAndReturns(t *testing.T) {
 
 // The one follower that still hears the leader may pass its entries on to another, and then either may win.
 func TestALongestLogWinsWithCouriers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		c, leader := paired(t, seed)
 		followers := c.others(leader.self)
@@ -198,6 +204,7 @@ func TestALongestLogWinsWithCouriers(t *testing.T) {
 
 // The planted bug is that followers learn nothing of each other's logs.
 func TestLongestLogWinsAfterALeaderDies(t *testing.T) {
+	t.Parallel()
 	for _, planted := range []bool{false, true} {
 		c := realistic(t, 1, 2*ms)
 		c.steadyLeader().UseCouriers(0) // or the fifth would share its entries with another

@@ -88,6 +88,7 @@ func growAndForget(t *testing.T, from, to int, lose func(*simnet.Node, *disk.Mem
 }
 
 func TestGrownLaneIsNotForkedByItsFounders(t *testing.T) {
+	t.Parallel()
 	workers := []model.NodeID{worker(1), worker(2), worker(3)}
 	for _, size := range [][2]int{{1, 3}, {1, 5}, {3, 5}, {3, 7}} {
 		for loss, lose := range losses {
@@ -120,6 +121,7 @@ func TestGrownLaneIsNotForkedByItsFounders(t *testing.T) {
 }
 
 func TestSoleReplicaWaitsForAWorker(t *testing.T) {
+	t.Parallel()
 	c := warm(t, 1, 1, withWorkers)
 	c.cutPower()
 	c.start(node(1))
@@ -130,6 +132,7 @@ func TestSoleReplicaWaitsForAWorker(t *testing.T) {
 }
 
 func TestLossOfEveryDiskIsNoticed(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		for loss, lose := range losses {
 			t.Run(fmt.Sprint(replicas, " ", loss), func(t *testing.T) {

@@ -48,6 +48,7 @@ func losingEntries(seed uint64) (w *world, restarts *int) {
 var losingSeeds = []uint64{1, 2, 3, 6, 7, 8}
 
 func TestCopiesThatRanLostEntriesStartAgain(t *testing.T) {
+	t.Parallel()
 	for _, seed := range losingSeeds {
 		w, restarts := losingEntries(seed)
 		if result := w.run(); len(result.Violations) > 0 || *restarts == 0 {
@@ -57,6 +58,7 @@ func TestCopiesThatRanLostEntriesStartAgain(t *testing.T) {
 }
 
 func TestEachRuleOfRunningAheadIsNeeded(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		plant func(msg any)
 		found string

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAResultThatPassesALargeOneOfItsOwnJobIsNoticed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(5, nil)
 	w.calm = true
 	w.misread = func(p *past) {
@@ -70,6 +71,7 @@ func cancelOnFullDisks(t *testing.T, w *world) (cancelled, unended int) {
 }
 
 func TestJobsCanBeCancelledOnFullDisks(t *testing.T) {
+	t.Parallel()
 	stuck := 0
 	for _, seed := range []uint64{0, 1, 2, 4} {
 		if cancelled, unended := cancelOnFullDisks(t, newWorld(seed, nil)); cancelled == 0 || unended > 0 {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestPlantedCalendarBugsAreFound(t *testing.T) {
+	t.Parallel()
 	for want, plant := range map[string]func(*world){
 		// Every outage revokes all of its devices' windows, as under the first rules.
 		"beyond its reach": func(w *world) {

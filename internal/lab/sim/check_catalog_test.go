@@ -14,6 +14,7 @@ import (
 )
 
 func TestACatalogThatBelievesWrongFilesIsFound(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, nil)
 	w.misfile = func(fs disk.FS, p *past) {
 		deleted := catalog.Delete(fs)

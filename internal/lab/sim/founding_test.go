@@ -15,6 +15,7 @@ import (
 // In each of these, one founder of a lane goes down just before the lane's first entry reaches
 // it, and as many disks as may be lost are wiped meanwhile. That once passed for the loss of a majority.
 func TestFounderThatMissedEveryEntryIsNotTakenForWiped(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		seed     uint64
 		replicas int

@@ -10,6 +10,7 @@ import (
 
 // TestSeeds has the same seeds with nothing planted.
 func TestWitnessesThatForgetAGrowthAreNoticed(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20 * grownEvery) {
 		w := newWorld(seed, nil)
 		if !w.grows() {

@@ -10,6 +10,7 @@ import (
 
 // Each rule that gets a cluster past a lost machine is taken away in turn. Its seed must then fail, and otherwise pass.
 func TestEachRuleForALostMachineIsNeeded(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		seed   uint64
 		detail string

@@ -13,6 +13,7 @@ import (
 
 // The input is the one that workers of the first release sent when they ran short.
 func TestAJobThatIsTerminatedToMakeRoomIsNoticedAndStillReplays(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, nil)
 	shed := model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: 1}}})
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {

@@ -12,6 +12,7 @@ import (
 
 // Both copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again.
 func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
+	t.Parallel()
 	const spell = 600 * time.Millisecond
 	missed := func(planted bool) (found bool) {
 		for seed := uint64(1); seed <= 3 && !found; seed++ {

@@ -30,6 +30,7 @@ func bothWays(n *simnet.Sim, a, b model.NodeID) {
 }
 
 func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]func(*simnet.Sim, model.NodeID, model.NodeID){
 		"both ways": bothWays, "mute": (*simnet.Sim).Cut, "deaf": func(n *simnet.Sim, a, b model.NodeID) { n.Cut(b, a) },
 	} {
@@ -59,6 +60,7 @@ func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
 }
 
 func TestALeaderThatKeepsTheLeadIsNoticed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, nil)
 	cutOffForGood(w, 1, model.Worker, bothWays)
 	w.tamper = append(w.tamper, withoutHandover)
@@ -66,6 +68,7 @@ func TestALeaderThatKeepsTheLeadIsNoticed(t *testing.T) {
 }
 
 func TestWindowsRevokedForOneCutLinkAreNoticed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, nil)
 	cutOffForGood(w, model.ControlLane, model.Agent, bothWays)
 	w.tamper, w.linger = append(w.tamper, withoutHandover, func(_, _ actor.Addr, msg any) bool {
@@ -76,6 +79,7 @@ func TestWindowsRevokedForOneCutLinkAreNoticed(t *testing.T) {
 }
 
 func TestAnAgentThatAnyReplicaHearsIsNotSilent(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, nil)
 	cutOffForGood(w, model.ControlLane, model.Agent, bothWays)
 	w.tamper, w.linger = append(w.tamper, withoutHandover), 8*time.Second

@@ -138,6 +138,7 @@ func submitChatter(t *testing.T, env actor.Env, topology *journalpb.Topology, jo
 }
 
 func TestWorkOfANodeUpToAThousand(t *testing.T) {
+	t.Parallel()
 	const (
 		few, many = 8, 32
 		// The busiest of more nodes is a little busier by chance alone.

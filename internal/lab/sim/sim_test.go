@@ -20,6 +20,7 @@ import (
 var seeds = flag.Int("seeds", 200, "how many seeds TestSeeds runs")
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	summary := RunSeeds(t.Context(), 1, *seeds, nil)
 	for _, v := range summary.Violations {
 		t.Errorf("seed %d breaks %s: %s\nrerun with: reprise sim --first-seed %d --seeds 1 --verbose", v.Seed, v.Promise, v.Detail, v.Seed)
@@ -31,6 +32,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	list, err := os.ReadFile("testdata/failed_seeds.txt")
 	if err != nil {
 		t.Fatal(err)
@@ -53,6 +55,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
+	t.Parallel()
 	sums := map[uint64]bool{}
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 10} { // the last is short of memory
 		first, again := Run(seed, nil), Run(seed, slog.New(slog.DiscardHandler))
@@ -134,6 +137,7 @@ var plantedBugs = map[Promise]func(*world){
 }
 
 func TestEachCheckerFires(t *testing.T) {
+	t.Parallel()
 	const seed = 1
 	for promise, plant := range plantedBugs {
 		t.Run(string(promise), func(t *testing.T) {
@@ -150,6 +154,7 @@ func TestEachCheckerFires(t *testing.T) {
 
 // A result is nearly always saved before its device's failure is, so here results are held back in spells.
 func TestEveryPartRejectsSpreadResultsThatComeAfterARevocation(t *testing.T) {
+	t.Parallel()
 	const spell, enough, mostSeeds = 400 * time.Millisecond, 5, 100
 	for seed, rejected := uint64(0), 0; rejected < enough; seed++ {
 		if seed == mostSeeds {
@@ -170,6 +175,7 @@ func TestEveryPartRejectsSpreadResultsThatComeAfterARevocation(t *testing.T) {
 }
 
 func TestMisjudgedResultsAreNoticed(t *testing.T) {
+	t.Parallel()
 	for want, misread := range map[string]func(r *reprisev1.Record){
 		"after its window was revoked": func(r *reprisev1.Record) {
 			if e := r.GetReservation(); e != nil {
@@ -199,6 +205,7 @@ func TestMisjudgedResultsAreNoticed(t *testing.T) {
 }
 
 func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, nil)
 	w.spared = "bad memory" // which would make a second bad copy
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
@@ -225,6 +232,7 @@ func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
 }
 
 func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, nil)
 	w.spared = "bad memory"
 	bad := model.NodeOf(model.Worker, 2)

@@ -25,6 +25,7 @@ func skewedWorld() *world {
 }
 
 func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
+	t.Parallel()
 	w := skewedWorld()
 	served := map[model.NodeID][]uint32{}
 	leaders := map[uint32]model.NodeID{}
@@ -58,6 +59,7 @@ func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
 
 // The planted bug is a grid that heeds a load which is not in the journal.
 func TestSteeringThatIsNotJournaledIsNoticed(t *testing.T) {
+	t.Parallel()
 	w := skewedWorld()
 	w.misread = func(p *past) {
 		for i, in := range p.inputs[model.ControlLane] {

@@ -15,8 +15,8 @@ const flatPrefix = "_flat_"
 
 func defineFlatLoops() {
 	// An error names the function that the program called.
-	library[flatPrefix+"zip"] = static(KindBuiltin, newBuiltin("zip", "*", flatZip))
-	library[flatPrefix+"enumerate"] = static(KindBuiltin, newBuiltin("enumerate", "iterable, start?", flatEnumerate))
+	defineAs(flatPrefix+"zip", definition{"zip", "*", flatZip})
+	defineAs(flatPrefix+"enumerate", definition{"enumerate", "iterable, start?", flatEnumerate})
 	defineFunctions([]definition{{flatPrefix + "items", "x", flatItems}, {flatPrefix + "pairs", "iterable", flatPairs}})
 }
 

@@ -61,8 +61,12 @@ type definition struct {
 
 func defineFunctions(definitions []definition) {
 	for _, d := range definitions {
-		library[d.name] = static(KindBuiltin, newBuiltin(d.name, d.params, d.fn))
+		defineAs(d.name, d)
 	}
+}
+
+func defineAs(name string, d definition) {
+	library[name] = static(KindBuiltin, newBuiltin(d.name, d.params, d.fn))
 }
 
 func defineModule(name string, definitions []definition) *module {

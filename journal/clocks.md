@@ -59,7 +59,17 @@ Control replicas that all start afresh cannot tell wrong clocks from a long stop
 
 The command journals the operator's own time, so it survives a change of leader, and does nothing for clocks that are further ahead than that.
 
+A start that went on from exactly the last seal gave out time that agents had already used. In one seed of 600, a power cut took the agents too and set the clocks
+back, and a window ran twice. Such a start now skips a second, which covers an idle epoch and an election.
+
+| Option | Verdict |
+|---|---|
+| An agent opens windows only a fixed time past the last seal that it has heard, and its restart revokes that far ahead | The only one with no hole, but devices would idle through every outage of the control lane. Not built. |
+| Agents keep their time on disk | They have none |
+| Skip a second (chosen) | Each such start misses a second of windows |
+
 ## What remains
 
+An agent that runs on for over a second after the last seal, and then restarts while logical time is behind what it had reached, can open a window again.
 Clocks that are up to 30 days ahead at a start, or any amount at the founding, are believed. Logical time that is ahead comes back at only 1%,
 though timers go on and the cluster names it. The wait for a jump begins again with each leader.

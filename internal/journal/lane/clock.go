@@ -22,6 +22,9 @@ const (
 	minJumpWait = 30 * time.Second
 	// A cluster that starts cannot tell wrong clocks from a long stop. It believes one of up to likelyStop, and otherwise goes on from its last seal.
 	likelyStop = 30 * 24 * time.Hour
+	// unsealedRun is how long agents may have run their devices after the last seal before a stop: an idle epoch and an election.
+	// A start that has no clock to go by skips that much, or an agent that has restarted too would run those windows again.
+	unsealedRun = 2 * idleEpoch
 	// vouchedFor is how far past an operator's word clocks are still believed.
 	vouchedFor = time.Minute
 )
@@ -93,8 +96,8 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 		h.leeway = likelyStop
 		if h.set(wall.nearest(wall.least), uptime); last == 0 {
 			h.leeway = math.MaxInt64
-		} else if time.Duration(h.now(uptime)-last) > likelyStop {
-			h.set(last, uptime)
+		} else if stop := time.Duration(h.now(uptime) - last); stop < 0 || stop > likelyStop {
+			h.set(last+model.Time(unsealedRun), uptime)
 		}
 	default:
 		return 0, false

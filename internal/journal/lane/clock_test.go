@@ -148,3 +148,16 @@ func TestAClusterThatStartsBelievesOnlyALikelyStop(t *testing.T) {
 		t.Errorf("after a year's stop it is %v ahead, and %v at an operator's word", got, accepted)
 	}
 }
+
+// Agents ran their devices past the last seal. Their successors must not be given that time again.
+func TestAStartWithWrongClocksSkipsWhatAgentsMayHaveUsed(t *testing.T) {
+	for _, skew := range []time.Duration{-year, -time.Hour, -2 * time.Minute, year} {
+		r := newTimeRig(t)
+		stopped := trueStart - model.Time(time.Minute)
+		r.last = stopped
+		r.run(idleEpoch, skew, skew, skew)
+		if got := time.Duration(r.last - stopped); got <= idleEpoch || got > handoverLeeway {
+			t.Errorf("with clocks %v ahead, it goes on %v after its last seal", skew, got)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,5 +90,30 @@ func TestWrongTimesAreNoticed(t *testing.T) {
 			plant(w)
 			mustViolate(t, w, Progress, want)
 		})
+	}
+}
+
+// A power cut takes the journal nodes first, while devices run on. The machines come back with their clocks behind.
+func TestNoWindowRunsTwiceAfterAPowerCutThatSetsClocksBack(t *testing.T) {
+	const cut = 2 * time.Second
+	w := newWorld(1, nil)
+	w.calm = true
+	w.net.After(cut-500*time.Millisecond, func() {
+		for _, m := range w.journals {
+			m.Crash()
+		}
+	})
+	w.net.After(cut, func() {
+		_, restore := w.powerCut()
+		w.setClocks(-time.Hour, w.machines())
+		w.net.After(time.Second, restore)
+	})
+	if violations := w.run().Violations; len(violations) > 0 {
+		t.Fatal(violations)
+	}
+	for i, window := range w.devices.opened {
+		if slices.Contains(w.devices.opened[:i], window) {
+			t.Errorf("reservation %d of %s was opened twice", window.reservation, window.cell)
+		}
 	}
 }

@@ -32,6 +32,8 @@ type deviceLog struct {
 	// acknowledged are the tags of results that an agent was told are saved.
 	acknowledged []int64
 	started      map[commandID]bool
+	// opened lists windows, each as its command 0.
+	opened []commandID
 }
 
 type commandID struct {
@@ -65,7 +67,9 @@ func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
 	return fmt.Sprintf("p%d", d.provider), devices
 }
 
-func (*driver) Acquire(model.Time, *agent.Window) {}
+func (d *driver) Acquire(_ model.Time, window *agent.Window) {
+	d.world.devices.opened = append(d.world.devices.opened, commandID{cell: window.Cell, reservation: window.Reservation})
+}
 
 func (*driver) Release(model.Time, *agent.Window) {}
 

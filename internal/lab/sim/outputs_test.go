@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -30,5 +31,26 @@ func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 	}
 	if sound, planted := missed(false), missed(true); sound || !planted {
 		t.Errorf("replies were missed: %v; and with the planted bug: %v", sound, planted)
+	}
+}
+
+// The relays have taken replies that no agent has yet, and then all of them restart.
+func TestRepliesOutliveTheRelaysThatTookThem(t *testing.T) {
+	const deafFrom, deafUntil = 2 * time.Second, 5 * time.Second
+	w := newWorld(1, nil)
+	w.calm, w.faultsEnd = true, deafUntil+time.Second
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		_, outputs := msg.(*meshpb.Outputs)
+		_, probe := msg.(*meshpb.Listening)
+		return !outputs && !probe || to.Node.Role() != model.Agent || w.net.Now() < deafFrom || w.net.Now() > deafUntil
+	})
+	w.net.After(deafUntil, func() {
+		for _, m := range w.journals {
+			m.Kill()
+			m.Start()
+		}
+	})
+	if violations := w.run().Violations; len(violations) > 0 || w.heard[0].excused || w.heard[1].excused {
+		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
 	}
 }

@@ -80,14 +80,20 @@ func (l *Log) loadIndex(segment uint64) *journalpb.SegmentIndex {
 		if err != nil {
 			return nil
 		}
-		index.Reset()
-		for offset, r := range records(data, segment) {
-			if r.isEntry() {
-				addSlot(index, r, offset)
-			}
-		}
+		index = indexOf(data, segment)
 		l.saveIndex(segment, index)
 	}
 	l.indexes.Add(segment, index)
+	return index
+}
+
+// indexOf finds the sound entries in the bytes of a segment or a patch.
+func indexOf(data []byte, segment uint64) *journalpb.SegmentIndex {
+	index := new(journalpb.SegmentIndex)
+	for offset, r := range records(data, segment) {
+		if r.isEntry() {
+			addSlot(index, r, offset)
+		}
+	}
 	return index
 }

@@ -75,10 +75,11 @@ type Snapshot struct {
 
 // Log is a node's log. Its methods are safe for concurrent use.
 type Log struct {
-	fs       disk.FS
-	options  Options
-	writable atomic.Bool
-	indexes  *lru.Cache[uint64, *journalpb.SegmentIndex] // of segments that have been left
+	fs           disk.FS
+	options      Options
+	writable     atomic.Bool
+	indexes      *lru.Cache[uint64, *journalpb.SegmentIndex] // of segments that have been left
+	patchIndexes *lru.Cache[patchFile, *journalpb.SegmentIndex]
 
 	// mu is never held across disk access. Only the writer changes the fields that it
 	// guards (but for lane.unreadable), so the writer reads them without it.

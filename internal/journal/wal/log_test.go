@@ -229,6 +229,53 @@ func TestFlippedBitsGiveNoWrongAnswerAndPatchesMendThem(t *testing.T) {
 	}
 }
 
+func TestAnEntryOfAPatchIsReadByItself(t *testing.T) {
+	counted := &meteredFS{FS: disk.NewMem(1)}
+	log := open(t, counted)
+	fill(t, log, 100)
+	must(t, counted.Remove(fileName(segmentPattern, uint64(1))))
+	_, damaged := readAll(t, log, 0)
+	patch := &Patch{Lane: 0}
+	for _, index := range damaged {
+		patch.Entries = append(patch.Entries, entry(0, index, 1))
+	}
+	if must(t, log.patch(patch)); len(damaged) < 5 {
+		t.Fatalf("only %v are damaged", damaged)
+	}
+	for _, want := range patch.Entries {
+		got, err := log.Entries(0, want.Index, want.Index+1, 0)
+		if must(t, err); len(got) != 1 || !bytes.Equal(got[0].Data, want.Data) {
+			t.Fatalf("entry %d is %v", want.Index, got)
+		}
+	}
+	counted.bytes = 0
+	_, err := log.Entries(0, damaged[1], damaged[1]+1, 0)
+	if must(t, err); counted.bytes != entryRecord(0, patch.Entries[1]).size() {
+		t.Errorf("%d bytes were read", counted.bytes)
+	}
+}
+
+// meteredFS counts the bytes that are read from it.
+type meteredFS struct {
+	disk.FS
+	bytes int
+}
+
+type meteredFile struct {
+	disk.File
+	fs *meteredFS
+}
+
+func (c *meteredFS) Open(name string) (disk.File, error) {
+	file, err := c.FS.Open(name)
+	return meteredFile{file, c}, err
+}
+
+func (f meteredFile) ReadAt(p []byte, at int64) (int, error) {
+	f.fs.bytes += len(p)
+	return f.File.ReadAt(p, at)
+}
+
 func TestLaneWithADamagedSnapshotStartsEmpty(t *testing.T) {
 	fs := disk.NewMem(1)
 	log := open(t, fs)

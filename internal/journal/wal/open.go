@@ -13,6 +13,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
+// loadedPatches is how many patches' indexes are kept in memory.
+const loadedPatches = 32
+
 // loadedIndexes is how many older segments' indexes are kept in memory.
 const loadedIndexes = 16
 
@@ -23,8 +26,12 @@ func Open(fs disk.FS, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	patchIndexes, err := lru.New[patchFile, *journalpb.SegmentIndex](loadedPatches)
+	if err != nil {
+		return nil, err
+	}
 	l := &Log{
-		fs: fs, options: options.withDefaults(), indexes: indexes,
+		fs: fs, options: options.withDefaults(), indexes: indexes, patchIndexes: patchIndexes,
 		lanes: map[model.LaneID]*lane{}, slots: new(journalpb.SegmentIndex), nextSegment: 1,
 	}
 	if err := l.recover(); err != nil {

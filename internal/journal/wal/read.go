@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
@@ -32,7 +33,7 @@ func (l *Log) Entries(id model.LaneID, lo, hi uint64, maxBytes int) ([]Entry, er
 		if err != nil {
 			return nil, err
 		}
-		entries := l.matching(id, lo, l.readSegment(id, from.segment, from.slots))
+		entries := l.matching(id, lo, l.readSlots(id, fileName(segmentPattern, from.segment), from.segment, from.slots))
 		if len(entries) == 0 {
 			entries = l.readPatches(id, lo, hi, maxBytes)
 		}
@@ -76,9 +77,9 @@ func (l *Log) locate(id model.LaneID, lo, hi uint64, maxBytes int) (location, er
 	return found, nil
 }
 
-// readSegment returns the entries in the slots, up to the first that cannot be read, whatever the cause.
-func (l *Log) readSegment(id model.LaneID, segment uint64, slots []slot) (entries []Entry) {
-	file, err := l.fs.Open(fileName(segmentPattern, segment))
+// readSlots returns the entries in a file's slots, up to the first that cannot be read, whatever the cause. A patch has segment 0.
+func (l *Log) readSlots(id model.LaneID, name string, segment uint64, slots []slot) (entries []Entry) {
+	file, err := l.fs.Open(name)
 	if err != nil {
 		return nil
 	}
@@ -112,14 +113,19 @@ func (l *Log) readPatches(id model.LaneID, lo, hi uint64, maxBytes int) []Entry 
 		if patch.lane != id || lo < patch.first || lo > patch.last {
 			continue
 		}
-		data, _ := disk.ReadFile(l.fs, patch.name()) // an unreadable patch is fetched again
-		var entries []Entry
-		for _, r := range records(data, 0) {
-			if e, ok := r.entry(); ok && r.lane == id && e.Index >= lo {
-				entries = append(entries, e)
+		read := func(index *journalpb.SegmentIndex) []Entry {
+			return l.matching(id, lo, l.readSlots(id, patch.name(), 0, findSlots(index, id, lo, hi, maxBytes)))
+		}
+		// Readers of one shard ask for single entries, which must not each read and keep the whole file.
+		if index, known := l.patchIndexes.Get(patch); known {
+			if entries := read(index); len(entries) > 0 {
+				return entries
 			}
 		}
-		if entries = Clip(l.matching(id, lo, entries), lo, hi, maxBytes); entries != nil {
+		data, _ := disk.ReadFile(l.fs, patch.name()) // an unreadable patch is fetched again
+		index := indexOf(data, 0)
+		l.patchIndexes.Add(patch, index)
+		if entries := read(index); len(entries) > 0 {
 			return entries
 		}
 	}

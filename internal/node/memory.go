@@ -85,6 +85,11 @@ func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64)
 		p.goal = live + wanted
 	}
 	p.goal = min(p.goal, live+most)
+	if h.limit > 0 {
+		// Garbage keeps to half of the limit while it is cheap to collect. A large array needs room in one piece, which
+		// a heap that has spread to the limit must take from the system on top of that.
+		p.goal = min(p.goal, max(h.limit/2, live+max(h.limit/16, headroomPerLive*h.scanned)))
+	}
 	if p.goal/4*3 >= max(h.resident, leastExtension) && extension == 0 && cycle < 2*collectEvery && (h.limit == 0 || p.goal <= h.limit/3) {
 		extend = p.goal - h.resident
 		p.last.allocated += extend

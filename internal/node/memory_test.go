@@ -69,3 +69,12 @@ func TestAFrugalGoalIgnoresTurnover(t *testing.T) {
 		t.Errorf("the goal is %d MiB", p.goal/mib)
 	}
 }
+
+func TestGarbageLeavesRoomForALargeArray(t *testing.T) {
+	for _, heap := range []struct{ live, scanned, goal uint64 }{{200, 10, 384}, {400, 10, 448}, {200, 150, 500}} {
+		p := pacer{goal: 750 * mib}
+		if p.next(heapState{live: heap.live * mib, scanned: heap.scanned * mib, limit: 768 * mib}, 0); p.goal != heap.goal*mib {
+			t.Errorf("%+v MiB: the goal is %d", heap, p.goal/mib)
+		}
+	}
+}

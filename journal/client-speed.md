@@ -1,9 +1,9 @@
 # Speed of clients' messages
 
 The aim was twice the first release's rates, with the cluster and its callers on the same eight cores. **It is not met.** The Go client's waiting calls
-gained 1.5 to 2.6 times. Plain HTTP is about a tenth slower than the release. [Performance](../docs/performance.md#messages-from-clients) has the table.
+gained 1.5 to 2.6 times. Plain HTTP is no faster than the release. [Performance](../docs/performance.md#messages-from-clients) has the table.
 
-All runs were on a machine whose other 24 cores were busy: a message cost 200 to 400 µs of processor time, against 143 when it was [idle](client-messages.md#plain-http-did-not-get-faster).
+Except in [the last section](#sending-ahead-wasted-half-of-a-flood), runs were on a machine whose other 24 cores were busy: a message cost 200 to 400 µs of processor time, against 143 when it was [idle](client-messages.md#plain-http-did-not-get-faster).
 One build's rate moved by a factor of two within half an hour, so only runs side by side say anything, and none shows less than about 15%.
 
 ## Two different limits
@@ -66,12 +66,24 @@ The changes stay for the four-core runs and the earlier ones. They should be tim
 
 With both kept changes, `corvane --scale 0.25` on eight cores had a route p99 of 53 and 33 ms, and without them 44 and 47, at the same processor time.
 
-## What is slower than the first release
-
-Posting 4 KB of JSON at a time is about a quarter slower. It is as slow without these changes, and we did not find the cause. Checking that the payload is JSON takes 9% of the cluster's time.
-
-A flood of 600,000 small posts that want no reply was saved at 233,000 to 265,000 a second, against the release's 381,000 to 449,000. On four cores it was 435,000 against 372,000.
-Without these changes it was 188,000 and 235,000. A node allows a researcher 250,000 a second, so we believe that such a run measures
-how often a refused client moves on to the next node's burst.
-
 Python is no faster or slower. One caller's `ask` made 245 to 332 round trips a second, and 234 to 392 with the release. `send_all` and `receive` made 50,000 to 54,000, and 49,000 to 58,000.
+
+## Sending ahead wasted half of a flood
+
+On the busy machine, plain HTTP seemed a tenth slower than the release, posts of 4 KB a quarter, and a flood of small posts that want no reply two fifths.
+[On an idle one](baseline.md#clients) the first was not so, the second was about 15%, and the flood about a third.
+
+We suspected the gateway's pace, the bookkeeping of replies and the lane's beat. It was none of them: an operator, who has no limits, saved 650,000 to 690,000 a second
+where a researcher saved 280,000 to 310,000. Counting the client's answers showed why. Once one request was refused or overtaken, all behind it went again, and were charged again:
+about 600 requests succeeded where 300 would do. With 4 KB messages a quarter of all requests were overtaken, with no refusal at all.
+
+So a session now stops sending ahead for two seconds after a setback. One or two runs each, with priority on the busy machine, in thousands a second:
+
+| A setback is | 600,000 small posts | 1.5 million | Posts of 4 KB, and requests overtaken |
+|---|---|---|---|
+| Nothing, as before | 311 | 334 | |
+| A refusal | 372; later 442, 429 | 548 | 18.2, 16.8; 310, 330 |
+| That, or more than 512 KB to send again (chosen) | 548, 500 | | 19.8, 17.9; 24, 22 |
+
+A small gap, such as a failover leaves in a light stream, is no setback, since that stream would pay a round trip for each message. Raising the limit would have hidden the waste.
+A refused client still moves on to the next node and its allowance, as the release's did.

@@ -75,5 +75,17 @@ that gave a load average of 50 to 150, one run of 8 s each:
 | `stream --scale 4`: messages/s | 1,190,000 | 697,000 | |
 
 These runs were starved by different amounts, and settle little. In [quieter ones](lanes-and-epochs.md), more lanes cost 1 to 3 cores and no time, but suffered more whenever the machine was contended.
-We chose a lane for every ten cores, which is what the benchmark gave its heavy loads, since too few lanes cannot be mended for running jobs. A light load on a large machine pays for that:
+On an idle machine of the same kind, `corvane --duration 10` ran three times with each, in turn, at `ae9adb8`. Seeds were 93201 to 93203, and every check passed.
+
+| Figure | 1 lane | 3 |
+|---|---|---|
+| Route p99, worst class, ms | 18.2, 18.2, 18.4 | 24.8, 17.9, 19.0 |
+| Route p99, worst of the other four classes, ms | 13, 11, 11 | 10, 8, 9 |
+| System cores | 10.9, 10.3, 10.1 | 14.5, 14.4, 14.3 |
+| Of which journal nodes | 5.5, 5.1, 4.9 | 7.9, 8.1, 7.9 |
+| Stolen, s | 2, 1, 1 | 12, 2, 4 |
+
+At `--scale 4 --duration 6`, one unchecked run each with priority on a busy machine, three lanes had a p99 of 0.5 s and two of 3.5 s. One lane had not finished after 35 s.
+
+We chose a lane for every ten cores, since too few lanes cannot be mended for running jobs, and cost seconds. **A light load on a large machine pays four cores for that**, and waits no longer.
 `corvane` took 13.0 cores on three lanes in another run, against 10.3 and 10.8 on one.

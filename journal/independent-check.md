@@ -294,3 +294,57 @@ The last round ran every scenario at `e51ae38`, three at a time, at a load of 10
 restarted and counted as healthy, but a start reads no old packs. 61 shards' checkpoints were then sound nowhere. Three replays and eight containment tests
 refused to start at them, and said why. The replay from the beginning and those of 20 jobs matched, and no input was lost. That is more damage than the fault model
 allows, but the checkpoints could be computed again, and `checkpoint --list` draws on an index that still names them. [lost-checkpoints](lost-checkpoints.md) has the fix.
+
+## After repeated replies, couriers and batches
+
+The new promises were these: a reply is repeated or its loss announced; a revoked key is refused; a start with wrong clocks is survived; jobs and leads move by load;
+five replicas pass entries through couriers; a twin stands by; the Go client batches its calls; a continuation borrows in instalments; and a replay outlives its checkpoint.
+
+**The audit counted lost replies and never judged them**, so a run with "8 replies lost" had passed. It now demands every reply at a session, and at an agent
+unless that was told, was killed, or its input was under way in a fault of several nodes. Two more planted bugs show that it fires. That run's history was not kept, so its 8 remain unexplained.
+
+The audit's load is too light for couriers or steering, and makes no burst of calls and no continuation. `internal/lab/outsider` does, and works out each answer in advance. With `-plant`, its
+`session`, `stream` and `listing` checks each failed as they should; the others have no plant. It cannot see whether couriers or steering are in use, only that its load passes their limits.
+
+### What it found
+
+No run broke one of the five promises.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Journal nodes held 1,066 to 2,752 MiB, against 1,024 allowed | The collector's new room for 4 s of allocation, which a reader of whole logs earns. One seed peaked at 1,082 MiB with it, and 527 with the collector before. | Only workers get that room: 473 MiB |
+| After that change, one still held 2,409 MiB | It had repaired its log. Each read of one repaired entry read the whole patch of 1 MiB, and kept it: 49 GB were read in about 15 s. The first release does the same. | Patches are indexed as segments are. The same read of the same folder peaks at 411 MiB, where it took over 1,337. |
+| After `forget-wiped`, 11 replies came 8 to 13 s after their acknowledgement | Both streams of a session had broken, and it read the logs of all the jobs that it had ever messaged, four at a time and in any order. We inferred that from the times. | It reads the latest first |
+| `devices.md` tries circuits that the release archive lacked | | It has them. Three links from its pages to Go source still lead nowhere there. |
+
+**Open: two commands started 22 ms after their moved window's end** (`hostile`, seed 140110, at a load of 130). They lay in the window as first granted, which had begun at the agent
+before the grid moved it: one's result is in epoch 4158, and the move in 4160. So epochs were running over 150 ms behind the agent's logical time. The agent did as its
+protocol says, and ended the window on hearing; the job got both results, and `window_ended` for a third command. A move is not agreed with the agent, so only lateness decides this. We left the check as it is.
+
+A wrong guess: we took the second row for the first again, until a heap profile showed the patches.
+
+Not traced: `TestRollingUpgradeUnderLoad` had once failed where an old release must refuse to run. It passed 4 times, and 20 such starts after pauses of up to 6 s all refused within 0.3 s.
+Nor did a `kill:leader` of 1,058 ms come again: eight took 27 to 436 ms. In one run of the outsider, a large message waited 8.3 s while one journal node was killed, at a load of 95; with the same seed the longest was then 1.2 s.
+
+### The first release, and the README
+
+At `3436cf8`, a folder in which `6c412bb` had run its examples through a device's fault opened and switched rules, with two jobs still running. Six jobs' hashes and logs and the
+grid's hash were the same under both builds. Its evidence verified, and its archive replayed and restored. That release's 14 tests of the programs in its docs passed against the new
+cluster, with its Python package and with the new one. The README's commands worked in an empty home folder, from a release archive without Go, and from a `file://` clone with no cache.
+
+### First round
+
+One machine of 32 cores, at a load of 35 to 154, and often below other work's priority. Stalls are the longest route wait in faults of one node.
+
+| Scenario | Commit | Seed | Inputs | Result |
+|---|---|---|---|---|
+| `members` | `3436cf8` | 140102 | 57,624 | Passed |
+| `nodes`, 84 faults | `3436cf8` | 140101 | 230,648 | **Failed**: `limits`, and `timing` for the late replies and one refusal of 2.2 s. Otherwise 643 ms. |
+| 20 faults on 5 replicas | `3436cf8` | 140103 | 65,838 | **Failed**: `limits`; 507 ms. Run three times more to find the cause. |
+| `nodes`, with the first fix | `0a23bb8` | 140106 | 253,702 | **Failed**: `limits`, and `timing` with 1.8 to 5.5 s in four faults, all while the next row ran ahead of it. Otherwise 456 ms. |
+| `bench` of `bulk`, 103 MB/s on 5 replicas; two nodes killed and two paused | `0a23bb8` | 140108 | 106,167 | Passed; 107 ms. Its faults missed the data lane's leader. |
+| The outsider: 5 replicas at 32 MiB/s; 4 lanes at 48 | `3436cf8`; `0a23bb8` | 140104; 140107 | | Passed |
+| The outsider on 8 lanes at 52 MiB/s, twice; in the second a lead moved by load | `0a23bb8` | 140109 | | Passed, with the wait above |
+| `memory`; `telemetry`; `disks` | `b20839a` | 140111 to 140113 | 12,291; 13,400; 21,215 | Passed |
+| `outage` | `b20839a` | 140114 | 10,446 | **Failed**: `timing`, with 1,261 and 1,042 ms, as the load rose to 130 |
+| `hostile` | `b20839a` | 140110 | 32,190 | **Failed**: `calendar`, above, and `timing` with up to 1,388 ms in the same minute |

@@ -154,7 +154,7 @@ const RETRY_PAUSE = 2000;
 /** How long to wait before repeating work that began then. Slow work is repeated less often. */
 export const restAfter = (/** @type {number} */ began) => Math.min(10_000, 2000 + 20 * (performance.now() - began));
 
-function holdsSelection(/** @type {Element} */ element) {
+export function holdsSelection(/** @type {Element} */ element) {
   const selection = getSelection();
   return selection?.isCollapsed === false && selection.containsNode(element, true) && element.hasChildNodes();
 }

@@ -9,6 +9,7 @@ import {
   facts,
   fill,
   h,
+  holdsSelection,
   isLive,
   legend,
   link,
@@ -327,6 +328,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
     signal,
   )(async (signal, again) => {
     if (again) ({ job = {} } = await call("RepriseService/GetJob", { job: id }, signal));
+    if (holdsSelection(summary)) return 1; // It was made while the answer was on its way.
     fill(state, statePill(job.state));
     fill(summary, describe(job));
     why.hidden = isLive(job);

@@ -32,6 +32,8 @@ type summary struct {
 	windows                 map[windowID]*reprisev1.Reservation
 	series                  map[string]*series
 	moreWindows, moreSeries bool
+	// early has the time of a window's first result, if that is before its start. A long epoch has the time at which it began.
+	early map[windowID]time.Time
 }
 
 type windowID struct {
@@ -45,13 +47,13 @@ func newSummary(from, to time.Time, only *uint64) *summary {
 	}
 	return &summary{
 		from: from, to: to, readTo: from, only: only, processes: newProcesses(),
-		windows: map[windowID]*reprisev1.Reservation{}, series: map[string]*series{},
+		windows: map[windowID]*reprisev1.Reservation{}, early: map[windowID]time.Time{}, series: map[string]*series{},
 	}
 }
 
 // learn takes the processes and windows from a block that lies before the span.
 func (s *summary) learn(block *reprisev1.Block) error {
-	return each(block, func(_ uint32, packed record.Packed) error { return s.follow(packed, block.Time) })
+	return each(block, func(_ uint32, packed record.Packed) error { return s.follow(packed, block) })
 }
 
 // skip notes that records after those learned will not be read. Any of them may have revoked a window.
@@ -83,27 +85,33 @@ func (s *summary) add(block *reprisev1.Block) error {
 				s.processes.count(pid, telemetry, column, n)
 			}
 		}
-		return s.follow(packed, block.Time)
+		return s.follow(packed, block)
 	})
 }
 
 func (s *summary) wants(pid uint64) bool { return s.only == nil || *s.only == pid }
 
 // follow applies a record that starts or ends a process or a window.
-func (s *summary) follow(packed record.Packed, at *timestamppb.Timestamp) error {
-	if kind := packed.Kind(); kind != record.KindProcess && kind != record.KindEscalation && kind != record.KindReservation {
+func (s *summary) follow(packed record.Packed, block *reprisev1.Block) error {
+	if kind := packed.Kind(); kind != record.KindProcess && kind != record.KindEscalation && kind != record.KindReservation && kind != record.KindSettings {
 		return nil
 	}
 	decoded, err := packed.Decode()
 	if err != nil {
 		return err
 	}
+	at := block.Time
 	if event := decoded.GetProcess(); event != nil && s.wants(event.Process) {
 		s.processes.meet(event, at)
 	} else if event := decoded.GetEscalation(); event.GetAction() == reprisev1.Action_ACTION_TERMINATE {
 		s.processes.exit(event.Process, at)
 	} else if event := decoded.GetReservation(); event.GetEnd() != 0 {
 		s.addWindow(event, at.AsTime())
+	} else if event := decoded.GetSettings(); event != nil {
+		id := windowID{block.Part, event.Reservation}
+		if window := s.windows[id]; window != nil && at.AsTime().Before(window.Start.AsTime()) {
+			window.Start, s.early[id] = at, at.AsTime()
+		}
 	}
 	return nil
 }
@@ -113,6 +121,9 @@ func (s *summary) addWindow(event *reprisev1.ReservationEvent, at time.Time) {
 	known := s.windows[id]
 	if known.GetState() == "revoked" {
 		return // Its forfeit follows, and says less.
+	}
+	if first, ok := s.early[id]; ok {
+		start = first
 	}
 	if event.Kind == reprisev1.ReservationEvent_KIND_RELEASED && at.Before(end) {
 		end = at

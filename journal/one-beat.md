@@ -54,8 +54,24 @@ Followers are judged against each other and not against the clock. Otherwise an 
 So the regression is gone, and little more. At 19 MB/s a lane, couriers cost 1 to 2 ms and save a leader 0.2 cores, which is why they now wait for a heavier load.
 The beat that adapts is no faster here than a fixed one. It stays because it is one rule, and has no constant that depends on the size of the cluster.
 
+### On starved machines
+
+A later set of machines lost 10 to 20 cores in all to their hosts, and some single nodes a whole core. It had 43 journal nodes of 5 or 6 cores, and 16 workers of 8. One unchecked run each:
+
+| Load | Variant | `loop` | `wide` |
+|---|---|---|---|
+| ×10 on 7 lanes, so 38 MB/s each | Couriers | 113, 2,274 | 784, 2,747 |
+| | None | 97, 9,341 | 2,462, 9,528 |
+
+That one pair is all the evidence for couriers. In a traced run at ×20, which fell behind either way, they carried a small share of the bytes, since a follower that is 40 ms behind the fastest ends its pair.
+The same trace showed gateways sending 400 MB/s for 10 MB/s of messages: every request was repeated to a leader that was only slow. Now only the oldest 512 KiB are.
+
 ## Wrong guesses
 
 - **Bytes limit a leader.** At this load packets do. A third fewer bytes took 7% off its machine's processor time.
-- **Touching the machines' memory beforehand steadies them.** The first run after that collapsed on two clusters of three, with waits of 3 to 5 s: every link, even idle ones,
-  stalled for 100 to 300 ms at a time. The host was probably taking the memory back. Those two runs are left out above. We did not run the release in that place.
+- **Touching the machines' memory beforehand steadies them.** The first run on a new cluster collapsed three times of four, with or without that, and the fourth did not finish in its time.
+  Turns of 300 to 1,600 ms came with 30,000 to 120,000 page faults a second. A first touch is very slow on these machines, and a backlog grows the heap, which lengthens the backlog.
+  Those runs are left out of the first table. We never ran the release first, so we do not know whether it does the same.
+- **More room for the heap would spare the workers their collections.** [It did on one machine](worker-cores.md). Here, with that room on every node, a run touched 72 GB, not 44, and spent its first 15 s
+  up to 3 s behind. With the room on workers alone, the p99 was 183 ms, against 201 without any.
+- **Moves of the lead make the tail.** Waiting 600 ms before any move, not 100 or 250, cut the requests from 8 to 1 and gave a p99 of 250 ms, against 201. It was not kept.

@@ -100,19 +100,26 @@ func (c *Cell) rememberRevoked(r *reservation) {
 // leave gives up a replaceable window at the next marker.
 func (c *Cell) leave(r *reservation) {
 	c.setLoss(r, leaving)
-	if r.held() {
-		r.state = over
-	}
+	c.letGo(r)
 	c.timers.set(r, c.now)
 }
 
 // abandonPlace forgets that a window was to come back. The caller tells the grid.
 func (c *Cell) abandonPlace(r *reservation) {
 	c.setLoss(r, notLost)
+	c.letGo(r)
+	c.timers.set(r, c.now+reservationGrace)
+}
+
+// letGo stops holding a window that has come back. If the log shows its grant, it must show this too:
+// as after any release, results that are under way are delivered, whatever the grid revokes meanwhile.
+func (c *Cell) letGo(r *reservation) {
+	if r.state == granted {
+		c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, noReason, 0)
+	}
 	if r.held() {
 		r.state = over
 	}
-	c.timers.set(r, c.now+reservationGrace)
 }
 
 // inheritPlace returns how a new booking resumes a window that its process has lost, or nil.

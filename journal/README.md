@@ -123,6 +123,7 @@ from, and *early trials* are the measurements behind it.
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |
 | [independent-check](independent-check.md) | The audit of real processes, from outside |
+| [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [review](review.md) | What a close reading found that no seed could |
 
 [experiments/](experiments/README.md) keeps the code of the designs that lost.

@@ -47,8 +47,23 @@ One run each, on a busy machine of 32 cores.
 | The same nodes; one job of 40 MiB, and then another owner's 120 of 20 MiB within a few seconds | That job and 93 of the others terminated | It runs, 113 were admitted and run, and 7 waited. Up to 876 MiB. |
 | Nodes of 1 GiB; 24 jobs of 100 or 150 MiB and 20 small; a checkpoint; a worker killed | Its test demanded that 23 be terminated | All finish. Up to 788 MiB. |
 
+## Address space
+
+The end-to-end test caps a node's address space at a third above its budget, and on a busy machine a worker sometimes died of that with its resident memory well within the budget.
+About 300 MiB were live, but the collector's steady goal let garbage spread the heap to Go's limit of 768 MiB. Each array of 100 MiB then found no room in one piece, and took new addresses.
+
+| Of a cap of 1,365 MiB | Runs | Peaks of the two surviving workers | Deaths |
+|---|---|---|---|
+| Before | 5 | 1,031 to 1,324, median 1,190 | 0, and 1 in 7 other runs |
+| No memory made ready in advance, our first suspect | 5 | 1,099 to 1,340, median 1,140 | 0 |
+| **Garbage keeps to half of the limit** while marking is cheap | 12 | 967 to 1,295, median 1,070 | 0 |
+| That, and a large allocation waits for a collection in `Account.Room` | 12 | up to 1,347, and 1,075 resident | 3 |
+
+The load varied between the rows. We did not find why the last is worse; a runner that waits is not counted, and may lose its turn.
+
 ## Still open
 
+- The margin in address space is thin. A part that comes back from the disk is read whole before it is decoded, which takes twice its size.
 - A journal node does not spill. With 1 GiB and 400 MiB of jobs, deriving the *whole grid's* records for the audit was refused for lack of room, so
   the `memory` scenario shrinks only the workers. One job's logs and replay load only its own parts.
 - Parts that are all busy and do not fit together take turns at the disk's speed, and fall behind if their inputs come faster.

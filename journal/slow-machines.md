@@ -1,0 +1,21 @@
+# Tests on a slow machine
+
+## What failed now and then
+
+Each was seen on 32 cores at a load of 50 to 150.
+
+| Test | Cause | Change |
+|---|---|---|
+| The gateway's, with "no majority" | They bypass the client to reach one node, and so made no retry. A node gives up after a second, and cannot tell a stalled machine from a lost majority. | They repeat a call that ends in `unavailable`, and no other. A longer patience for tests would have left the real one untested. |
+| The rolling upgrade | An old worker that met the new rules in a checkpoint's bytecode, and not in a seal, refused in other words. With 150 live jobs that happened twice in two runs. | The test accepts both, and checks the version that is named. |
+| The same, possibly | A killed node looks gone before its folder's lock is free: in 10 of 60 kills, for up to 2 ms. | A starting node waits for a lock that no running node holds. |
+| Python's split command | Its pieces outlasted a window of 2 s, and one was rightly run again. | It allows that, and counts the backend's runs. |
+| The page's selected text | A refresh that was under way replaced the text. | The job's summary looks again when the answer comes. The other panels do not yet. |
+| The page of a job that queued | The page had no row for the window. The job seems to have used and released it at a logical time before its start, and the timeline dropped such windows. | A window that has reported its settings stays. |
+| Jobs that outgrow the workers | [Address space](spilling.md#address-space) | |
+
+## The time of the checks
+
+Most packages keep one or two cores busy, and the simulator's tests ran one after another, starting late. With eight cores or more, the longest packages now start first, each has four cores,
+and Python's tests and the checks that wait for no clock run beside them. Running their tests side by side took the simulator's package from 176 to 79 s and the replica's from 107 to 21, the later runs at a lower load.
+A rarer collection saves about a fifth of the simulator's processor time. On fewer cores nothing overlaps, as tests on real clocks would starve.

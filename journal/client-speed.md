@@ -71,7 +71,7 @@ Python is no faster or slower. One caller's `ask` made 245 to 332 round trips a 
 ## Sending ahead wasted half of a flood
 
 On the busy machine, plain HTTP seemed a tenth slower than the release, posts of 4 KB a quarter, and a flood of small posts that want no reply two fifths.
-[On an idle one](baseline.md#clients) the first was not so, the second was about 15%, and the flood about a third.
+On an idle one the first was not so, the second was about 15%, and the flood about a third.
 
 We suspected the gateway's pace, the bookkeeping of replies and the lane's beat. It was none of them: an operator, who has no limits, saved 650,000 to 690,000 a second
 where a researcher saved 280,000 to 310,000. Counting the client's answers showed why. Once one request was refused or overtaken, all behind it went again, and were charged again:

@@ -14,6 +14,9 @@ Each was seen on 32 cores at a load of 50 to 150.
 | The page of a job that queued | The page had no row for the window. The job seems to have used and released it at a logical time before its start, and the timeline dropped such windows. | A window that has reported its settings stays. |
 | Jobs that outgrow the workers | [Address space](spilling.md#address-space) | |
 
+Still open: Python's test of a provider's faults once counted 52 runs where it allows 43. Probably the agent, woken from a pause, started its nine queued commands before it heard
+that their window was revoked. It could start nothing after a long silence of its own until it has a schedule from after that.
+
 ## The time of the checks
 
 Most packages keep one or two cores busy, and the simulator's tests ran one after another, starting late. With eight cores or more, the longest packages now start first, each has four cores,

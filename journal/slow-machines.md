@@ -14,8 +14,8 @@ Each was seen on 32 cores at a load of 50 to 150.
 | The page of a job that queued | The page had no row for the window. The job seems to have used and released it at a logical time before its start, and the timeline dropped such windows. | A window that has reported its settings stays. |
 | Jobs that outgrow the workers | [Address space](spilling.md#address-space) | |
 
-Still open: Python's test of a provider's faults once counted 52 runs where it allows 43. Probably the agent, woken from a pause, started its nine queued commands before it heard
-that their window was revoked. It could start nothing after a long silence of its own until it has a schedule from after that.
+Python's test of a provider's faults once counted 52 runs where it allows 43. An agent that woke from a pause started its nine queued commands before it heard that their window
+was revoked; a directed test showed the same. After a second's silence of its own, it now starts nothing until it has a schedule from after that. An agent that is only cut off still goes on to its window's end.
 
 ## The time of the checks
 

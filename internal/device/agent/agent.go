@@ -17,6 +17,8 @@ import (
 const (
 	// heartbeatInterval paces WatchSchedule, whose absence the grid takes for silence.
 	heartbeatInterval = 250 * time.Millisecond
+	// After a silence of doubtAfter, the grid may soon have revoked the agent's windows.
+	doubtAfter = 4 * heartbeatInterval
 	// askNothing is an epoch that no grid reaches, so a WatchSchedule that names it is only a heartbeat.
 	askNothing = model.Epoch(math.MaxUint64)
 	// maxUnsavedBytes is how far the journal may fall behind before the agent
@@ -61,6 +63,8 @@ type Agent struct {
 	changed bool
 	// watchedAt is the uptime of the latest WatchSchedule.
 	watchedAt time.Duration
+	// wokeAt is when its last long silence ended. No command starts until the schedule is from after that.
+	wokeAt model.Time
 	// inCharge says that the schedule names this incarnation, and applied how
 	// many of its control inputs the grid has taken into account.
 	inCharge bool
@@ -98,6 +102,9 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 func (a *Agent) Receive(from actor.Addr, msg any) {
 	if a.stopped {
 		return
+	}
+	if a.inCharge && a.env.Uptime()-a.watchedAt > doubtAfter {
+		a.wokeAt = a.now()
 	}
 	// The heartbeat's timer waits behind all other mail, and an agent that works through that is not silent.
 	if _, timer := msg.(heartbeat); !timer && a.env.Uptime()-a.watchedAt > 2*heartbeatInterval {

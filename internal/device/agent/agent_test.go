@@ -386,3 +386,27 @@ func TestSpreadResultsGoToThePartOfTheirKey(t *testing.T) {
 		w.checkJournal(strings.ReplaceAll(want, "S", fmt.Sprint(shared)))
 	}
 }
+
+func TestAnAgentThatWasPausedStartsNothingUntilItHasNews(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.grant(1, 0, 100*ms, time.Minute)
+		w.runTo(110 * ms)
+		w.command(1, 1, 2, 3)
+		w.runTo(115 * ms)
+		w.node.Pause()
+		w.frozen = true
+		w.runTo(3 * time.Second)
+		w.node.Resume()
+		w.runTo(3100 * ms)
+		w.checkStarted("1:1")
+		if w.frozen = false; revoked {
+			w.takeDown(deviceNames[0])
+		}
+		if w.runTo(3200 * ms); revoked {
+			w.checkStarted("1:1")
+		} else {
+			w.checkStarted("1:1", "1:2", "1:3")
+		}
+	}
+}

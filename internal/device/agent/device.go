@@ -109,6 +109,7 @@ func (a *Agent) rests(d *device) bool {
 func (a *Agent) runDevices() {
 	now := a.now()
 	congested := a.outbox.unsavedBytes() > maxUnsavedBytes
+	starting := !congested && a.wokeAt == 0
 	if now >= a.restUntil {
 		a.restUntil = math.MaxInt64
 		for _, d := range a.devices {
@@ -117,7 +118,7 @@ func (a *Agent) runDevices() {
 	}
 	for _, d := range a.active {
 		a.switchWindows(now, d)
-		if d.acquired != nil && !congested && !a.outbox.backedUp(d.acquired) {
+		if d.acquired != nil && starting && !a.outbox.backedUp(d.acquired) {
 			a.startCommand(now, d.acquired)
 		}
 	}
@@ -133,7 +134,7 @@ func (a *Agent) runDevices() {
 		a.offerResults(d, min(progress.Through, now))
 		if w := d.acquired; w != nil {
 			a.restUntil = min(a.restUntil, w.until)
-			if !congested && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) {
+			if starting && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) {
 				wake = now
 			}
 		}

@@ -35,6 +35,10 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 		a.due, a.changed, a.restUntil = true, true, 0
 	}
 	a.gridTime = model.Time(update.GetTime())
+	// The second case is a step back of logical time.
+	if a.wokeAt != 0 && (a.gridTime >= a.wokeAt || a.now() < a.wokeAt) {
+		a.wokeAt, a.due = 0, true
+	}
 	if saved, ok := a.outbox.startSaved(); ok && !a.inCharge && epoch > saved {
 		a.stop()
 	}

@@ -35,4 +35,4 @@ a copy forget only what its listeners have confirmed, waiting up to 5 s. Our fir
 ## What remains
 
 A reply can still go unannounced if all who hold it fail before its listener has it: both copies die or move, and send nothing again for verified epochs; or the listener is
-silent for 5 s, and then the relays of both copies die for good. Holding verification back for confirmations would close the first, and add a round trip to every hash.
+silent for 5 s, and then the relays of both copies die or restart. A second of silence is enough if both workers restart too. Holding verification back for confirmations would close the first, and add a round trip to every hash.

@@ -51,7 +51,7 @@ Followers are judged against each other and not against the clock. Otherwise an 
 | 8 | Couriers always | 33, 71 | 45, 95 | 73 | 9,300 |
 | 8 | Couriers always, fixed beat | 30, 63 | 38, 104 | 74 | 10,400 |
 
-So the regression is gone, and little more. At 19 MB/s a lane, couriers cost 1 to 2 ms and save a leader 0.2 cores, which is why they now wait for a heavier load.
+So on these machines the regression is gone, and little more. At 19 MB/s a lane, couriers cost 1 to 2 ms and save a leader 0.2 cores, which is why they now wait for a heavier load.
 The beat that adapts is no faster here than a fixed one. It stays because it is one rule, and has no constant that depends on the size of the cluster.
 
 ### On starved machines
@@ -65,6 +65,20 @@ A later set of machines lost 10 to 20 cores in all to their hosts, and some sing
 
 That one pair is all the evidence for couriers. In a traced run at ×20, which fell behind either way, they carried a small share of the bytes, since a follower that is 40 ms behind the fastest ends its pair.
 The same trace showed gateways sending 400 MB/s for 10 MB/s of messages: every request was repeated to a leader that was only slow. Now only the oldest 512 KiB are.
+
+Then ×10 for 60 s on 14 lanes, without the trace. The first release's first run had another seed and came 20 minutes earlier; the rest alternated, with one seed for each pair.
+
+| Commit | `loop` | `wide` | `stream` | `loop`'s submit p99 | Cores | Peak GB |
+|---|---|---|---|---|---|---|
+| `6c412bb` | 67, 209 | 96, 350 | 24, 88 | 731 | 95 | 44 |
+| `0d0ed1f`, checked | 48, 171 | 89, 203 | 15, 78 | 164 | 110 | 49 |
+| `6c412bb` | 61, 169 | 90, 217 | 23, 75 | 570 | 94 | 43 |
+| `0d0ed1f` | 46, 161 | 69, 213 | 14, 68 | 189 | 107 | 49 |
+| `6c412bb` | 60, 182 | 89, 305 | 22, 81 | 703 | 93 | 44 |
+| `0d0ed1f` | 45, 731 | 67, 938 | 14, 233 | 156 | 107 | 49 |
+
+Medians fell by about a quarter, for 15% more cores, and the tails are no better. The last run fell up to 2.2 s behind for 8 s, beginning with the burst; that was not traced.
+The submit figure is flattered, as the generator now keeps more replacements open. Machines for a run on 400 or 1,000 nodes were not to be had.
 
 ## Wrong guesses
 

@@ -323,8 +323,7 @@ protocol says, and ended the window on hearing; the job got both results, and `w
 
 A wrong guess: we took the second row for the first again, until a heap profile showed the patches.
 
-Not traced: `TestRollingUpgradeUnderLoad` had once failed where an old release must refuse to run. It passed 4 times, and 20 such starts after pauses of up to 6 s all refused within 0.3 s.
-Nor did a `kill:leader` of 1,058 ms come again: eight took 27 to 436 ms. In one run of the outsider, a large message waited 8.3 s while one journal node was killed, at a load of 95; with the same seed the longest was then 1.2 s.
+Not traced: a `kill:leader` of 1,058 ms, which did not come again; eight took 27 to 436 ms. In one run of the outsider, a large message waited 8.3 s while one journal node was killed, at a load of 95; with the same seed the longest was then 1.2 s.
 
 ### The first release, and the README
 
@@ -348,3 +347,31 @@ One machine of 32 cores, at a load of 35 to 154, and often below other work's pr
 | `memory`; `telemetry`; `disks` | `b20839a` | 140111 to 140113 | 12,291; 13,400; 21,215 | Passed |
 | `outage` | `b20839a` | 140114 | 10,446 | **Failed**: `timing`, with 1,261 and 1,042 ms, as the load rose to 130 |
 | `hostile` | `b20839a` | 140110 | 32,190 | **Failed**: `calendar`, above, and `timing` with up to 1,388 ms in the same minute |
+
+### Second round
+
+Three runs at a time, and none repeated on one commit. At `6b0df2f` the load was 10 to 60. One more change then came, to a paused agent, and so most ran again at
+`4e504b8`, beside the whole test suite, at a load of up to 154.
+
+| Scenario | `6b0df2f`: seed | Inputs | Stall | `4e504b8`: seed | Inputs | Stall |
+|---|---|---|---|---|---|---|
+| `nodes`, 84 faults | 140201 | 225,062 | 432 ms | 140301 | 226,140 | 503 ms |
+| `members` | 140202 | 46,807 | 204 ms | 140302 | 50,956 | 416 ms |
+| `outage`: 3,213 and 3,212 reservations | 140203 | 9,287 | 20 ms | 140303 | 9,312 | 24 ms |
+| `disks` | 140204 | 20,170 | 307 ms | 140304 | 20,510 | 281 ms |
+| `hostile` | 140205 | 17,960 | 59 ms | 140305 | 16,998 | 89 ms |
+| `memory` | 140206 | 14,389 | 28 ms | 140306 | 14,112 | 61 ms |
+| `telemetry`: 38 million records | 140207 | 11,675 | 20 ms | 140307 | 12,055 | 21 ms |
+| 20 faults on 5 replicas; then 9 pauses and cuts, mostly of agents | 140208 | 64,380 | 511 ms | 140308 | 23,288 | 24 ms |
+
+All passed at `6b0df2f`, with no reply lost. The largest node held 483 MiB in `nodes`, and 1,906 of 2,048 allowed in `memory`. The checks of the first release's data and programs passed again there.
+All passed at `4e504b8` too, again with no reply lost.
+
+The outsider passed three times at `6b0df2f`: on five replicas with seed 140209, on 8 lanes with 140210, where two leads moved by load, and on five replicas with 140341. That seed was
+picked because it fails the data lane's leader, five times, which the others had missed. No reply in that run waited over 284 ms. A continuation waited out a pause of 3 s of two journal nodes and a worker.
+
+| Test that had been changed | As strict? |
+|---|---|
+| The gateway's tests repeat a call that is `unavailable` (`80a1597`) | Yes for answers, and batches now demand one result for each call. **No** for availability: a node may refuse for a minute, and a look-up that blocks a message for 5 s is tried again. |
+| The planted lie about packs also withholds their pieces (`ae9adb8`) | The check is the same, but the plant is grosser. It no longer shows that a claim made shortly before the fetch is caught. |
+| The rolling upgrade accepts two wordings of an old worker's refusal (`5f3464a`) | Yes: it now demands the version's number too. The second wording explains that test's one failure. |

@@ -13,6 +13,63 @@ Three runs of `reprise bench workloads/corvane.json --duration 20` on a quiet 32
 
 It carried 299,000 messages/s in 3.7–3.8 GB.
 
+## Against the first release, on an idle machine
+
+`6c412bb` ran in turn with two later commits on an otherwise idle 32-processor AMD EPYC virtual machine, with default settings and the same seed within a pair: 93101 to 93103
+against `10b9390`, and 93401 to 93403 against `0d0ed1f`. Values are in the order run. All these runs passed all six checks, and missed no reply.
+Nine runs of `corvane --duration 15` in the first series gave no figures, since our limit of 35 s ended them during their checks. Nothing ran with five replicas or node faults.
+
+| Run | Figure | `6c412bb` | Later |
+|---|---|---|---|
+| `corvane`, 60 s, against `0d0ed1f` | Stolen, s | 103, 4, 3 | 117, 4, 4 |
+| | Route p99, ms | 30.3, 20.8, 20.6 | 23.6, 16.2, 16.8 |
+| | Route p50, slowest class, ms | 13.5, 12.6, 12.4 | 11.7, 9.6, 9.9 |
+| | System cores | 9.9, 9.3, 8.9 | 14.0, 13.3, 13.7 |
+| | Of which journal nodes | 4.9, 4.5, 4.3 | 7.6, 7.5, 7.7 |
+| | Peak memory, GB | 3.0, 3.0, 3.0 | 3.4, 3.6, 3.5 |
+| | Journal, MB/s | 26.5, 26.5, 26.5 | 21.9, 22.0, 22.0 |
+| | Replay, times real time | 6.0, 7.2, 7.1 | 7.9, 9.1, 9.0 |
+| `stream` ×4, 12 s, against `0d0ed1f` | Stolen, s | 10, 5, 1 | 13, 1, 2 |
+| | Route p99, ms, at 1.25M inputs/s | 36, 31, 29 | 50, 37, 59 |
+| | Route p50, ms | 10.4, 8.8, 8.4 | 12.9, 7.9, 10.3 |
+| | System cores | 18.2, 18.3, 18.8 | 19.6, 19.3, 19.7 |
+| | Peak memory, GB | 5.3, 5.3, 5.2 | 7.4, 7.3, 5.8 |
+| | Replay, times real time | 2.0, 1.9, 1.5 | 2.7, 3.1, 3.0 |
+| `corvane` ×4, 12 s, against `0d0ed1f` | Stolen, s | 23, 4, 2 | 30, 2, 1 |
+| | Route p99, ms | 506, 260, 203 | 2,588, 477, 1,026 |
+| | Messages/s | 1.17M, 1.19M, 1.20M | 1.14M, 1.19M, 1.19M |
+| | System cores | 23.4, 24.4, 23.5 | 26.3, 26.1, 26.8 |
+| | Of which journal nodes | 7.6, 8.1, 7.8 | 9.3, 9.2, 9.5 |
+| | Peak memory, GB | 7.6, 7.1, 7.1 | 10.0, 8.5, 8.5 |
+| | Replay, times real time | 1.4, 1.5, 1.6 | 1.4, 2.4, 2.3 |
+| The same, against `10b9390` | Stolen, s | 49, 14, 15 | 31, 2, 8 |
+| | Route p99, ms | 910, 387, 919 | 3,453, 472, 1,078 |
+| | Messages/s | 1.16M, 1.19M, 1.16M | 1.02M, 1.19M, 1.19M |
+| | System cores | 23.5, 24.7, 25.3 | 25.8, 26.0, 26.5 |
+| | Of which journal nodes | 8.0, 7.9, 8.1 | 7.4, 7.9, 7.9 |
+| | Peak memory, GB | 8.1, 7.4, 8.3 | 12.2, 11.1, 11.8 |
+| | Replay, times real time | 1.1, 1.6, 1.6 | 1.7, 2.5, 2.3 |
+
+`corvane` answers a fifth sooner, on four more cores. Most of those are [the price of three lanes](spreading.md#how-many-lanes), where the release's benchmark chose one.
+**At ×4 every pair is worse than the release.** We did not profile these runs. Journal nodes took over a core more at `0d0ed1f` than at `10b9390`, and memory fell;
+a tighter limit on garbage, `ee351ca`, came between them, but was not timed alone.
+
+### Clients
+
+Thousands of messages a second, with the cluster and callers on eight pinned cores. `client/bench --jobs 16` was built with each side's own Go client, and ran for 2 s in the first series
+and 1.2 s in the second. A flood posts small messages to 16 jobs and wants no reply; only its acknowledgements were counted.
+
+| Way | `6c412bb` | `10b9390` | `6c412bb` again | `0d0ed1f` |
+|---|---|---|---|---|
+| HTTP/1.1 | 21.0, 26.8, 25.4 | 29.5, 29.4, 23.3 | 25.1, 24.2, 30.6 | 23.8, 32.2, 31.3 |
+| `Send` | 47, 47, 52 | 79, 77, 61 | 50, 42, 50 | 85, 92, 85 |
+| `Post` | 171, 206, 193 | 237, 262, 191 | 185, 187, 207 | 195, 264, 224 |
+| `Post` of 4 KB | 16.6, 22.0, 21.0 | 18.5, 17.3, 17.7 | 21.4, 19.9, 23.5 | 18.1, 22.4, 27.5 |
+| A flood of 600,000 | 422, 433, 479 | 352, 283, 298 | 450, 467, 458 | 545, 579, 626 |
+| A flood for 2 s | 360, 363, 349 | 277, 276, 282 | | |
+
+Between the two series, sessions [stopped sending ahead after a setback](client-speed.md#sending-ahead-wasted-half-of-a-flood).
+
 ## Against the first release
 
 The release, `6c412bb`, ran alternately with later commits on one 32-processor AMD EPYC virtual machine, three times each, with the same seed within a pair.

@@ -68,6 +68,21 @@ With both kept changes, `corvane --scale 0.25` on eight cores had a route p99 of
 
 Python is no faster or slower. One caller's `ask` made 245 to 332 round trips a second, and 234 to 392 with the release. `send_all` and `receive` made 50,000 to 54,000, and 49,000 to 58,000.
 
+## Every way, on the busy machine
+
+Thousands a second, over three runs of each build in turn, with 256 callers unless a row says otherwise. This was before the change below.
+
+| Way | First release | Then |
+|---|---|---|
+| HTTP/1.1 and JSON, one message a call | 14.1 to 15.0 | 12.1 to 14.6 |
+| The same: 8 callers; 900; 64 with messages of 4 KB | 1.1 to 2.1; 18 to 20; 4.7 to 5.0 | 1.5 to 2.6; 15 to 21; 4.0 to 5.4 |
+| The same, with the reply in the call | | 11.8 to 12.9 |
+| HTTP/2, one message a call | 12.0 to 13.4 | 11.1 to 12.3 |
+| HTTP/1.1, 32 callers with 100 messages a call | 173 to 187 | 163 to 201 |
+| Go's `Send`; with 8 callers | 26 to 30; 1.0 to 1.9 | 40 to 53; 2.4 to 2.8 |
+| Go's `Send`, and then the reply | 20 to 23 | 37 to 49 |
+| Go's `Post`, with 4,096 replies due; with 1,024 due, and messages of 4 KB | 94 to 105; 12.6 to 13.5 | 121 to 156; 9.4 to 11.1 |
+
 ## Sending ahead wasted half of a flood
 
 On the busy machine, plain HTTP seemed a tenth slower than the release, posts of 4 KB a quarter, and a flood of small posts that want no reply two fifths.

@@ -375,3 +375,18 @@ picked because it fails the data lane's leader, five times, which the others had
 | The gateway's tests repeat a call that is `unavailable` (`80a1597`) | Yes for answers, and batches now demand one result for each call. **No** for availability: a node may refuse for a minute, and a look-up that blocks a message for 5 s is tried again. |
 | The planted lie about packs also withholds their pieces (`ae9adb8`) | The check is the same, but the plant is grosser. It no longer shows that a claim made shortly before the fetch is caught. |
 | The rolling upgrade accepts two wordings of an old worker's refusal (`5f3464a`) | Yes: it now demands the version's number too. The second wording explains that test's one failure. |
+
+### On separate machines, and 195,000 seeds
+
+`reprise audit --cluster` ran at `9dd75dd` for 150 s, on five journal nodes and three workers, with seed 2728672746. Machines lost power five times, once with an empty disk afterwards and once two
+together. There was also a partition, a pause, and loss with delay. It compared 100,925 inputs and 1.0M deliveries, with no violation and no reply lost. That mode does not judge timing.
+
+| Commit | Fresh seeds | Violations, all of delivery |
+|---|---|---|
+| `0d5a092` | 97,333 | Two [ran a window twice](clocks.md). In one, a cell let go of a window without a record. All three pass now. |
+| `9dd75dd` | 98,272 | Three had a job's results out of order. One, 9550508, rejected a result from an open window. |
+
+The three had one cause. News that two windows had moved came late, the second took the first's place, and so its results passed those that the first still held. The agent now offers those first.
+Our first fix offered only the windows that had been passed, and one of the seeds failed again, since those then passed earlier ones.
+
+**Seed 9550508 is not fixed.** It has power cuts and jumping clocks, and its symptom is that of the window that [can still run twice](clocks.md). We did not confirm that.

@@ -410,3 +410,29 @@ func TestAnAgentThatWasPausedStartsNothingUntilItHasNews(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowThatMovesIntoAnothersPlaceDoesNotPassItsResults(t *testing.T) {
+	w := newWorld(t, 1)
+	// Acknowledgements are always on their way, and the first window's epoch is far ahead, so its results wait.
+	w.sim.Network.Latency, w.driver.period, w.driver.next = 2*ms, ms, 100*ms
+	w.grant(1, 0, 100*ms, 400*ms)
+	w.schedule.Added[0].Cell = uint64(neighbour)
+	w.grant(2, 1, 150*ms, 200*ms)
+	w.schedule.Added[1].Epoch = 25
+	w.grant(3, 1, 200*ms, 250*ms)
+	w.runTo(155 * ms)
+	w.tell(func(r agent.Reporter) { r.Result(1, &agent.Result{At: at(155 * ms), Tag: -1}) })
+	w.schedule.Added[1], w.schedule.Added[2] = w.window(2, 1, 100*ms, 150*ms), w.window(3, 1, 150*ms, 200*ms)
+	w.runTo(180 * ms)
+	w.tell(func(r agent.Reporter) { r.Result(1, &agent.Result{At: at(180 * ms), Tag: -2}) })
+	w.runTo(400 * ms)
+	var tags []int64
+	for _, item := range w.items {
+		if item.Tag < 0 {
+			tags = append(tags, item.Tag)
+		}
+	}
+	if len(tags) != 2 || tags[0] != -1 {
+		t.Errorf("the results were saved as %v, want -1 and then -2", tags)
+	}
+}

@@ -157,9 +157,22 @@ func (a *Agent) switchWindows(now model.Time, d *device) {
 		d.upcoming[0], d.upcoming = nil, d.upcoming[1:]
 		d.begin(w)
 		if w.contains(now) {
+			// Late news of a move can put it ahead of a window that has already had results.
+			if d.begun[len(d.begun)-1] != w {
+				a.offerJobsResults(d.begun, w.Cell.Job())
+			}
 			a.release(now, d)
 			d.acquired = w
 			a.driver.Acquire(now, &w.Window)
+		}
+	}
+}
+
+// offerJobsResults offers at once, and in order, all that a job's windows among these hold.
+func (a *Agent) offerJobsResults(windows []*window, job model.JobID) {
+	for _, w := range windows {
+		if w.Cell.Job() == job {
+			a.outbox.results(w)
 		}
 	}
 }

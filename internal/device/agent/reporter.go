@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 
@@ -63,14 +64,7 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 	r.activate(d)
 	if len(out.batch) >= batchBytes {
 		// A cell gets one device's results in order, and its job's earlier windows may still hold some.
-		for _, earlier := range d.begun {
-			if earlier == w {
-				break
-			} else if earlier.Cell.Job() == w.Cell.Job() {
-				r.outbox.results(earlier)
-			}
-		}
-		r.outbox.results(w)
+		r.offerJobsResults(d.begun[:slices.Index(d.begun, w)+1], w.Cell.Job())
 	}
 }
 

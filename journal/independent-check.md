@@ -389,4 +389,6 @@ together. There was also a partition, a pause, and loss with delay. It compared 
 The three had one cause. News that two windows had moved came late, the second took the first's place, and so its results passed those that the first still held. The agent now offers those first.
 Our first fix offered only the windows that had been passed, and one of the seeds failed again, since those then passed earlier ones.
 
-**Seed 9550508 is not fixed.** It has power cuts and jumping clocks, and its symptom is that of the window that [can still run twice](clocks.md). We did not confirm that.
+After that fix, at `b32ee06`, `nodes` passed with seed 2803761188, and so did 3,602 fresh seeds.
+
+**Seed 9550508 is not fixed.** After a power cut with jumping clocks, a restarted agent opened two windows that its predecessor had run. That is the hole that [the skip at a start](clocks.md) narrows and does not close.

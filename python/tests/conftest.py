@@ -29,3 +29,4 @@ def pytest_configure(config: pytest.Config) -> None:
     sys.path.insert(0, str(site))
     os.environ["PYTHONPATH"] = str(site)
     config.pluginmanager.import_plugin("cluster_fixtures")
+    config.pluginmanager.import_plugin("known_bugs")

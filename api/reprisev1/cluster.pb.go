@@ -253,6 +253,10 @@ type LocalReplica struct {
 	Waiting string `protobuf:"bytes,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// It has confirmed that the archive holds the lane through this epoch.
 	ArchivedEpoch uint64 `protobuf:"varint,7,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
+	// The latest epoch that it has applied.
+	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// How many packs of the lane's checkpoints it has yet to fetch. The others cannot rely on it until there are none.
+	MissingPacks  uint32 `protobuf:"varint,9,opt,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +336,20 @@ func (x *LocalReplica) GetWaiting() string {
 func (x *LocalReplica) GetArchivedEpoch() uint64 {
 	if x != nil {
 		return x.ArchivedEpoch
+	}
+	return 0
+}
+
+func (x *LocalReplica) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LocalReplica) GetMissingPacks() uint32 {
+	if x != nil {
+		return x.MissingPacks
 	}
 	return 0
 }
@@ -984,7 +1002,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x13trusted_authorities\x18\x14 \x03(\tR\x12trustedAuthorities\x12/\n" +
 	"\x13issuing_authorities\x18\x15 \x03(\tR\x12issuingAuthorities\x12N\n" +
 	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\x12J\n" +
-	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\xd5\x01\n" +
+	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\x90\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -993,7 +1011,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"firstIndex\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\awaiting\x18\x06 \x01(\tR\awaiting\x12%\n" +
-	"\x0earchived_epoch\x18\a \x01(\x04R\rarchivedEpoch\"\xdc\x03\n" +
+	"\x0earchived_epoch\x18\a \x01(\x04R\rarchivedEpoch\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12#\n" +
+	"\rmissing_packs\x18\t \x01(\rR\fmissingPacks\"\xdc\x03\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +

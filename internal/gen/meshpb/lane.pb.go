@@ -885,8 +885,10 @@ type Hello struct {
 	// The memory that the worker has for this lane's cells; 0 if it has no limit.
 	RoomBytes uint64 `protobuf:"varint,3,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	// The stamp of the latest Assignments, advanced by the time since they came, and their term.
-	Echo          int64  `protobuf:"varint,8,opt,name=echo,proto3" json:"echo,omitempty"`
-	Term          uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Echo int64  `protobuf:"varint,8,opt,name=echo,proto3" json:"echo,omitempty"`
+	Term uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	// How long ago it last had Assignments, or began to serve the lane.
+	Unanswered    int64 `protobuf:"varint,10,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +954,13 @@ func (x *Hello) GetEcho() int64 {
 func (x *Hello) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Hello) GetUnanswered() int64 {
+	if x != nil {
+		return x.Unanswered
 	}
 	return 0
 }
@@ -1301,9 +1310,11 @@ type LaneReport struct {
 	CellBytes             uint64 `protobuf:"varint,8,opt,name=cell_bytes,json=cellBytes,proto3" json:"cell_bytes,omitempty"`
 	InputsSinceCheckpoint uint64 `protobuf:"varint,9,opt,name=inputs_since_checkpoint,json=inputsSinceCheckpoint,proto3" json:"inputs_since_checkpoint,omitempty"`
 	// The lane's load: the bytes of its entries since it began, what one copy of its cells uses, and their number.
-	Bytes         uint64 `protobuf:"varint,41,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Millicores    uint32 `protobuf:"varint,42,opt,name=millicores,proto3" json:"millicores,omitempty"`
-	Cells         uint32 `protobuf:"varint,43,opt,name=cells,proto3" json:"cells,omitempty"`
+	Bytes      uint64 `protobuf:"varint,41,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Millicores uint32 `protobuf:"varint,42,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	Cells      uint32 `protobuf:"varint,43,opt,name=cells,proto3" json:"cells,omitempty"`
+	// Unset while the leader is too new to know.
+	Crew          *Crew `protobuf:"bytes,44,opt,name=crew,proto3" json:"crew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1433,13 @@ func (x *LaneReport) GetCells() uint32 {
 	return 0
 }
 
+func (x *LaneReport) GetCrew() *Crew {
+	if x != nil {
+		return x.Crew
+	}
+	return nil
+}
+
 // To the control lane's replicas: from each of them every second, and from other nodes with their status.
 type ClockSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1481,7 +1499,7 @@ var File_reprise_mesh_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/lane.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"@\n" +
+	"\x1areprise/mesh/v1/lane.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1creprise/mesh/v1/health.proto\"@\n" +
 	"\x0eFindCheckpoint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\"\x95\x01\n" +
@@ -1554,14 +1572,18 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\x9c\x01\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\xbc\x01\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x03 \x01(\x04R\troomBytes\x12\x12\n" +
 	"\x04echo\x18\b \x01(\x03R\x04echo\x12\x12\n" +
-	"\x04term\x18\t \x01(\x04R\x04term\"e\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\n" +
+	" \x01(\x03R\n" +
+	"unanswered\"e\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
@@ -1584,7 +1606,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06rewind\x18\x03 \x01(\bR\x06rewind\"9\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries\"\xff\x02\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"\xaa\x03\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1601,7 +1623,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18* \x01(\rR\n" +
 	"millicores\x12\x14\n" +
-	"\x05cells\x18+ \x01(\rR\x05cells\"9\n" +
+	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
+	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\"9\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogicalB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
@@ -1642,6 +1665,7 @@ var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*journalpb.CheckpointRef)(nil), // 19: reprise.journal.v1.CheckpointRef
 	(*journalpb.StateDigest)(nil),   // 20: reprise.journal.v1.StateDigest
 	(*journalpb.Divergence)(nil),    // 21: reprise.journal.v1.Divergence
+	(*Crew)(nil),                    // 22: reprise.mesh.v1.Crew
 }
 var file_reprise_mesh_v1_lane_proto_depIdxs = []int32{
 	19, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
@@ -1650,11 +1674,12 @@ var file_reprise_mesh_v1_lane_proto_depIdxs = []int32{
 	12, // 3: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
 	14, // 4: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
 	21, // 5: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	22, // 6: reprise.mesh.v1.LaneReport.crew:type_name -> reprise.mesh.v1.Crew
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_lane_proto_init() }
@@ -1662,6 +1687,7 @@ func file_reprise_mesh_v1_lane_proto_init() {
 	if File_reprise_mesh_v1_lane_proto != nil {
 		return
 	}
+	file_reprise_mesh_v1_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -83,6 +83,7 @@ type Request struct {
 	//	*Request_Await
 	//	*Request_Advance
 	//	*Request_Together
+	//	*Request_Unanswered
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,6 +234,15 @@ func (x *Request) GetTogether() *Together {
 	return nil
 }
 
+func (x *Request) GetUnanswered() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Unanswered); ok {
+			return x.Unanswered
+		}
+	}
+	return 0
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -293,6 +303,11 @@ type Request_Together struct {
 	Together *Together `protobuf:"bytes,12,opt,name=together,proto3,oneof"`
 }
 
+type Request_Unanswered struct {
+	// The cell has stopped waiting for commands that it sent in this window, and its agent may still have them. Since semantics 3.
+	Unanswered uint64 `protobuf:"varint,13,opt,name=unanswered,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -316,6 +331,8 @@ func (*Request_Await) isRequest_Kind() {}
 func (*Request_Advance) isRequest_Kind() {}
 
 func (*Request_Together) isRequest_Kind() {}
+
+func (*Request_Unanswered) isRequest_Kind() {}
 
 // Books different devices for the same time, all or none. The first gives the time for all.
 type Together struct {
@@ -849,6 +866,8 @@ type Decision struct {
 	//	*Decision_Returned
 	//	*Decision_Survey
 	//	*Decision_Agent
+	//	*Decision_Succession
+	//	*Decision_Missed
 	//	*Decision_Slow
 	Kind          isDecision_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -1027,6 +1046,24 @@ func (x *Decision) GetAgent() uint32 {
 	return 0
 }
 
+func (x *Decision) GetSuccession() *Succession {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Succession); ok {
+			return x.Succession
+		}
+	}
+	return nil
+}
+
+func (x *Decision) GetMissed() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Missed); ok {
+			return x.Missed
+		}
+	}
+	return 0
+}
+
 func (x *Decision) GetSlow() *Slow {
 	if x != nil {
 		if x, ok := x.Kind.(*Decision_Slow); ok {
@@ -1108,6 +1145,16 @@ type Decision_Agent struct {
 	Agent uint32 `protobuf:"varint,15,opt,name=agent,proto3,oneof"`
 }
 
+type Decision_Succession struct {
+	// Since semantics 3.
+	Succession *Succession `protobuf:"bytes,16,opt,name=succession,proto3,oneof"`
+}
+
+type Decision_Missed struct {
+	// This window is over, and its agent never opened it. Since semantics 3.
+	Missed uint64 `protobuf:"varint,17,opt,name=missed,proto3,oneof"`
+}
+
 type Decision_Slow struct {
 	Slow *Slow `protobuf:"bytes,30,opt,name=slow,proto3,oneof"`
 }
@@ -1142,7 +1189,64 @@ func (*Decision_Survey) isDecision_Kind() {}
 
 func (*Decision_Agent) isDecision_Kind() {}
 
+func (*Decision_Succession) isDecision_Kind() {}
+
+func (*Decision_Missed) isDecision_Kind() {}
+
 func (*Decision_Slow) isDecision_Kind() {}
+
+// The windows on a provider's devices have passed to another agent.
+type Succession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Agent         uint32                 `protobuf:"varint,2,opt,name=agent,proto3" json:"agent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Succession) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *Succession) GetAgent() uint32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
 
 // One ceiling of a worker's Overload.
 type Slow struct {
@@ -1156,7 +1260,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1272,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1285,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -1221,7 +1325,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1337,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1350,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Start) GetOwner() string {
@@ -1336,7 +1440,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1452,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1465,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1390,7 +1494,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1506,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1519,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Link) GetName() string {
@@ -1462,7 +1566,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1578,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1591,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -1551,7 +1655,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1667,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1680,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -1616,7 +1720,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1732,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1745,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -1682,7 +1786,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1798,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1811,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -1740,7 +1844,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1856,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1869,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -1821,7 +1925,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1937,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1950,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -1909,15 +2013,17 @@ type Window struct {
 	// The epoch of the grant: the causal epoch of the window's results.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// If its results are spread: the job's parts, and the data lanes at its admission.
-	Parts         uint32 `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
-	Lanes         uint32 `protobuf:"varint,8,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Parts uint32 `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
+	Lanes uint32 `protobuf:"varint,8,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	// It may yet move, so no command starts in it on a schedule from over 10 ms before its start. Since semantics 3.
+	Movable       bool `protobuf:"varint,9,opt,name=movable,proto3" json:"movable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2035,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2048,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2001,6 +2107,13 @@ func (x *Window) GetLanes() uint32 {
 	return 0
 }
 
+func (x *Window) GetMovable() bool {
+	if x != nil {
+		return x.Movable
+	}
+	return false
+}
+
 // An agent's windows: all of them, or what changed in one epoch.
 type Schedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2013,15 +2126,19 @@ type Schedule struct {
 	Down []string `protobuf:"bytes,4,rep,name=down,proto3" json:"down,omitempty"`
 	// Removed first; then added, which replaces a window with the same cell and id.
 	// A removed window has only those two.
-	Removed       []*Window `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
-	Added         []*Window `protobuf:"bytes,6,rep,name=added,proto3" json:"added,omitempty"`
+	Removed []*Window `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
+	Added   []*Window `protobuf:"bytes,6,rep,name=added,proto3" json:"added,omitempty"`
+	// The agent opens no window and starts no command once the lease of its latest update has ended. Since semantics 3.
+	Leased bool `protobuf:"varint,7,opt,name=leased,proto3" json:"leased,omitempty"`
+	// The grid waits for a Heard that names this epoch or a later one. Since semantics 3.
+	Confirm       uint64 `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2150,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2163,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2091,13 +2208,27 @@ func (x *Schedule) GetAdded() []*Window {
 	return nil
 }
 
+func (x *Schedule) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
+func (x *Schedule) GetConfirm() uint64 {
+	if x != nil {
+		return x.Confirm
+	}
+	return 0
+}
+
 var File_reprise_journal_v1_decision_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xd6\x04\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xf8\x04\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2111,7 +2242,10 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05await\x18\n" +
 	" \x01(\x04H\x00R\x05await\x12\x1a\n" +
 	"\aadvance\x18\v \x01(\x04H\x00R\aadvance\x12:\n" +
-	"\btogether\x18\f \x01(\v2\x1c.reprise.journal.v1.TogetherH\x00R\btogetherB\x06\n" +
+	"\btogether\x18\f \x01(\v2\x1c.reprise.journal.v1.TogetherH\x00R\btogether\x12 \n" +
+	"\n" +
+	"unanswered\x18\r \x01(\x04H\x00R\n" +
+	"unansweredB\x06\n" +
 	"\x04kind\":\n" +
 	"\bTogether\x12.\n" +
 	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd7\x02\n" +
@@ -2149,7 +2283,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xab\x05\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x87\x06\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -2166,9 +2300,17 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05offer\x18\f \x01(\x04H\x00R\x05offer\x12\x1c\n" +
 	"\breturned\x18\r \x01(\x04H\x00R\breturned\x12\x18\n" +
 	"\x06survey\x18\x0e \x01(\bH\x00R\x06survey\x12\x16\n" +
-	"\x05agent\x18\x0f \x01(\rH\x00R\x05agent\x12.\n" +
+	"\x05agent\x18\x0f \x01(\rH\x00R\x05agent\x12@\n" +
+	"\n" +
+	"succession\x18\x10 \x01(\v2\x1e.reprise.journal.v1.SuccessionH\x00R\n" +
+	"succession\x12\x18\n" +
+	"\x06missed\x18\x11 \x01(\x04H\x00R\x06missed\x12.\n" +
 	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slowB\x06\n" +
 	"\x04kind\">\n" +
+	"\n" +
+	"Succession\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x14\n" +
+	"\x05agent\x18\x02 \x01(\rR\x05agent\">\n" +
 	"\x04Slow\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1e\n" +
 	"\n" +
@@ -2228,7 +2370,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\adevices\x18\x04 \x03(\tR\adevices\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x04R\arevoked\x12\x1b\n" +
 	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\x12\x12\n" +
-	"\x04kept\x18\a \x03(\x04R\x04kept\"\xae\x01\n" +
+	"\x04kept\x18\a \x03(\x04R\x04kept\"\xc8\x01\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -2237,7 +2379,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12\x14\n" +
-	"\x05lanes\x18\b \x01(\rR\x05lanes\"\xdf\x01\n" +
+	"\x05lanes\x18\b \x01(\rR\x05lanes\x12\x18\n" +
+	"\amovable\x18\t \x01(\bR\amovable\"\x91\x02\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\rR\x05agent\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -2245,7 +2388,9 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"appliedSeq\x12\x12\n" +
 	"\x04down\x18\x04 \x03(\tR\x04down\x124\n" +
 	"\aremoved\x18\x05 \x03(\v2\x1a.reprise.journal.v1.WindowR\aremoved\x120\n" +
-	"\x05added\x18\x06 \x03(\v2\x1a.reprise.journal.v1.WindowR\x05addedB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
+	"\x05added\x18\x06 \x03(\v2\x1a.reprise.journal.v1.WindowR\x05added\x12\x16\n" +
+	"\x06leased\x18\a \x01(\bR\x06leased\x12\x18\n" +
+	"\aconfirm\x18\b \x01(\x04R\aconfirmB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
 
 var (
 	file_reprise_journal_v1_decision_proto_rawDescOnce sync.Once
@@ -2259,7 +2404,7 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
@@ -2272,26 +2417,27 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Ended)(nil),             // 8: reprise.journal.v1.Ended
 	(*Decisions)(nil),         // 9: reprise.journal.v1.Decisions
 	(*Decision)(nil),          // 10: reprise.journal.v1.Decision
-	(*Slow)(nil),              // 11: reprise.journal.v1.Slow
-	(*Start)(nil),             // 12: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 13: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 14: reprise.journal.v1.Link
-	(*Granted)(nil),           // 15: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 16: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 17: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 18: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 19: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 20: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 21: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 22: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 23: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 24: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 25: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 26: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 27: reprise.v1.JobSpec
-	(*Program)(nil),           // 28: reprise.journal.v1.Program
-	(*Loan)(nil),              // 29: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 30: reprise.v1.Action
+	(*Succession)(nil),        // 11: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 12: reprise.journal.v1.Slow
+	(*Start)(nil),             // 13: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 14: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 15: reprise.journal.v1.Link
+	(*Granted)(nil),           // 16: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 17: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 18: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 19: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 20: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 21: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 22: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 23: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 24: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 25: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 26: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 27: reprise.v1.Payload
+	(*reprisev1.JobSpec)(nil), // 28: reprise.v1.JobSpec
+	(*Program)(nil),           // 29: reprise.journal.v1.Program
+	(*Loan)(nil),              // 30: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 31: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -2305,37 +2451,38 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	5,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
 	2,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
 	3,  // 10: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	23, // 11: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	24, // 11: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
 	4,  // 12: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	24, // 13: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	25, // 14: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	26, // 15: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	25, // 13: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	26, // 14: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	27, // 15: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
 	10, // 16: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	12, // 17: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	15, // 18: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	18, // 19: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	19, // 20: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	20, // 21: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	25, // 22: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	16, // 23: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	17, // 24: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	11, // 25: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	27, // 26: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	28, // 27: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	14, // 28: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	13, // 29: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	29, // 30: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	23, // 31: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	24, // 32: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	24, // 33: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	30, // 34: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	21, // 35: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	21, // 36: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	13, // 17: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	16, // 18: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	19, // 19: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	20, // 20: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	21, // 21: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	26, // 22: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	17, // 23: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	18, // 24: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	11, // 25: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	12, // 26: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	28, // 27: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	29, // 28: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	15, // 29: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	14, // 30: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	30, // 31: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	24, // 32: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	25, // 33: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	25, // 34: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	31, // 35: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	22, // 36: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	22, // 37: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -2357,6 +2504,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Await)(nil),
 		(*Request_Advance)(nil),
 		(*Request_Together)(nil),
+		(*Request_Unanswered)(nil),
 	}
 	file_reprise_journal_v1_decision_proto_msgTypes[10].OneofWrappers = []any{
 		(*Decision_Start)(nil),
@@ -2374,6 +2522,8 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Returned)(nil),
 		(*Decision_Survey)(nil),
 		(*Decision_Agent)(nil),
+		(*Decision_Succession)(nil),
+		(*Decision_Missed)(nil),
 		(*Decision_Slow)(nil),
 	}
 	type x struct{}
@@ -2382,7 +2532,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

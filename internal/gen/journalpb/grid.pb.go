@@ -264,11 +264,19 @@ func (x *GridPressure) GetSlowed() []*GridPressure_Owner {
 }
 
 type GridAgent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	AppliedSeq    uint64                 `protobuf:"varint,3,opt,name=applied_seq,json=appliedSeq,proto3" json:"applied_seq,omitempty"`
-	Provider      string                 `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AppliedSeq  uint64                 `protobuf:"varint,3,opt,name=applied_seq,json=appliedSeq,proto3" json:"applied_seq,omitempty"`
+	Provider    string                 `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
+	// Until it confirms this epoch, the incarnation may hold the windows that start before told_until. Since semantics 3.
+	Switched uint64 `protobuf:"varint,5,opt,name=switched,proto3" json:"switched,omitempty"`
+	// Since semantics 3.
+	ToldUntil int64 `protobuf:"varint,6,opt,name=told_until,json=toldUntil,proto3" json:"told_until,omitempty"`
+	// When the lease of the incarnation before ends at the latest. Since semantics 3.
+	EarlierLease int64 `protobuf:"varint,7,opt,name=earlier_lease,json=earlierLease,proto3" json:"earlier_lease,omitempty"`
+	// Its lapses before this time have been made good. Since semantics 3.
+	MadeGood      int64 `protobuf:"varint,8,opt,name=made_good,json=madeGood,proto3" json:"made_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +339,34 @@ func (x *GridAgent) GetProvider() string {
 	return ""
 }
 
+func (x *GridAgent) GetSwitched() uint64 {
+	if x != nil {
+		return x.Switched
+	}
+	return 0
+}
+
+func (x *GridAgent) GetToldUntil() int64 {
+	if x != nil {
+		return x.ToldUntil
+	}
+	return 0
+}
+
+func (x *GridAgent) GetEarlierLease() int64 {
+	if x != nil {
+		return x.EarlierLease
+	}
+	return 0
+}
+
+func (x *GridAgent) GetMadeGood() int64 {
+	if x != nil {
+		return x.MadeGood
+	}
+	return 0
+}
+
 type GridDevice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -354,8 +390,12 @@ type GridDevice struct {
 	Offered       int64 `protobuf:"varint,15,opt,name=offered,proto3" json:"offered,omitempty"`
 	OfferWithheld bool  `protobuf:"varint,16,opt,name=offer_withheld,json=offerWithheld,proto3" json:"offer_withheld,omitempty"`
 	// Since semantics 2: sets of spans, as spans.Set.Pack gives them. The calendar follows from these and the windows.
-	PackedSpare   []byte `protobuf:"bytes,17,opt,name=packed_spare,json=packedSpare,proto3" json:"packed_spare,omitempty"`
-	PackedVoided  []byte `protobuf:"bytes,18,opt,name=packed_voided,json=packedVoided,proto3" json:"packed_voided,omitempty"`
+	PackedSpare  []byte `protobuf:"bytes,17,opt,name=packed_spare,json=packedSpare,proto3" json:"packed_spare,omitempty"`
+	PackedVoided []byte `protobuf:"bytes,18,opt,name=packed_voided,json=packedVoided,proto3" json:"packed_voided,omitempty"`
+	// Since semantics 3.
+	Doubt *GridDoubt `protobuf:"bytes,19,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// Since semantics 3.
+	Past          []*GridPastWindow `protobuf:"bytes,20,rep,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +556,175 @@ func (x *GridDevice) GetPackedVoided() []byte {
 	return nil
 }
 
+func (x *GridDevice) GetDoubt() *GridDoubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+func (x *GridDevice) GetPast() []*GridPastWindow {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+// Time that is closed until the device's agent confirms an epoch.
+type GridDoubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridDoubt) Reset() {
+	*x = GridDoubt{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridDoubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridDoubt) ProtoMessage() {}
+
+func (x *GridDoubt) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridDoubt.ProtoReflect.Descriptor instead.
+func (*GridDoubt) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GridDoubt) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *GridDoubt) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *GridDoubt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// A window that has lately ended, which its agent may turn out to have missed.
+type GridPastWindow struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Cell         uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Id           uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Start        int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End          int64                  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Charged      int64                  `protobuf:"varint,5,opt,name=charged,proto3" json:"charged,omitempty"`
+	ChargedSince int64                  `protobuf:"varint,6,opt,name=charged_since,json=chargedSince,proto3" json:"charged_since,omitempty"`
+	// When the grid let go of it.
+	Expired       int64 `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridPastWindow) Reset() {
+	*x = GridPastWindow{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridPastWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridPastWindow) ProtoMessage() {}
+
+func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridPastWindow.ProtoReflect.Descriptor instead.
+func (*GridPastWindow) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GridPastWindow) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *GridPastWindow) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GridPastWindow) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *GridPastWindow) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *GridPastWindow) GetCharged() int64 {
+	if x != nil {
+		return x.Charged
+	}
+	return 0
+}
+
+func (x *GridPastWindow) GetChargedSince() int64 {
+	if x != nil {
+		return x.ChargedSince
+	}
+	return 0
+}
+
+func (x *GridPastWindow) GetExpired() int64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
 // How far a fault has come through one device's calendar.
 type GridOutage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +742,7 @@ type GridOutage struct {
 
 func (x *GridOutage) Reset() {
 	*x = GridOutage{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +754,7 @@ func (x *GridOutage) String() string {
 func (*GridOutage) ProtoMessage() {}
 
 func (x *GridOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +767,7 @@ func (x *GridOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
 func (*GridOutage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridOutage) GetFault() uint64 {
@@ -626,7 +835,7 @@ type GridJob struct {
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +847,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +860,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -762,7 +971,7 @@ type GridPart struct {
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +983,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +996,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -850,7 +1059,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1071,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1084,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -902,7 +1111,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1123,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1136,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -957,7 +1166,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1178,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1191,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -1029,7 +1238,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1250,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1263,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -1103,7 +1312,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1324,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1337,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -1164,7 +1373,7 @@ type GridPressure_Owner struct {
 
 func (x *GridPressure_Owner) Reset() {
 	*x = GridPressure_Owner{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1385,7 @@ func (x *GridPressure_Owner) String() string {
 func (*GridPressure_Owner) ProtoMessage() {}
 
 func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,13 +1458,18 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x03 \x01(\rR\n" +
-	"millicores\"~\n" +
+	"millicores\"\xfb\x01\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vapplied_seq\x18\x03 \x01(\x04R\n" +
 	"appliedSeq\x12\x1a\n" +
-	"\bprovider\x18\x04 \x01(\tR\bprovider\"\xc7\x04\n" +
+	"\bprovider\x18\x04 \x01(\tR\bprovider\x12\x1a\n" +
+	"\bswitched\x18\x05 \x01(\x04R\bswitched\x12\x1d\n" +
+	"\n" +
+	"told_until\x18\x06 \x01(\x03R\ttoldUntil\x12#\n" +
+	"\rearlier_lease\x18\a \x01(\x03R\fearlierLease\x12\x1b\n" +
+	"\tmade_good\x18\b \x01(\x03R\bmadeGood\"\xb4\x05\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1277,7 +1491,21 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\aoffered\x18\x0f \x01(\x03R\aoffered\x12%\n" +
 	"\x0eoffer_withheld\x18\x10 \x01(\bR\rofferWithheld\x12!\n" +
 	"\fpacked_spare\x18\x11 \x01(\fR\vpackedSpare\x12#\n" +
-	"\rpacked_voided\x18\x12 \x01(\fR\fpackedVoided\"\x9a\x01\n" +
+	"\rpacked_voided\x18\x12 \x01(\fR\fpackedVoided\x123\n" +
+	"\x05doubt\x18\x13 \x01(\v2\x1d.reprise.journal.v1.GridDoubtR\x05doubt\x126\n" +
+	"\x04past\x18\x14 \x03(\v2\".reprise.journal.v1.GridPastWindowR\x04past\"I\n" +
+	"\tGridDoubt\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb5\x01\n" +
+	"\x0eGridPastWindow\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x18\n" +
+	"\acharged\x18\x05 \x01(\x03R\acharged\x12#\n" +
+	"\rcharged_since\x18\x06 \x01(\x03R\fchargedSince\x12\x18\n" +
+	"\aexpired\x18\a \x01(\x03R\aexpired\"\x9a\x01\n" +
 	"\n" +
 	"GridOutage\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
@@ -1345,64 +1573,68 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
 	(*GridPressure)(nil),       // 1: reprise.journal.v1.GridPressure
 	(*GridAgent)(nil),          // 2: reprise.journal.v1.GridAgent
 	(*GridDevice)(nil),         // 3: reprise.journal.v1.GridDevice
-	(*GridOutage)(nil),         // 4: reprise.journal.v1.GridOutage
-	(*GridJob)(nil),            // 5: reprise.journal.v1.GridJob
-	(*GridPart)(nil),           // 6: reprise.journal.v1.GridPart
-	(*GridClearing)(nil),       // 7: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),          // 8: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),        // 9: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),        // 10: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),         // 11: reprise.journal.v1.GridRefund
-	(*GridPressure_Owner)(nil), // 12: reprise.journal.v1.GridPressure.Owner
-	(*Token)(nil),              // 13: reprise.journal.v1.Token
-	(*Submit)(nil),             // 14: reprise.journal.v1.Submit
-	(reprisev1.Domain)(0),      // 15: reprise.v1.Domain
-	(*Maintenance)(nil),        // 16: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 17: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 18: reprise.v1.Reason
-	(*Idle)(nil),               // 19: reprise.journal.v1.Idle
-	(*Ended)(nil),              // 20: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 21: reprise.v1.Fault
-	(*Program)(nil),            // 22: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 23: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 24: reprise.journal.v1.Quota
+	(*GridDoubt)(nil),          // 4: reprise.journal.v1.GridDoubt
+	(*GridPastWindow)(nil),     // 5: reprise.journal.v1.GridPastWindow
+	(*GridOutage)(nil),         // 6: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),            // 7: reprise.journal.v1.GridJob
+	(*GridPart)(nil),           // 8: reprise.journal.v1.GridPart
+	(*GridClearing)(nil),       // 9: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 10: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 11: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 12: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 13: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 14: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 15: reprise.journal.v1.Token
+	(*Submit)(nil),             // 16: reprise.journal.v1.Submit
+	(reprisev1.Domain)(0),      // 17: reprise.v1.Domain
+	(*Maintenance)(nil),        // 18: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 19: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 20: reprise.v1.Reason
+	(*Idle)(nil),               // 21: reprise.journal.v1.Idle
+	(*Ended)(nil),              // 22: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 23: reprise.v1.Fault
+	(*Program)(nil),            // 24: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 25: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 26: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	2,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
 	3,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	5,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	8,  // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	9,  // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	13, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	10, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	14, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	7,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	10, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	11, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	15, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	12, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	16, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
 	1,  // 8: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	12, // 9: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	15, // 10: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	16, // 11: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	4,  // 12: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	6,  // 13: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	17, // 14: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	18, // 15: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	19, // 16: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	7,  // 17: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	20, // 18: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	21, // 19: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	22, // 20: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	23, // 21: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	24, // 22: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	11, // 23: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 9: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	17, // 10: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	18, // 11: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	6,  // 12: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	4,  // 13: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	5,  // 14: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	8,  // 15: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	19, // 16: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	20, // 17: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	21, // 18: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	9,  // 19: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	22, // 20: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	23, // 21: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	24, // 22: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	25, // 23: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	26, // 24: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	13, // 25: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -1418,7 +1650,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

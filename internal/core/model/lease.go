@@ -1,0 +1,14 @@
+package model
+
+import "time"
+
+// These values are part of the semantics.
+const (
+	// Lease is the longest that an agent may act on the schedule of one seal. It spans an idle epoch and an election.
+	Lease = Time(time.Second)
+	// leaseStep spares agents a change of schedule in every epoch.
+	leaseStep = Lease / 10
+)
+
+// LeaseEnd returns the time before which the schedule of a seal has every window, and until which an agent may act on it.
+func LeaseEnd(sealed Time) Time { return sealed - sealed%leaseStep + Lease }

@@ -24,9 +24,11 @@ const (
 
 // From a copy to any replica of its lane: where should I begin?
 type FindCheckpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	// To a store of packs: if set, only a checkpoint of an earlier epoch will do.
+	Before        uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *FindCheckpoint) GetShard() uint32 {
 func (x *FindCheckpoint) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *FindCheckpoint) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
 	}
 	return 0
 }
@@ -1184,7 +1193,10 @@ type WatchMarkers struct {
 	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
 	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Start again at after, even if later markers have been pushed.
-	Rewind        bool `protobuf:"varint,3,opt,name=rewind,proto3" json:"rewind,omitempty"`
+	Rewind bool `protobuf:"varint,3,opt,name=rewind,proto3" json:"rewind,omitempty"`
+	// The leader can take an epoch in pieces, and has the decisions of the epoch after `after` for the cells before from_cell.
+	TakesPieces   bool   `protobuf:"varint,4,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`
+	FromCell      uint64 `protobuf:"varint,5,opt,name=from_cell,json=fromCell,proto3" json:"from_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,11 +1252,27 @@ func (x *WatchMarkers) GetRewind() bool {
 	return false
 }
 
+func (x *WatchMarkers) GetTakesPieces() bool {
+	if x != nil {
+		return x.TakesPieces
+	}
+	return false
+}
+
+func (x *WatchMarkers) GetFromCell() uint64 {
+	if x != nil {
+		return x.FromCell
+	}
+	return 0
+}
+
 // Consecutive markers, each with its decisions and compressed as one Snappy block.
 type Markers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Entries       [][]byte               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	First   uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Entries [][]byte               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// If set, the one entry is a later piece of the epoch: its decisions from that cell on.
+	FromCell      uint64 `protobuf:"varint,3,opt,name=from_cell,json=fromCell,proto3" json:"from_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1319,13 @@ func (x *Markers) GetEntries() [][]byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Markers) GetFromCell() uint64 {
+	if x != nil {
+		return x.FromCell
+	}
+	return 0
 }
 
 // From a data lane's leader to the control lane's.
@@ -1499,10 +1534,11 @@ var File_reprise_mesh_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/lane.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1creprise/mesh/v1/health.proto\"@\n" +
+	"\x1areprise/mesh/v1/lane.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1creprise/mesh/v1/health.proto\"X\n" +
 	"\x0eFindCheckpoint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\"\x95\x01\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x95\x01\n" +
 	"\x0fFoundCheckpoint\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12A\n" +
 	"\n" +
@@ -1599,14 +1635,17 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12 \n" +
 	"\vquarantined\x18\x04 \x01(\x04R\vquarantined\x12\x18\n" +
-	"\astandby\x18\x05 \x01(\bR\astandby\"P\n" +
+	"\astandby\x18\x05 \x01(\bR\astandby\"\x90\x01\n" +
 	"\fWatchMarkers\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06rewind\x18\x03 \x01(\bR\x06rewind\"9\n" +
+	"\x06rewind\x18\x03 \x01(\bR\x06rewind\x12!\n" +
+	"\ftakes_pieces\x18\x04 \x01(\bR\vtakesPieces\x12\x1b\n" +
+	"\tfrom_cell\x18\x05 \x01(\x04R\bfromCell\"V\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentries\"\xaa\x03\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xaa\x03\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +

@@ -1,8 +1,10 @@
 package packs
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -159,7 +161,7 @@ func (s *Store) Receive(from actor.Addr, msg any) {
 		s.fetcher.got(from, m)
 	case *meshpb.FindCheckpoint:
 		if int(m.Shard) < len(s.shards) {
-			s.env.Send(from, &meshpb.FoundCheckpoint{Session: m.Session, Checkpoint: s.fallback(int(m.Shard)), VerifiedEpoch: uint64(s.roles.Verified)})
+			s.env.Send(from, &meshpb.FoundCheckpoint{Session: m.Session, Checkpoint: s.fallback(int(m.Shard), cmp.Or(m.Before, math.MaxUint64)), VerifiedEpoch: uint64(s.roles.Verified)})
 		}
 	}
 }

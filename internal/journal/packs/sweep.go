@@ -67,23 +67,23 @@ func (s *Store) archived() func(ID) bool {
 // searchBytes of the log are read at once.
 const searchBytes = 4 << 20
 
-// fallback returns the latest checkpoint of a shard that this replica can serve by itself, or nil for the
-// start of the lane. A copy asks once it has failed to get the lane's latest from anyone.
-func (s *Store) fallback(number int) *journalpb.CheckpointRef {
+// fallback returns the latest checkpoint of a shard before an epoch that this replica can serve by itself, or nil
+// for the start of the lane. A copy asks once it has failed to get the lane's latest from anyone.
+func (s *Store) fallback(number int, before uint64) *journalpb.CheckpointRef {
 	shard := &s.shards[number]
 	for _, ref := range []*journalpb.CheckpointRef{shard.latest, shard.previous, shard.whole, shard.lasting} {
-		if ref != nil && s.isWhole(ref) {
+		if ref != nil && ref.Epoch < before && s.isWhole(ref) {
 			return ref
 		}
 	}
 	if shard.latest != nil {
-		s.searchLog(number)
+		s.searchLog(number, before)
 	}
 	return shard.whole
 }
 
 // searchLog finds a shard's last whole checkpoint the slow way, which a restart or damage may leave as the only one.
-func (s *Store) searchLog(number int) {
+func (s *Store) searchLog(number int, before uint64) {
 	lane, shard := s.files.Lane, &s.shards[number]
 	shard.whole = nil
 	snapshot := s.log.Snapshot(lane)
@@ -95,7 +95,8 @@ func (s *Store) searchLog(number int) {
 		}
 		for _, e := range entries {
 			for in, packed := range model.Inputs(e.Data) {
-				if in.Kind == model.KindChunk && books.Apply(e.Index, packed) == nil && s.isWhole(books.Checkpoints[number]) {
+				if in.Kind == model.KindChunk && books.Apply(e.Index, packed) == nil &&
+					books.Checkpoints[number].GetEpoch() < before && s.isWhole(books.Checkpoints[number]) {
 					shard.whole = books.Checkpoints[number]
 				}
 			}

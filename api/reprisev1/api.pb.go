@@ -1104,7 +1104,9 @@ type RepliesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// In the first response: the address by which Sent records name this session.
-	Address       uint64 `protobuf:"fixed64,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address uint64 `protobuf:"fixed64,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Unless 0: of the replies that were sent while this stream was open, all through this epoch have now come on it.
+	ThroughEpoch  uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1151,13 @@ func (x *RepliesResponse) GetReplies() []*Reply {
 func (x *RepliesResponse) GetAddress() uint64 {
 	if x != nil {
 		return x.Address
+	}
+	return 0
+}
+
+func (x *RepliesResponse) GetThroughEpoch() uint64 {
+	if x != nil {
+		return x.ThroughEpoch
 	}
 	return 0
 }
@@ -2489,6 +2498,10 @@ type LaneStatus struct {
 	TopologyVersion uint64 `protobuf:"varint,13,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// Set with with_nodes, if the cluster has an archive.
 	ArchivedEpoch uint64 `protobuf:"varint,14,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
+	// What has stopped advancing in it, and why.
+	Problems []string `protobuf:"bytes,15,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The workers whose copies have lately fallen behind their twins. They get no new ones for now.
+	SlowWorkers   []string `protobuf:"bytes,16,rep,name=slow_workers,json=slowWorkers,proto3" json:"slow_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2619,6 +2632,20 @@ func (x *LaneStatus) GetArchivedEpoch() uint64 {
 		return x.ArchivedEpoch
 	}
 	return 0
+}
+
+func (x *LaneStatus) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *LaneStatus) GetSlowWorkers() []string {
+	if x != nil {
+		return x.SlowWorkers
+	}
+	return nil
 }
 
 type ListNodeUsageRequest struct {
@@ -3861,10 +3888,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\"*\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\"X\n" +
+	"\asession\x18\x01 \x01(\tR\asession\"}\n" +
 	"\x0fRepliesResponse\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\x06R\aaddress\"\xae\x01\n" +
+	"\aaddress\x18\x02 \x01(\x06R\aaddress\x12#\n" +
+	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\"\xae\x01\n" +
 	"\vLogsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
@@ -3955,7 +3983,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1c\n" +
 	"\tsemantics\x18\a \x01(\rR\tsemantics\x12(\n" +
 	"\x10largest_part_mib\x18\b \x01(\rR\x0elargestPartMib\x12\x1a\n" +
-	"\bshortage\x18\t \x01(\tR\bshortage\"\xf4\x03\n" +
+	"\bshortage\x18\t \x01(\tR\bshortage\"\xb3\x04\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
@@ -3972,7 +4000,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\rcarried_bytes\x18\v \x01(\x04R\fcarriedBytes\x12'\n" +
 	"\x0fwanted_replicas\x18\f \x03(\tR\x0ewantedReplicas\x12)\n" +
 	"\x10topology_version\x18\r \x01(\x04R\x0ftopologyVersion\x12%\n" +
-	"\x0earchived_epoch\x18\x0e \x01(\x04R\rarchivedEpoch\"\x16\n" +
+	"\x0earchived_epoch\x18\x0e \x01(\x04R\rarchivedEpoch\x12\x1a\n" +
+	"\bproblems\x18\x0f \x03(\tR\bproblems\x12!\n" +
+	"\fslow_workers\x18\x10 \x03(\tR\vslowWorkers\"\x16\n" +
 	"\x14ListNodeUsageRequest\"D\n" +
 	"\x15ListNodeUsageResponse\x12+\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x15.reprise.v1.NodeUsageR\x05nodes\"\xa2\x01\n" +

@@ -164,7 +164,9 @@ type OfferReply struct {
 	ForgottenCell uint64 `protobuf:"varint,20,opt,name=forgotten_cell,json=forgottenCell,proto3" json:"forgotten_cell,omitempty"`
 	ForgottenTime int64  `protobuf:"varint,21,opt,name=forgotten_time,json=forgottenTime,proto3" json:"forgotten_time,omitempty"`
 	// With STATUS_SAVED: the nanoseconds that the sender is to leave between its offers.
-	Gap           int64 `protobuf:"varint,12,opt,name=gap,proto3" json:"gap,omitempty"`
+	Gap int64 `protobuf:"varint,12,opt,name=gap,proto3" json:"gap,omitempty"`
+	// With STATUS_INVALID: only the results for this cell are refused. The sender may offer their numbers again without them.
+	RefusedCell   uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *OfferReply) GetForgottenTime() int64 {
 func (x *OfferReply) GetGap() int64 {
 	if x != nil {
 		return x.Gap
+	}
+	return 0
+}
+
+func (x *OfferReply) GetRefusedCell() uint64 {
+	if x != nil {
+		return x.RefusedCell
 	}
 	return 0
 }
@@ -557,9 +566,12 @@ func (*GetTopology) Descriptor() ([]byte, []int) {
 }
 
 // To every journal node's relay, each second: forward what cells send to these addresses.
+// A relay sends one without addresses to the control lane's replicas, to show that it lives.
 type Listen struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []uint64               `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []uint64               `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	// The sender's uptime in nanoseconds, or for only some of its addresses, 1. The answer repeats it.
+	Stamp         int64 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +613,13 @@ func (x *Listen) GetAddresses() []uint64 {
 	return nil
 }
 
+func (x *Listen) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // From the relay, once it forwards to a listener.
 type Listening struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -608,7 +627,10 @@ type Listening struct {
 	// Asks how far its replies have come.
 	Probe *Outputs `protobuf:"bytes,2,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Those of the addresses whose replies it has dropped within the last minute, for want of a listener.
-	Missed        []uint64 `protobuf:"fixed64,3,rep,packed,name=missed,proto3" json:"missed,omitempty"`
+	Missed []uint64 `protobuf:"fixed64,3,rep,packed,name=missed,proto3" json:"missed,omitempty"`
+	Stamp  int64    `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// From a replica of the control lane: the journal nodes whose relays it has not heard for 3 s.
+	Silent        []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +686,66 @@ func (x *Listening) GetMissed() []uint64 {
 	return nil
 }
 
+func (x *Listening) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Listening) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+// From a copy to the relay beside its lane's leader: each reply of the shard through that epoch has reached
+// its listener, or its loss will be told. It is answered if another copy has named a later epoch.
+type Delivered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivered) Reset() {
+	*x = Delivered{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivered) ProtoMessage() {}
+
+func (x *Delivered) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
+func (*Delivered) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Delivered) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // From a worker to a relay, and from there to listeners.
 // Those with replies are numbered, and kept until they are confirmed. One with a number and no outputs
 // is a probe: it names the latest, and is answered with OutputsTaken.
@@ -677,7 +759,7 @@ type Outputs struct {
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +771,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +784,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outputs) GetOutputs() []*Output {
@@ -742,7 +824,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +836,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +849,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Batch) GetStream() uint64 {
@@ -850,7 +932,7 @@ type OutputsTaken struct {
 
 func (x *OutputsTaken) Reset() {
 	*x = OutputsTaken{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +944,7 @@ func (x *OutputsTaken) String() string {
 func (*OutputsTaken) ProtoMessage() {}
 
 func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +957,7 @@ func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputsTaken.ProtoReflect.Descriptor instead.
 func (*OutputsTaken) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutputsTaken) GetStream() uint64 {
@@ -937,7 +1019,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1031,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1044,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Output) GetAddress() uint64 {
@@ -1025,7 +1107,7 @@ type WatchSchedule struct {
 
 func (x *WatchSchedule) Reset() {
 	*x = WatchSchedule{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1119,7 @@ func (x *WatchSchedule) String() string {
 func (*WatchSchedule) ProtoMessage() {}
 
 func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1132,7 @@ func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSchedule.ProtoReflect.Descriptor instead.
 func (*WatchSchedule) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchSchedule) GetEpoch() uint64 {
@@ -1077,7 +1159,7 @@ type ScheduleUpdate struct {
 
 func (x *ScheduleUpdate) Reset() {
 	*x = ScheduleUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1171,7 @@ func (x *ScheduleUpdate) String() string {
 func (*ScheduleUpdate) ProtoMessage() {}
 
 func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1184,7 @@ func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleUpdate.ProtoReflect.Descriptor instead.
 func (*ScheduleUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScheduleUpdate) GetEpoch() uint64 {
@@ -1150,7 +1232,7 @@ type GridQuery struct {
 
 func (x *GridQuery) Reset() {
 	*x = GridQuery{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1244,7 @@ func (x *GridQuery) String() string {
 func (*GridQuery) ProtoMessage() {}
 
 func (x *GridQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1257,7 @@ func (x *GridQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuery.ProtoReflect.Descriptor instead.
 func (*GridQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridQuery) GetQuery() *journalpb.Query {
@@ -1194,7 +1276,7 @@ type GridAnswer struct {
 
 func (x *GridAnswer) Reset() {
 	*x = GridAnswer{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1288,7 @@ func (x *GridAnswer) String() string {
 func (*GridAnswer) ProtoMessage() {}
 
 func (x *GridAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1301,7 @@ func (x *GridAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAnswer.ProtoReflect.Descriptor instead.
 func (*GridAnswer) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GridAnswer) GetAnswer() *journalpb.Answer {
@@ -1242,7 +1324,7 @@ type WatchGrid struct {
 
 func (x *WatchGrid) Reset() {
 	*x = WatchGrid{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1336,7 @@ func (x *WatchGrid) String() string {
 func (*WatchGrid) ProtoMessage() {}
 
 func (x *WatchGrid) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1349,7 @@ func (x *WatchGrid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGrid.ProtoReflect.Descriptor instead.
 func (*WatchGrid) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchGrid) GetEpoch() uint64 {
@@ -1301,7 +1383,7 @@ type GridUpdate struct {
 
 func (x *GridUpdate) Reset() {
 	*x = GridUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1395,7 @@ func (x *GridUpdate) String() string {
 func (*GridUpdate) ProtoMessage() {}
 
 func (x *GridUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1408,7 @@ func (x *GridUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridUpdate.ProtoReflect.Descriptor instead.
 func (*GridUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GridUpdate) GetSince() uint64 {
@@ -1373,7 +1455,7 @@ type GetLaneStatus struct {
 
 func (x *GetLaneStatus) Reset() {
 	*x = GetLaneStatus{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1467,7 @@ func (x *GetLaneStatus) String() string {
 func (*GetLaneStatus) ProtoMessage() {}
 
 func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1480,7 @@ func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLaneStatus.ProtoReflect.Descriptor instead.
 func (*GetLaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
 }
 
 // To the control lane. Its leader answers with a Sealed, and other replicas with a Leader.
@@ -1410,7 +1492,7 @@ type TakeCheckpoint struct {
 
 func (x *TakeCheckpoint) Reset() {
 	*x = TakeCheckpoint{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1504,7 @@ func (x *TakeCheckpoint) String() string {
 func (*TakeCheckpoint) ProtoMessage() {}
 
 func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1517,7 @@ func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeCheckpoint.ProtoReflect.Descriptor instead.
 func (*TakeCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
 }
 
 // To the control lane, answered like TakeCheckpoint.
@@ -1447,7 +1529,7 @@ type GetSealed struct {
 
 func (x *GetSealed) Reset() {
 	*x = GetSealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1541,7 @@ func (x *GetSealed) String() string {
 func (*GetSealed) ProtoMessage() {}
 
 func (x *GetSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1554,7 @@ func (x *GetSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSealed.ProtoReflect.Descriptor instead.
 func (*GetSealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
 }
 
 type Sealed struct {
@@ -1491,7 +1573,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1585,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1598,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sealed) GetEpoch() uint64 {
@@ -1572,7 +1654,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1666,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1679,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WrongClock) GetNode() uint32 {
@@ -1626,7 +1708,7 @@ type GetTime struct {
 
 func (x *GetTime) Reset() {
 	*x = GetTime{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1720,7 @@ func (x *GetTime) String() string {
 func (*GetTime) ProtoMessage() {}
 
 func (x *GetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1733,7 @@ func (x *GetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTime.ProtoReflect.Descriptor instead.
 func (*GetTime) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTime) GetIncarnation() uint64 {
@@ -1679,7 +1761,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1773,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1786,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Time) GetQuestion() *GetTime {
@@ -1732,7 +1814,7 @@ type SetTopology struct {
 
 func (x *SetTopology) Reset() {
 	*x = SetTopology{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1826,7 @@ func (x *SetTopology) String() string {
 func (*SetTopology) ProtoMessage() {}
 
 func (x *SetTopology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1839,7 @@ func (x *SetTopology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTopology.ProtoReflect.Descriptor instead.
 func (*SetTopology) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetTopology) GetTopology() *journalpb.Topology {
@@ -1777,7 +1859,7 @@ type ControlDevice struct {
 
 func (x *ControlDevice) Reset() {
 	*x = ControlDevice{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1871,7 @@ func (x *ControlDevice) String() string {
 func (*ControlDevice) ProtoMessage() {}
 
 func (x *ControlDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1884,7 @@ func (x *ControlDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDevice.ProtoReflect.Descriptor instead.
 func (*ControlDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{28}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControlDevice) GetRequest() *reprisev1.ControlDeviceRequest {
@@ -1823,7 +1905,7 @@ type DeviceControlled struct {
 
 func (x *DeviceControlled) Reset() {
 	*x = DeviceControlled{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1917,7 @@ func (x *DeviceControlled) String() string {
 func (*DeviceControlled) ProtoMessage() {}
 
 func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1930,7 @@ func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceControlled.ProtoReflect.Descriptor instead.
 func (*DeviceControlled) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{29}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeviceControlled) GetError() string {
@@ -1873,7 +1955,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
-	"\x06yields\x18\x03 \x01(\bR\x06yields\"\xb1\x03\n" +
+	"\x06yields\x18\x03 \x01(\bR\x06yields\"\xd4\x03\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
@@ -1885,7 +1967,8 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\brepeated\x18\t \x01(\bR\brepeated\x12%\n" +
 	"\x0eforgotten_cell\x18\x14 \x01(\x04R\rforgottenCell\x12%\n" +
 	"\x0eforgotten_time\x18\x15 \x01(\x03R\rforgottenTime\x12\x10\n" +
-	"\x03gap\x18\f \x01(\x03R\x03gap\"|\n" +
+	"\x03gap\x18\f \x01(\x03R\x03gap\x12!\n" +
+	"\frefused_cell\x18\x16 \x01(\x04R\vrefusedCell\"|\n" +
 	"\x06Status\x12\x10\n" +
 	"\fSTATUS_SAVED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x0e\n" +
@@ -1908,13 +1991,18 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06Leader\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\r\n" +
-	"\vGetTopology\"&\n" +
+	"\vGetTopology\"<\n" +
 	"\x06Listen\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\x06R\taddresses\"q\n" +
+	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"\x9f\x01\n" +
 	"\tListening\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12.\n" +
 	"\x05probe\x18\x02 \x01(\v2\x18.reprise.mesh.v1.OutputsR\x05probe\x12\x16\n" +
-	"\x06missed\x18\x03 \x03(\x06R\x06missed\"p\n" +
+	"\x06missed\x18\x03 \x03(\x06R\x06missed\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x16\n" +
+	"\x06silent\x18\x05 \x03(\rR\x06silent\"!\n" +
+	"\tDelivered\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"p\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
 	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xd1\x01\n" +
@@ -2009,7 +2097,7 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
@@ -2022,51 +2110,52 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*GetTopology)(nil),                    // 8: reprise.mesh.v1.GetTopology
 	(*Listen)(nil),                         // 9: reprise.mesh.v1.Listen
 	(*Listening)(nil),                      // 10: reprise.mesh.v1.Listening
-	(*Outputs)(nil),                        // 11: reprise.mesh.v1.Outputs
-	(*Batch)(nil),                          // 12: reprise.mesh.v1.Batch
-	(*OutputsTaken)(nil),                   // 13: reprise.mesh.v1.OutputsTaken
-	(*Output)(nil),                         // 14: reprise.mesh.v1.Output
-	(*WatchSchedule)(nil),                  // 15: reprise.mesh.v1.WatchSchedule
-	(*ScheduleUpdate)(nil),                 // 16: reprise.mesh.v1.ScheduleUpdate
-	(*GridQuery)(nil),                      // 17: reprise.mesh.v1.GridQuery
-	(*GridAnswer)(nil),                     // 18: reprise.mesh.v1.GridAnswer
-	(*WatchGrid)(nil),                      // 19: reprise.mesh.v1.WatchGrid
-	(*GridUpdate)(nil),                     // 20: reprise.mesh.v1.GridUpdate
-	(*GetLaneStatus)(nil),                  // 21: reprise.mesh.v1.GetLaneStatus
-	(*TakeCheckpoint)(nil),                 // 22: reprise.mesh.v1.TakeCheckpoint
-	(*GetSealed)(nil),                      // 23: reprise.mesh.v1.GetSealed
-	(*Sealed)(nil),                         // 24: reprise.mesh.v1.Sealed
-	(*WrongClock)(nil),                     // 25: reprise.mesh.v1.WrongClock
-	(*GetTime)(nil),                        // 26: reprise.mesh.v1.GetTime
-	(*Time)(nil),                           // 27: reprise.mesh.v1.Time
-	(*SetTopology)(nil),                    // 28: reprise.mesh.v1.SetTopology
-	(*ControlDevice)(nil),                  // 29: reprise.mesh.v1.ControlDevice
-	(*DeviceControlled)(nil),               // 30: reprise.mesh.v1.DeviceControlled
-	(*reprisev1.Payload)(nil),              // 31: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 32: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 33: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 34: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 35: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 36: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 37: reprise.v1.ControlDeviceRequest
-	(*reprisev1.DeviceTarget)(nil),         // 38: reprise.v1.DeviceTarget
+	(*Delivered)(nil),                      // 11: reprise.mesh.v1.Delivered
+	(*Outputs)(nil),                        // 12: reprise.mesh.v1.Outputs
+	(*Batch)(nil),                          // 13: reprise.mesh.v1.Batch
+	(*OutputsTaken)(nil),                   // 14: reprise.mesh.v1.OutputsTaken
+	(*Output)(nil),                         // 15: reprise.mesh.v1.Output
+	(*WatchSchedule)(nil),                  // 16: reprise.mesh.v1.WatchSchedule
+	(*ScheduleUpdate)(nil),                 // 17: reprise.mesh.v1.ScheduleUpdate
+	(*GridQuery)(nil),                      // 18: reprise.mesh.v1.GridQuery
+	(*GridAnswer)(nil),                     // 19: reprise.mesh.v1.GridAnswer
+	(*WatchGrid)(nil),                      // 20: reprise.mesh.v1.WatchGrid
+	(*GridUpdate)(nil),                     // 21: reprise.mesh.v1.GridUpdate
+	(*GetLaneStatus)(nil),                  // 22: reprise.mesh.v1.GetLaneStatus
+	(*TakeCheckpoint)(nil),                 // 23: reprise.mesh.v1.TakeCheckpoint
+	(*GetSealed)(nil),                      // 24: reprise.mesh.v1.GetSealed
+	(*Sealed)(nil),                         // 25: reprise.mesh.v1.Sealed
+	(*WrongClock)(nil),                     // 26: reprise.mesh.v1.WrongClock
+	(*GetTime)(nil),                        // 27: reprise.mesh.v1.GetTime
+	(*Time)(nil),                           // 28: reprise.mesh.v1.Time
+	(*SetTopology)(nil),                    // 29: reprise.mesh.v1.SetTopology
+	(*ControlDevice)(nil),                  // 30: reprise.mesh.v1.ControlDevice
+	(*DeviceControlled)(nil),               // 31: reprise.mesh.v1.DeviceControlled
+	(*reprisev1.Payload)(nil),              // 32: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 33: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 34: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 35: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 36: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 37: reprise.journal.v1.Topology
+	(*reprisev1.ControlDeviceRequest)(nil), // 38: reprise.v1.ControlDeviceRequest
+	(*reprisev1.DeviceTarget)(nil),         // 39: reprise.v1.DeviceTarget
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
-	11, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
-	14, // 2: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	12, // 3: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
-	31, // 4: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	32, // 5: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	33, // 6: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	34, // 7: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	35, // 8: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	36, // 9: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	25, // 10: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
-	26, // 11: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
-	36, // 12: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	37, // 13: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	38, // 14: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	12, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
+	15, // 2: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
+	13, // 3: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
+	32, // 4: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	33, // 5: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	34, // 6: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	35, // 7: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	36, // 8: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	37, // 9: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	26, // 10: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
+	27, // 11: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	37, // 12: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	38, // 13: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	39, // 14: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -2085,7 +2174,7 @@ func file_reprise_mesh_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,7 @@
 // archive as they lay on disk, and testdata/NAME.json, with the hashes.
 //
 // The corpus in testdata/corpus goes deeper. It holds tapes: runs of inputs for the
-// grid or for cells, chosen to reach every rule, with what the release made of each
+// grid, cells or a ledger, chosen to reach every rule, with what the release made of each
 // epoch. scripts/record-corpus records it. To see how a tape differs, compare
 //
 //	scripts/record-corpus 6c412bb grid/calendar
@@ -16,8 +16,8 @@
 // credentials, with evidence files. The command in mutate tests the corpus itself.
 //
 // A failure here means that a stored format or the semantics have changed. Once a
-// version is released its fixture never changes: raise the version, keep reading
-// the old one, and record the new one beside it, from the commit to be released, with
+// version is released its fixtures never change, and frozen_test.go pins them: raise the version,
+// keep reading the old one, and record the new one beside it, from the commit to be released, with
 //
 //	scripts/record-corpus --new
 package golden

@@ -85,8 +85,9 @@ func (m manner) run(t *testing.T, inputs []model.Input) *outputs {
 	return out
 }
 
-func TestCellsIgnoreSlicingAndObservers(t *testing.T) {
-	f := open(t, released)
+func TestCellsIgnoreSlicingAndObservers(t *testing.T) { eachFixture(t, wantSameCells) }
+
+func wantSameCells(t *testing.T, f *fixture) {
 	for _, m := range []manner{{1 << 40, 1, false}, {1 << 40, 1, true}, {1 << 40, 1 << 30, false}, {97, 1, true}, {30_000, 9, false}, {30_000, 9, true}} {
 		t.Run(fmt.Sprintf("%+v", m), func(t *testing.T) {
 			for _, lane := range f.log.Lanes()[1:] {
@@ -100,8 +101,9 @@ func TestCellsIgnoreSlicingAndObservers(t *testing.T) {
 	}
 }
 
-func TestTheGridIgnoresQueriesAndRestores(t *testing.T) {
-	f := open(t, released)
+func TestTheGridIgnoresQueriesAndRestores(t *testing.T) { eachFixture(t, wantSameGrid) }
+
+func wantSameGrid(t *testing.T, f *fixture) {
 	for _, disturbed := range []bool{false, true} {
 		g, out := grid.New(), &outputs{states: map[model.Epoch][]byte{}}
 		for _, in := range f.laneInputs(t, model.ControlLane) {

@@ -22,7 +22,7 @@ import (
 
 const archiveFolder = "archive"
 
-// released names the fixture of the latest release.
+// released names the fixture of the first release, which the tests that need only one use.
 const released = "semantics1"
 
 // current names the fixture that -update records.

@@ -1,4 +1,4 @@
-// Package tape plays a run of inputs through the grid or through cells, and sums up all that the rules decide.
+// Package tape plays a run of inputs through the grid, cells or a ledger, and sums up all that the rules decide.
 //
 // scripts/record-corpus builds this same package against a release, to learn what that release decided.
 // So it uses only what the machines offered in every release.
@@ -41,13 +41,17 @@ type Manner struct {
 }
 
 // Play returns a mark for each epoch in which something was written or saved.
-// A tape with seals is the grid's, and one with markers is a data lane's.
+// A tape with seals is the grid's, and one with markers is a data lane's. One that begins with
+// the journal's own bookkeeping is for a lane's ledger.
 func Play(packed []byte, manner Manner) ([]Mark, error) {
 	if err := model.Validate(packed); err != nil {
 		return nil, err
 	}
 	p := &player{Manner: manner, sum: crc32.NewIEEE()}
 	for in := range model.Inputs(packed) {
+		if !in.Kind.ForMachines() {
+			return p.playLedger(packed)
+		}
 		if in.Kind == model.KindMarker {
 			return p.playCells(packed)
 		}

@@ -135,12 +135,6 @@ func TestRecordWholeJournals(t *testing.T) {
 			must(t, w.Run(20))
 			event()
 		}
-		for number, lane := range j.Lanes {
-			var inputs []model.Input
-			for _, epoch := range lane.Epochs {
-				inputs = append(inputs, epoch...)
-			}
-			keep.Tape(fmt.Sprintf("journal/seed%d-lane%d", seed, number), inputs, 0)
-		}
+		keep.Journal(fmt.Sprint("journal/seed", seed), j, 0)
 	}
 }

@@ -2,10 +2,16 @@
 package keep
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
 
 // Tape writes the inputs under a name, unless that is taken. Up to about that many more epochs, evenly
@@ -39,3 +45,23 @@ func Tape(name string, inputs []model.Input, checkpoints int) {
 		panic(err)
 	}
 }
+
+// Journal writes a tape for each lane of a journal.
+func Journal(name string, j *journaltest.Journal, checkpoints int) {
+	for number, lane := range j.Lanes {
+		Tape(fmt.Sprintf("%s-lane%d", name, number), slices.Concat(lane.Epochs...), checkpoints)
+	}
+}
+
+// TestName returns a name for the next tape of a test, in a folder.
+func TestName(folder string, t *testing.T) string {
+	naming.Lock()
+	defer naming.Unlock()
+	named[t]++
+	return fmt.Sprintf("%s/%s%d", folder, strings.ReplaceAll(strings.TrimPrefix(t.Name(), "Test"), "/", "-"), named[t])
+}
+
+var (
+	naming sync.Mutex
+	named  = map[*testing.T]int{}
+)

@@ -1,0 +1,38 @@
+package golden
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// frozen holds the SHA-256 of each fixture of a release. Recording one again would let a change to its rules pass.
+var frozen = map[string]string{
+	// 6c412bb
+	"semantics1.json":            "95549a1a176342f0313150b0f2e3a566a2dd0a1093653981006b0ab7fa5ed578",
+	"semantics1.tar.zst":         "899995974f62ca44c2bee685ffb8d96fb334c1579de1a145cbc9ba2ce982aca1",
+	"corpus/semantics1.tar.zst":  "7851f4a60dd42c1a6e489f8a0d268990b25c41a277811263fd562f9186842b68",
+	"folders/semantics1.tar.zst": "51d1dd6fbd642a14695749eb686fc4ba35b538f07bc2dc2a4ed2ba427d2e37c1",
+	// ed40cd2
+	"semantics2.json":            "50c3555c09c9ad2cfc8186469e0b696c87f59737410b98b9c8aec0eea65a3942",
+	"semantics2.tar.zst":         "c675ac5dd82b97f38e0b3c4cba165d77d5146b0a4ccade4de94069597f8b83c1",
+	"corpus/semantics2.tar.zst":  "6c92bb810c91804f0836e8739dbb2bf4df0ad158efb22e4a68915bf9cead6a79",
+	"folders/semantics2.tar.zst": "504eb6180e9cc0dc404642368c99c0980f6890b5bcfcc10d31b3be5ef37a4c17",
+}
+
+func TestTheFixturesOfReleasesNeverChange(t *testing.T) {
+	for version := 1; version < model.Semantics; version++ {
+		for _, pattern := range []string{"semantics%d.json", "semantics%d" + suffix, "corpus/semantics%d" + suffix, "folders/semantics%d" + suffix} {
+			name := fmt.Sprintf(pattern, version)
+			data, err := os.ReadFile(filepath.Join("testdata", name))
+			must(t, err)
+			if sum := fmt.Sprintf("%x", sha256.Sum256(data)); sum != frozen[name] {
+				t.Errorf("%s has the checksum %s, and was released with %q; restore it, and put the change behind a new rule", name, sum, frozen[name])
+			}
+		}
+	}
+}

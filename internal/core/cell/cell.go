@@ -31,6 +31,8 @@ type Env struct {
 	Yield func(allocating int64)
 	// Long, if set, is their vm.Config.Long. A cell touches only itself and its Env.
 	Long func(fuel int64)
+	// Paces has a cell hand over a command only when its agent can soon use it, and again as that changes. The caller must then poll AppendFlights.
+	Paces bool
 
 	// Scratch space, which spares each of many idle cells its own.
 	machines vm.Scratch

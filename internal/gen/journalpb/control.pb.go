@@ -42,9 +42,16 @@ type Control struct {
 	//	*Control_Maintenance
 	//	*Control_Shed
 	//	*Control_RemovedAgents
+	//	*Control_Heard
 	//	*Control_Overload
 	//	*Control_Steer
-	Kind          isControl_Kind `protobuf_oneof:"kind"`
+	//	*Control_Room
+	Kind isControl_Kind `protobuf_oneof:"kind"`
+	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
+	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
+	// For a quota or maintenance: the grid's epoch when the change was asked for. Of two
+	// changes to the same thing, the one that was asked for later stands. Since semantics 3.
+	SeenEpoch     uint64 `protobuf:"varint,51,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +219,15 @@ func (x *Control) GetRemovedAgents() *RemovedAgents {
 	return nil
 }
 
+func (x *Control) GetHeard() *Heard {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Heard); ok {
+			return x.Heard
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetOverload() *Overload {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_Overload); ok {
@@ -228,6 +244,29 @@ func (x *Control) GetSteer() *Steer {
 		}
 	}
 	return nil
+}
+
+func (x *Control) GetRoom() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Room); ok {
+			return x.Room
+		}
+	}
+	return 0
+}
+
+func (x *Control) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
+func (x *Control) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
 }
 
 type isControl_Kind interface {
@@ -290,12 +329,22 @@ type Control_RemovedAgents struct {
 	RemovedAgents *RemovedAgents `protobuf:"bytes,20,opt,name=removed_agents,json=removedAgents,proto3,oneof"`
 }
 
+type Control_Heard struct {
+	// Since semantics 3.
+	Heard *Heard `protobuf:"bytes,21,opt,name=heard,proto3,oneof"`
+}
+
 type Control_Overload struct {
 	Overload *Overload `protobuf:"bytes,30,opt,name=overload,proto3,oneof"`
 }
 
 type Control_Steer struct {
 	Steer *Steer `protobuf:"bytes,41,opt,name=steer,proto3,oneof"`
+}
+
+type Control_Room struct {
+	// How many bytes the grid may keep for live jobs and their windows. It replaces the last. Since semantics 3.
+	Room int64 `protobuf:"varint,42,opt,name=room,proto3,oneof"`
 }
 
 func (*Control_Submit) isControl_Kind() {}
@@ -326,9 +375,13 @@ func (*Control_Shed) isControl_Kind() {}
 
 func (*Control_RemovedAgents) isControl_Kind() {}
 
+func (*Control_Heard) isControl_Kind() {}
+
 func (*Control_Overload) isControl_Kind() {}
 
 func (*Control_Steer) isControl_Kind() {}
+
+func (*Control_Room) isControl_Kind() {}
 
 // A worker's cores cannot keep up with these cells, which should spend their fuel more slowly.
 type Overload struct {
@@ -1477,7 +1530,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x16reprise/v1/types.proto\"\xff\x06\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xff\a\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1498,9 +1551,14 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x05quota\x18\v \x01(\v2\x19.reprise.journal.v1.QuotaH\x00R\x05quota\x12C\n" +
 	"\vmaintenance\x18\f \x01(\v2\x1f.reprise.journal.v1.MaintenanceH\x00R\vmaintenance\x12.\n" +
 	"\x04shed\x18\r \x01(\v2\x18.reprise.journal.v1.ShedH\x00R\x04shed\x12J\n" +
-	"\x0eremoved_agents\x18\x14 \x01(\v2!.reprise.journal.v1.RemovedAgentsH\x00R\rremovedAgents\x12:\n" +
+	"\x0eremoved_agents\x18\x14 \x01(\v2!.reprise.journal.v1.RemovedAgentsH\x00R\rremovedAgents\x121\n" +
+	"\x05heard\x18\x15 \x01(\v2\x19.reprise.journal.v1.HeardH\x00R\x05heard\x12:\n" +
 	"\boverload\x18\x1e \x01(\v2\x1c.reprise.journal.v1.OverloadH\x00R\boverload\x121\n" +
-	"\x05steer\x18) \x01(\v2\x19.reprise.journal.v1.SteerH\x00R\x05steerB\x06\n" +
+	"\x05steer\x18) \x01(\v2\x19.reprise.journal.v1.SteerH\x00R\x05steer\x12\x14\n" +
+	"\x04room\x18* \x01(\x03H\x00R\x04room\x12\x16\n" +
+	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x183 \x01(\x04R\tseenEpochB\x06\n" +
 	"\x04kind\"\xd4\x01\n" +
 	"\bOverload\x12@\n" +
 	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x12\x16\n" +
@@ -1623,10 +1681,11 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Maintenance)(nil),       // 15: reprise.journal.v1.Maintenance
 	(*Overload_Ceiling)(nil),  // 16: reprise.journal.v1.Overload.Ceiling
 	(*Loan_Outcome)(nil),      // 17: reprise.journal.v1.Loan.Outcome
-	(*reprisev1.JobSpec)(nil), // 18: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 19: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 20: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 21: reprise.v1.Domain
+	(*Heard)(nil),             // 18: reprise.journal.v1.Heard
+	(*reprisev1.JobSpec)(nil), // 19: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 20: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 21: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 22: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	5,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
@@ -1640,21 +1699,22 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	15, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	3,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
 	9,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	1,  // 11: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
-	2,  // 12: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
-	16, // 13: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	18, // 14: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	4,  // 15: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	6,  // 16: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	17, // 17: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	19, // 18: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	20, // 19: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	21, // 20: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	1,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
+	2,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
+	16, // 14: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	19, // 15: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	4,  // 16: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	6,  // 17: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	17, // 18: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	20, // 19: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	21, // 20: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	22, // 21: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1662,6 +1722,7 @@ func file_reprise_journal_v1_control_proto_init() {
 	if File_reprise_journal_v1_control_proto != nil {
 		return
 	}
+	file_reprise_journal_v1_agent_proto_init()
 	file_reprise_journal_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Control_Submit)(nil),
 		(*Control_Cancel)(nil),
@@ -1677,8 +1738,10 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Maintenance)(nil),
 		(*Control_Shed)(nil),
 		(*Control_RemovedAgents)(nil),
+		(*Control_Heard)(nil),
 		(*Control_Overload)(nil),
 		(*Control_Steer)(nil),
+		(*Control_Room)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

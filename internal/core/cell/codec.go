@@ -16,13 +16,8 @@ type codec struct {
 func (k *codec) loading() bool { return k.decoder != nil }
 func (k *codec) ok() bool      { return !k.loading() || !k.invalid && k.decoder.Err() == nil }
 
-// require checks what the cell relies on in loaded state.
-func (k *codec) require(condition bool) {
-	if !condition && !k.loading() {
-		panic("cell: saving a state that could not be loaded")
-	}
-	k.invalid = k.invalid || !condition
-}
+// require checks what the cell relies on in loaded state. A save goes on, and must leave the cell as it is.
+func (k *codec) require(condition bool) { k.invalid = k.invalid || !condition }
 
 type integer interface {
 	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
@@ -42,8 +37,9 @@ func numbers[T integer](k *codec, fields ...*T) {
 func bounded[T integer](k *codec, field *T, low, high T) {
 	numbers(k, field)
 	if *field < low || *field > high {
-		k.require(false)
-		*field = low
+		if k.require(false); k.loading() {
+			*field = low
+		}
 	}
 }
 

@@ -57,6 +57,9 @@ func (s *Saver) Next(size int) (piece []byte, last bool) {
 	return s.take(k.encoder), last
 }
 
+// Loadable reports whether what has been saved so far keeps the bounds that Load checks.
+func (s *Saver) Loadable() bool { return !s.codec.invalid }
+
 func (s *Saver) take(e *vm.Encoder) []byte {
 	piece := e.Divert(nil)
 	if cap(piece) <= pooledSaveBytes {
@@ -313,7 +316,8 @@ func (c *Cell) walkSchedule(k *codec) {
 	}
 	numbers(k, &stepping, &c.step.spawns)
 	c.step.process = c.processes.get(stepping)
-	bounded(k, &c.step.fuel, 0, MaxStepFuel-1)
+	// Freezing the globals is charged after the top level's last check of fuel, so a step can be past MaxStepFuel.
+	bounded(k, &c.step.fuel, 0, maxCounter)
 	list(k, &c.step.effects, func(e *effect) {
 		bounded(k, &e.kind, effectSend, effectKindsEnd-1)
 		numbers(k, &e.target)

@@ -3,7 +3,9 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
+	"syscall"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -37,14 +39,54 @@ type patchFile struct {
 
 func (p patchFile) name() string { return fileName(patchPattern, p.lane, p.first, p.last) }
 
-// readRecord returns the single record of a file, if it is sound.
-func readRecord(fs disk.FS, name string, segment uint64) (record, bool) {
-	data, err := disk.ReadFile(fs, name)
-	if err != nil {
-		return record{}, false
+// readRecord returns the single record of a file, if it is sound. An error says nothing of what the file holds.
+func readRecord(files disk.FS, name string, segment uint64) (_ record, sound bool, _ error) {
+	data, _, err := readAround(files, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return record{}, false, nil
 	}
-	r, _, ok := decodeRecord(data, place{segment: segment})
-	return r, ok
+	r, _, sound := decodeRecord(data, place{segment: segment})
+	return r, sound, err
+}
+
+const (
+	sectorBytes = 4096
+	// sectorReads fail before a sector counts as bad.
+	sectorReads = 3
+)
+
+// readAround reads a file with zeros in place of its bad sectors, and returns the offset of the last, or -1.
+// If no sector can be read, the fault is more likely the device's, and that is an error.
+func readAround(files disk.FS, name string) (data []byte, lastBad int, _ error) {
+	data, err := disk.ReadFile(files, name)
+	if !errors.Is(err, syscall.EIO) || len(data) == 0 {
+		return data, -1, err
+	}
+	file, err := files.Open(name)
+	if err != nil {
+		return nil, -1, err
+	}
+	defer file.Close()
+	lastBad, read := -1, 0
+	for offset := 0; offset < len(data); offset += sectorBytes {
+		sector, n := data[offset:min(offset+sectorBytes, len(data))], 0
+		for range sectorReads {
+			if n, err = file.ReadAt(sector, int64(offset)); !errors.Is(err, syscall.EIO) {
+				break
+			}
+		}
+		if read += n; n == len(sector) {
+			continue
+		} else if !errors.Is(err, syscall.EIO) {
+			return nil, -1, err
+		}
+		clear(sector[n:])
+		lastBad = offset + n
+	}
+	if read == 0 {
+		return nil, -1, fmt.Errorf("%s: %w", name, err)
+	}
+	return data, lastBad, nil
 }
 
 // createFile returns a new file that holds data, not yet synced. On an error it leaves none behind.

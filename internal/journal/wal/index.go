@@ -74,7 +74,7 @@ func (l *Log) loadIndex(segment uint64) *journalpb.SegmentIndex {
 		return index
 	}
 	index := new(journalpb.SegmentIndex)
-	r, ok := readRecord(l.fs, fileName(indexPattern, segment), segment)
+	r, ok, _ := readRecord(l.fs, fileName(indexPattern, segment), segment) // The segment itself says the same.
 	if !ok || r.kind != kindIndex || proto.Unmarshal(r.body, index) != nil {
 		data, err := disk.ReadFile(l.fs, fileName(segmentPattern, segment))
 		if err != nil {

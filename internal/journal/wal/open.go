@@ -59,7 +59,7 @@ func (l *Log) recover() error {
 	}
 	var lost loss
 	for _, segment := range slices.Backward(segments) {
-		data, err := disk.ReadFile(l.fs, fileName(segmentPattern, segment))
+		data, lastBad, err := readAround(l.fs, fileName(segmentPattern, segment))
 		if err != nil {
 			return err
 		}
@@ -68,11 +68,14 @@ func (l *Log) recover() error {
 			return err
 		}
 		lost.survey(data, place{segment, end})
-		if end > 0 {
+		// Nothing shows that a bad sector held no confirmed write.
+		if lost.confirmed = lost.confirmed || lastBad >= end; end > 0 {
 			break
 		}
 	}
-	l.loadSnapshots()
+	if err := l.loadSnapshots(); err != nil {
+		return err
+	}
 	if lost.confirmed {
 		for _, id := range slices.Concat(l.laneIDs, lost.lanes) {
 			l.lane(id).state.Damaged = true
@@ -129,20 +132,25 @@ func (l *Log) replay(r record, offset int) bool {
 	return true
 }
 
-// loadSnapshots empties a lane whose snapshot is unreadable: its entries mean nothing without it.
-func (l *Log) loadSnapshots() {
+// loadSnapshots empties a lane whose snapshot is missing or damaged: its entries mean nothing without it.
+// The next write makes that final, so an error that may pass stops the start instead.
+func (l *Log) loadSnapshots() error {
 	for _, id := range l.laneIDs {
 		known := l.lanes[id]
 		if known.base == 0 {
 			continue
 		}
-		r, ok := readRecord(l.fs, fileName(snapshotPattern, id, known.base), 0)
+		r, ok, err := readRecord(l.fs, fileName(snapshotPattern, id, known.base), 0)
+		if err != nil {
+			return err
+		}
 		if ok && r.kind == kindSnapshot && r.lane == id && r.index == known.base && r.term == known.term(known.base) {
 			known.snapshotData = r.body
 		} else {
 			*known = lane{state: State{Term: known.state.Term, Vote: known.state.Vote, Damaged: true}}
 		}
 	}
+	return nil
 }
 
 // syncRecovered covers a process that died between a write and its sync: what

@@ -32,6 +32,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	self := findJournal(members.Topology(), o.ID)
 	settings := o.Cluster.LaneSettings()
+	settings.MemoryBytes = MemoryBudget(o.Cluster)
 	settings.AcceptLoss = o.AcceptLoss
 	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,

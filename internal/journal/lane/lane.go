@@ -29,6 +29,8 @@ type Settings struct {
 	Limits balance.Limits
 	// CourierBytesPerS is the load above which followers pass entries on to each other.
 	CourierBytesPerS int
+	// MemoryBytes is the node's budget, which bounds the jobs that it admits while it leads the control lane. 0 means no limit.
+	MemoryBytes int64
 }
 
 // The defaults of Settings.
@@ -63,6 +65,7 @@ type Lane struct {
 	outputs heldOutputs
 	reach   reach
 	askers  askers
+	vitals  vitals
 	// told are the checkpoints that the store of packs last heard of.
 	told []*journalpb.CheckpointRef
 	// leader is set while this replica leads.
@@ -203,6 +206,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.tellRoles()
 		l.View.setStuck(l.raft.Stuck())
 		l.reach.expire(l.env.Uptime())
+		l.vitals.tick(l)
 		if l.ID == model.ControlLane {
 			l.clocks.expire(l.env.Uptime())
 			l.tellClocks()
@@ -263,7 +267,7 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 			l.noteLoad(from.Node, m)
 		}
 	default:
-		return l.receiveAboutPacks(from, msg)
+		return l.vitals.receive(l, from, msg) || l.receiveAboutPacks(from, msg)
 	}
 	return true
 }

@@ -74,6 +74,8 @@ type servedLane struct {
 	leaving  bool
 	answered bool
 	term     uint64
+	// answeredAt is the uptime of the last answer, or of the first hello.
+	answeredAt time.Duration
 	// greeted is the router's term at the last hello.
 	greeted uint64
 	// leaderAhead is how far the leader's uptime seemed ahead of this node's at its last answer.
@@ -235,7 +237,7 @@ func (m *Manager) usesWay(way *producer.Producer) bool {
 }
 
 func (m *Manager) hello(lane *servedLane) {
-	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane))}
+	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane)), Unanswered: int64(m.env.Uptime() - lane.answeredAt)}
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{
@@ -260,7 +262,7 @@ func (m *Manager) serve(roster *meshpb.Roster) {
 	}
 	for _, id := range roster.Lanes {
 		if m.lane(model.LaneID(id)) == nil {
-			lane := &servedLane{id: model.LaneID(id)}
+			lane := &servedLane{id: model.LaneID(id), answeredAt: m.env.Uptime()}
 			m.lanes = append(m.lanes, lane)
 			m.producer.Suspect(lane.id)
 			m.hello(lane)
@@ -273,6 +275,7 @@ func (m *Manager) assign(lane *servedLane, leader model.NodeID, msg *meshpb.Assi
 		return
 	}
 	lane.term, lane.answered, lane.leaderAhead = msg.Term, true, time.Duration(msg.Stamp)-m.env.Uptime()
+	lane.answeredAt = m.env.Uptime()
 	var wanted [model.ShardsPerLane]*meshpb.Assignment
 	for _, a := range msg.Shards {
 		wanted[a.Shard%model.ShardsPerLane] = a

@@ -17,7 +17,7 @@ const (
 	KindSeal Kind = iota + 1
 	// KindMarker starts an epoch in a data lane, and repeats that epoch's seal.
 	KindMarker
-	// KindDecision follows its marker in the same entry. Its body is carried journalpb.Decisions.
+	// KindDecision follows its marker in the same entry, unless KindPiece says otherwise. Its body is carried journalpb.Decisions.
 	KindDecision
 	// KindCrossing is an arrival stamp. Its body is carried: journalpb.Requests
 	// for the grid, or messages for a cell.
@@ -43,6 +43,9 @@ const (
 	KindTopology
 	// KindEnded holds a journalpb.JobList of jobs that have ended, whose clients the lane can forget.
 	KindEnded
+	// KindPiece ends each entry of an epoch whose decisions take several. The next begins with
+	// the decisions for its Cell, which is 0 in the last. No other input for a machine lies between them.
+	KindPiece
 
 	kindLimit
 )
@@ -95,7 +98,15 @@ func (in *Input) Mark() uint64 {
 }
 
 // Append packs the input onto buf.
-func (in *Input) Append(buf []byte) []byte {
+func (in *Input) Append(buf []byte) []byte { return appendBytes(in.appendFields(buf), in.Body) }
+
+// Size returns how many bytes Append adds.
+func (in *Input) Size() int {
+	var head [1 + 7*binary.MaxVarintLen64]byte
+	return len(binary.AppendUvarint(in.appendFields(head[:0]), uint64(len(in.Body)))) + len(in.Body)
+}
+
+func (in *Input) appendFields(buf []byte) []byte {
 	buf = append(buf, byte(in.Kind))
 	buf = binary.AppendUvarint(buf, uint64(in.Cell))
 	buf = binary.AppendUvarint(buf, in.Source)
@@ -105,7 +116,7 @@ func (in *Input) Append(buf []byte) []byte {
 	if in.Kind == KindCrossing {
 		buf = binary.LittleEndian.AppendUint64(buf, in.Check)
 	}
-	return appendBytes(buf, in.Body)
+	return buf
 }
 
 // ErrMalformed reports packed bytes that cannot be read.

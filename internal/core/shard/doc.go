@@ -10,6 +10,5 @@
 // A worker wraps the Set in a Governed, which suspends cells, sends them to
 // other cores and spills them to the disk. None of that changes a byte either.
 //
-// The caller's one duty is to push a marker and its decisions, which a lane
-// keeps in one entry, with no Run between them.
+// The caller's one duty is to push a marker and its decisions with no Run between them.
 package shard

@@ -59,8 +59,12 @@ type Subscriber struct {
 	epoch model.Epoch
 	// cutPending says that the latest marker asked for a checkpoint.
 	cutPending bool
+	// deciding says that more of its decisions are to come.
+	deciding bool
 	// News is what the replica last said about the lane's present.
 	News News
+	// Troubles are for the machine to set.
+	Troubles Troubles
 
 	reporter reporter
 	uploads  uploads
@@ -85,8 +89,12 @@ func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, mach
 func (f *Subscriber) Begin() {
 	f.session = f.env.Rand().Uint64()
 	f.restore, f.reporter, f.uploads, f.ahead, f.cutPending = &restore{}, reporter{}, uploads{}, ahead{}, false
+	f.deciding = false
 	f.askRestore()
 }
+
+// Deciding reports whether the machine has only some of the latest marker's decisions, and so must not run.
+func (f *Subscriber) Deciding() bool { return f.deciding }
 
 // Restored reports whether the machine has a state.
 func (f *Subscriber) Restored() bool { return f.restore == nil }
@@ -156,6 +164,7 @@ func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 
 // Tick retries whatever has gone unanswered.
 func (f *Subscriber) Tick() {
+	f.Troubles.Tell(f)
 	if !f.Restored() {
 		f.retryRestore()
 	} else if f.env.Uptime() >= f.renewAt {
@@ -171,6 +180,9 @@ func (f *Subscriber) Flush() {
 }
 
 func (f *Subscriber) allowed() uint64 {
+	if f.deciding {
+		return f.received + creditBytes // the backlog cannot shrink meanwhile
+	}
 	return f.received + uint64(max(0, creditBytes-f.machine.Backlog()))
 }
 
@@ -249,6 +261,8 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 			if err := f.machine.Push(in); err != nil {
 				return err
 			}
+		case in.Kind == model.KindPiece:
+			f.deciding = in.Cell != 0
 		case in.Kind == model.KindEviction && in.Source == f.session:
 			// Stopping here bounds the epochs in which this copy can have sent wrong crossings.
 			f.env.Log().Error("this copy was outvoted by two others; starting again from a checkpoint",

@@ -92,3 +92,20 @@ func TestALongBacklogOfDigestsIsReportedInMessagesThatFit(t *testing.T) {
 		t.Errorf("%d digests were reported", reported)
 	}
 }
+
+type stuckMachine struct{ idleMachine }
+
+func (stuckMachine) Backlog() int { return 2 * creditBytes }
+
+func TestACopyWaitsForTheLastPieceOfAnEpochAndIsFedMeanwhile(t *testing.T) {
+	f, _ := started()
+	f.machine = stuckMachine{}
+	marker := model.Seal{Epoch: 1, Lanes: 1}.Input(model.KindMarker)
+	give(f, &meshpb.Feed{Inputs: (&model.Input{Kind: model.KindPiece, Cell: model.CellOf(2, 0, 1)}).Append(marker.Append(nil)), SealIndexes: []uint64{1}})
+	if !f.Deciding() || f.allowed() <= f.received {
+		t.Fatalf("between two pieces it waits: %v, and has credit for %d bytes", f.Deciding(), f.allowed()-f.received)
+	}
+	if give(f, &meshpb.Feed{Inputs: (&model.Input{Kind: model.KindPiece}).Append(nil)}); f.Deciding() {
+		t.Error("it waits after the last piece")
+	}
+}

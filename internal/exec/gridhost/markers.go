@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -16,6 +17,8 @@ const (
 	markersAhead = 512
 	// markersBytes closes one message.
 	markersBytes = 1 << 20
+	// pieceBytes closes one piece of an epoch that is too large for an entry.
+	pieceBytes = 8 << 20
 	// The host is congested when it holds congestedBytes, and they go back more than congestedEpochs.
 	// That is a minute, so neither a burst of starts nor a copy that catches up after a takeover counts.
 	congestedBytes  = 128 << 20
@@ -35,6 +38,8 @@ type markers struct {
 type decided struct {
 	marker    []byte
 	decisions []model.Input
+	// bytes is about what it takes in memory, and more than it does in entries.
+	bytes int
 }
 
 type markerWatcher struct {
@@ -42,14 +47,20 @@ type markerWatcher struct {
 	lane        model.LaneID
 	sent, limit model.Epoch
 	expires     time.Duration
+	// asked is the lane's place, as it last named it. pieceSent says that the piece which follows is on its way.
+	asked     *meshpb.WatchMarkers
+	pieceSent bool
 }
 
 func (m *markers) add(seal model.Seal, decisions []model.Input) {
 	marker := seal.Input(model.KindMarker)
-	m.epochs = append(m.epochs, decided{marker.Append(nil), decisions})
-	m.bytes += m.epochs[len(m.epochs)-1].size()
+	next := decided{marker: marker.Append(nil), decisions: decisions, bytes: heldOverhead}
+	for i := range decisions {
+		next.bytes += heldOverhead + len(decisions[i].Body)
+	}
+	m.epochs, m.bytes = append(m.epochs, next), m.bytes+next.bytes
 	for m.first <= seal.Chained {
-		m.bytes -= m.epochs[0].size()
+		m.bytes -= m.epochs[0].bytes
 		m.epochs[0] = decided{}
 		m.first, m.epochs = m.first+1, m.epochs[1:]
 	}
@@ -57,14 +68,6 @@ func (m *markers) add(seal model.Seal, decisions []model.Input) {
 
 func (m *markers) congested() bool {
 	return m.bytes > congestedBytes && len(m.epochs) > congestedEpochs
-}
-
-func (d *decided) size() int {
-	size := heldOverhead
-	for i := range d.decisions {
-		size += heldOverhead + len(d.decisions[i].Body)
-	}
-	return size
 }
 
 func (m *markers) watch(env actor.Env, from actor.Addr, msg *meshpb.WatchMarkers) {
@@ -76,24 +79,63 @@ func (m *markers) watch(env actor.Env, from actor.Addr, msg *meshpb.WatchMarkers
 	if msg.Rewind || w.sent < after {
 		w.sent = after
 	}
+	if msg.Rewind || msg.After != w.asked.GetAfter() || msg.FromCell != w.asked.GetFromCell() {
+		w.pieceSent = false
+	}
+	w.asked = msg
 	w.limit, w.expires = after+markersAhead, env.Uptime()+watchLease
 }
 
 func (m *markers) push(env actor.Env) {
 	now := env.Uptime()
 	m.watchers = slices.DeleteFunc(m.watchers, func(w *markerWatcher) bool { return now > w.expires })
-	last := m.first + model.Epoch(len(m.epochs)) - 1
 	for _, w := range m.watchers {
-		for w.sent+1 >= m.first && w.sent < min(last, w.limit) {
-			msg := &meshpb.Markers{First: uint64(w.sent + 1)}
-			for size := 0; w.sent < min(last, w.limit) && size < markersBytes; w.sent++ {
-				// Programs and arguments shrink well, and a burst of them would fill this node's link.
-				entry := s2.EncodeSnappy(nil, m.epochs[w.sent+1-m.first].entry(w.lane))
-				msg.Entries, size = append(msg.Entries, entry), size+len(entry)
+		m.pushTo(env, w)
+	}
+}
+
+func (m *markers) pushTo(env actor.Env, w *markerWatcher) {
+	last := min(m.first+model.Epoch(len(m.epochs))-1, w.limit)
+	for w.sent+1 >= m.first && w.sent < last {
+		msg := &meshpb.Markers{First: uint64(w.sent + 1)}
+		for size := 0; w.sent < last && size < markersBytes; w.sent++ {
+			next := &m.epochs[w.sent+1-m.first]
+			if !next.fits(w.lane) {
+				break
 			}
-			env.Send(w.addr, msg)
+			// Programs and arguments shrink well, and a burst of them would fill this node's link.
+			entry := s2.EncodeSnappy(nil, next.entry(w.lane))
+			msg.Entries, size = append(msg.Entries, entry), size+len(entry)
+		}
+		if len(msg.Entries) == 0 {
+			w.sendPiece(env, &m.epochs[w.sent+1-m.first])
+			return
+		}
+		env.Send(w.addr, msg)
+	}
+}
+
+// sendPiece gives a lane that has come to an epoch the one piece of it that it asks for.
+func (w *markerWatcher) sendPiece(env actor.Env, d *decided) {
+	if w.asked.TakesPieces && model.Epoch(w.asked.After) == w.sent && !w.pieceSent {
+		w.pieceSent = true
+		piece := s2.EncodeSnappy(nil, d.piece(w.lane, model.CellID(w.asked.FromCell)))
+		env.Send(w.addr, &meshpb.Markers{First: uint64(w.sent + 1), FromCell: w.asked.FromCell, Entries: [][]byte{piece}})
+	}
+}
+
+// fits reports whether a lane's decisions go into one entry. Any that do must, since earlier releases read no pieces.
+func (d *decided) fits(lane model.LaneID) bool {
+	if d.bytes <= wal.MaxEntryBytes {
+		return true
+	}
+	size := len(d.marker)
+	for i := range d.decisions {
+		if d.decisions[i].Cell.Lane() == lane {
+			size += d.decisions[i].Size()
 		}
 	}
+	return size <= wal.MaxEntryBytes
 }
 
 func (d *decided) entry(lane model.LaneID) []byte {
@@ -104,4 +146,22 @@ func (d *decided) entry(lane model.LaneID) []byte {
 		}
 	}
 	return entry
+}
+
+// piece returns an entry with a lane's decisions from a cell on. That of cell 0 begins with the marker.
+func (d *decided) piece(lane model.LaneID, from model.CellID) (entry []byte) {
+	if from == 0 {
+		entry = slices.Clip(d.marker)
+	}
+	end := model.Input{Kind: model.KindPiece}
+	for i := range d.decisions {
+		if in := &d.decisions[i]; in.Cell.Lane() == lane && in.Cell >= from {
+			if len(entry) >= pieceBytes {
+				end.Cell = in.Cell
+				break
+			}
+			entry = in.Append(entry)
+		}
+	}
+	return end.Append(entry)
 }

@@ -149,7 +149,7 @@ func (c *shardCopy) Flush() {
 		return
 	}
 	began := c.env.Uptime()
-	if c.cells.Run(sliceFuel) && !c.running {
+	if !c.subscriber.Deciding() && c.cells.Run(sliceFuel) && !c.running {
 		c.running = true
 		c.env.Send(c.env.Self(), runMore{})
 	}

@@ -940,8 +940,10 @@ type LaneState struct {
 	// The checkpoints that are agreed and not yet uploaded.
 	States []*StateDigest `protobuf:"bytes,19,rep,name=states,proto3" json:"states,omitempty"`
 	// For each shard whose latest checkpoint is a passing one, the latest that is not.
-	Lasting       []*CheckpointRef `protobuf:"bytes,30,rep,name=lasting,proto3" json:"lasting,omitempty"`
-	CellAgents    *CellAgents      `protobuf:"bytes,40,opt,name=cell_agents,json=cellAgents,proto3" json:"cell_agents,omitempty"`
+	Lasting    []*CheckpointRef `protobuf:"bytes,30,rep,name=lasting,proto3" json:"lasting,omitempty"`
+	CellAgents *CellAgents      `protobuf:"bytes,40,opt,name=cell_agents,json=cellAgents,proto3" json:"cell_agents,omitempty"`
+	// If the latest marker's decisions go on in a later entry, the first cell that still lacks its own.
+	Undecided     uint64 `protobuf:"varint,41,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,13 @@ func (x *LaneState) GetCellAgents() *CellAgents {
 		return x.CellAgents
 	}
 	return nil
+}
+
+func (x *LaneState) GetUndecided() uint64 {
+	if x != nil {
+		return x.Undecided
+	}
+	return 0
 }
 
 // The agents that have been named to a lane's latest cells, in the order in which those started.
@@ -1350,7 +1359,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
 	"\aindexes\x18\x06 \x03(\x04R\aindexes\x122\n" +
-	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\xf1\x06\n" +
+	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\x8f\a\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -1374,7 +1383,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x06states\x18\x13 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12;\n" +
 	"\alasting\x18\x1e \x03(\v2!.reprise.journal.v1.CheckpointRefR\alasting\x12?\n" +
 	"\vcell_agents\x18( \x01(\v2\x1e.reprise.journal.v1.CellAgentsR\n" +
-	"cellAgents\"R\n" +
+	"cellAgents\x12\x1c\n" +
+	"\tundecided\x18) \x01(\x04R\tundecided\"R\n" +
 	"\n" +
 	"CellAgents\x12\x14\n" +
 	"\x05steps\x18\x01 \x03(\x12R\x05steps\x12\x16\n" +

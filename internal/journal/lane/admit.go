@@ -111,7 +111,7 @@ func submissionIn(inputs []byte) *journalpb.Submit {
 func (l *leader) admitOrHold(h heldOffer) {
 	// A gateway's offers belong to different clients, so they do not queue behind each other.
 	ordered := h.from.Node.Role() != model.Journal
-	if h.epoch <= l.epoch && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue, h.offer.Inputs) {
+	if h.epoch <= l.epoch && !l.deciding() && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue, h.offer.Inputs) {
 		delete(l.held.unordered, offerName{h.from, h.offer.Id})
 		rest := l.admit(h.from, h.offer, h.queue)
 		if len(rest) == 0 {

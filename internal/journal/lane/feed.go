@@ -63,7 +63,7 @@ func (f *fanout) add(lane model.LaneID, index uint64, entry []byte) {
 		seal := in.Kind == model.KindSeal || in.Kind == model.KindMarker
 		shards := f[:lane.Shards()]
 		switch {
-		case seal || in.Kind == model.KindEviction:
+		case seal || in.Kind == model.KindEviction || in.Kind == model.KindPiece:
 		case !in.Kind.ForMachines():
 			continue
 		case lane != model.ControlLane:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -23,7 +24,9 @@ const (
 // delays nothing and one with bad memory misleads nobody.
 type markerSources struct {
 	taken model.Epoch
-	hosts []*markerSource
+	// undecided is set while only some pieces of the epoch after taken are proposed. It is the cell with which the next begins.
+	undecided model.CellID
+	hosts     []*markerSource
 	// awaited is the epoch that had no second host at the last renewal, if one had none.
 	awaited model.Epoch
 	// better is what betterPlaced said then.
@@ -38,7 +41,23 @@ type markerSource struct {
 	silent int
 }
 
+// newMarkerSources carries on where the last leader stopped, which may be between two pieces.
+func newMarkerSources(l *leader) markerSources {
+	s := markerSources{taken: max(l.epoch, l.afterEpoch()), undecided: l.ledger.Undecided}
+	if s.undecided != 0 {
+		s.taken--
+	}
+	return s
+}
+
+// deciding reports whether inputs must wait for the rest of the epoch's decisions.
+func (l *leader) deciding() bool {
+	d, isData := l.duties.(*dataDuties)
+	return isData && d.markers.undecided != 0
+}
+
 func (d *dataDuties) watchMarkers() {
+	d.takeMarkers()
 	if d.ticks%watchTicks != 0 {
 		return
 	}
@@ -87,8 +106,9 @@ func (s *markerSources) host(node model.NodeID) *markerSource {
 }
 
 func (d *dataDuties) watch(h *markerSource, rewind bool) {
-	d.env.Send(actor.Addr{Node: h.node, Port: actor.PortGrid},
-		&meshpb.WatchMarkers{Lane: uint32(d.ID), After: uint64(d.markers.taken), Rewind: rewind})
+	d.env.Send(actor.Addr{Node: h.node, Port: actor.PortGrid}, &meshpb.WatchMarkers{
+		Lane: uint32(d.ID), After: uint64(d.markers.taken), Rewind: rewind, TakesPieces: true, FromCell: uint64(d.markers.undecided),
+	})
 }
 
 func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
@@ -105,49 +125,98 @@ func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
 	h.silent = 0
 	for i, compressed := range m.Entries {
 		entry, err := s2.Decode(nil, compressed)
-		if err != nil {
-			break // the gap makes the host send it again
+		// The gap makes the host send it again. One of an earlier release cannot cut an epoch that is too large.
+		if err != nil || len(entry) > wal.MaxEntryBytes {
+			break
 		}
 		// A host that has started again replaces what it said before.
 		switch at := int(first) + i - int(s.taken) - 1; {
-		case at >= len(h.entries):
+		case at > len(h.entries), at == 0 && model.CellID(m.FromCell) != s.undecided:
+		case at == len(h.entries):
 			h.entries = append(h.entries, entry)
 		case at >= 0:
 			h.entries[at] = entry
 		}
 	}
-	for d.takeMarker() {
+	d.takeMarkers()
+}
+
+func (d *dataDuties) takeMarkers() {
+	s := &d.markers
+	// Pieces come no faster than they commit, since an epoch may have any number.
+	for s.undecided == 0 || d.raft.PendingBytes() <= maxPendingBytes {
+		entry := s.agreed(d.quorum(model.ControlLane))
+		if entry == nil {
+			return
+		}
+		if err := d.takeEntry(entry); err != nil {
+			d.env.Fail(err)
+			return
+		}
 	}
 }
 
-func (d *dataDuties) takeMarker() bool {
+// takeEntry proposes a marker with its decisions, or the next piece of them.
+func (d *dataDuties) takeEntry(entry []byte) error {
 	s := &d.markers
-	entry := s.agreed(d.quorum(model.ControlLane))
-	if entry == nil {
-		return false
-	}
-	var in model.Input
-	markerBytes, err := in.Read(entry)
+	var first model.Input
+	firstBytes, err := first.Read(entry)
 	var marker model.Seal
-	if err == nil {
-		marker, err = in.Seal()
+	begins := s.undecided == 0
+	if err == nil && begins {
+		marker, err = first.Seal()
 	}
 	if err != nil {
-		d.env.Fail(err)
-		return false
+		return err
 	}
-	s.taken++
+	s.pass(entry)
+	if decisions := len(entry) > firstBytes; decisions {
+		d.busyUntil = d.env.Uptime() + busyFor
+	}
+	if begins {
+		d.beginEpoch(marker, entry)
+	} else {
+		d.continueEpoch(entry)
+	}
+	// A host sends nothing beyond a piece until it is asked.
+	if !begins || s.undecided != 0 {
+		for _, h := range s.hosts {
+			d.watch(h, false)
+		}
+	}
+	return nil
+}
+
+// pass moves on from the entry that the hosts have agreed on.
+func (s *markerSources) pass(entry []byte) {
+	s.undecided = 0
+	for in := range model.Inputs(entry) {
+		if in.Kind == model.KindPiece {
+			s.undecided = in.Cell
+		}
+	}
 	for _, h := range s.hosts {
-		if len(h.entries) > 0 {
+		if s.undecided != 0 {
+			h.entries = nil
+		} else if len(h.entries) > 0 {
 			h.entries[0] = nil
 			h.entries = h.entries[1:]
 		}
 	}
-	if decisions := len(entry) > markerBytes; decisions {
-		d.busyUntil = d.env.Uptime() + busyFor
+	if s.undecided == 0 {
+		s.taken++
 	}
-	d.beginEpoch(marker, entry)
-	return true
+}
+
+// continueEpoch proposes a piece after the first.
+func (l *leader) continueEpoch(piece []byte) {
+	l.propose()
+	l.entry = append(l.entry, piece...)
+	for decision := range model.Inputs(piece) {
+		l.streams.Note(decision)
+	}
+	l.propose()
+	l.retryHeld()
 }
 
 func (s *markerSources) agreed(quorum int) []byte {

@@ -22,8 +22,10 @@ type Ledger struct {
 	Lane  model.LaneID
 	Index uint64
 	// Seal is the latest seal or marker.
-	Seal    model.Seal
-	Streams Streams
+	Seal model.Seal
+	// Undecided is the first cell whose decisions of that epoch are yet to come, or 0.
+	Undecided model.CellID
+	Streams   Streams
 	// Verified is the epoch through which the lane's digests are saved.
 	Verified model.Epoch
 	// Unchained holds the lane digests of the last epochs through Verified.
@@ -79,6 +81,9 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 }
 
 func (l *Ledger) apply(in *model.Input) error {
+	if l.Undecided != 0 && in.Kind.ForMachines() && in.Kind != model.KindDecision {
+		return fmt.Errorf("an input of kind %d lies among the decisions of epoch %d", in.Kind, l.Seal.Epoch)
+	}
 	l.Streams.Note(in)
 	if in.Kind.Carried() {
 		l.CarriedBytes += uint64(len(in.Body))
@@ -119,6 +124,8 @@ func (l *Ledger) apply(in *model.Input) error {
 			l.Streams.ForgetEnded(ended.Jobs)
 			return nil
 		})
+	case model.KindPiece:
+		l.Undecided = in.Cell
 	case model.KindDecision:
 	}
 	return nil

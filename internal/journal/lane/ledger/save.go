@@ -25,7 +25,7 @@ func CheckTopology(t *journalpb.Topology) error {
 // Save returns the ledger as an encoded journalpb.LaneState.
 func (l *Ledger) Save() []byte {
 	state := &journalpb.LaneState{
-		Format: stateFormat, CellAgents: l.Streams.agents.save(), States: slices.Concat(l.States...),
+		Format: stateFormat, CellAgents: l.Streams.agents.save(), States: slices.Concat(l.States...), Undecided: uint64(l.Undecided),
 		Index: l.Index, Streams: l.Streams.save(), VerifiedEpoch: uint64(l.Verified),
 		LaneDigests: model.JoinHashes(l.Unchained), Balances: l.balances, Uploads: l.uploads, Divergences: l.Divergences,
 		Inputs: l.Inputs, Crossings: l.Crossings, Bytes: l.Bytes, CarriedBytes: l.CarriedBytes,
@@ -68,7 +68,7 @@ func Load(lane model.LaneID, saved []byte) (*Ledger, error) {
 		}
 		l.setCheckpoint(c)
 	}
-	l.Index, l.Streams = state.Index, loadStreams(&state, l.Seal)
+	l.Index, l.Streams, l.Undecided = state.Index, loadStreams(&state, l.Seal), model.CellID(state.Undecided)
 	l.Verified, l.Unchained = model.Epoch(state.VerifiedEpoch), model.SplitHashes(state.LaneDigests)
 	l.balances, l.uploads, l.Divergences = state.Balances, state.Uploads, state.Divergences
 	l.Inputs, l.Crossings, l.Bytes, l.CarriedBytes = state.Inputs, state.Crossings, state.Bytes, state.CarriedBytes

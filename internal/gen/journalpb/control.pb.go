@@ -1435,7 +1435,15 @@ type Loan_Outcome struct {
 	// Packed: the streamed results, and then the outcome.
 	Items []byte `protobuf:"bytes,7,opt,name=items,proto3" json:"items,omitempty"`
 	// Counts from 1 in the loan's settings, or is 0.
-	Settings      uint32 `protobuf:"varint,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings uint32 `protobuf:"varint,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The process that is expected to send the command, or to book. Since semantics 3.
+	Process uint64 `protobuf:"varint,9,opt,name=process,proto3" json:"process,omitempty"`
+	// Results that are due together are taken in this order. Since semantics 3.
+	Rank uint64 `protobuf:"varint,10,opt,name=rank,proto3" json:"rank,omitempty"`
+	// The command failed for this reason after its items. Without a request, its window was over. Since semantics 3.
+	Failure reprisev1.Reason `protobuf:"varint,11,opt,name=failure,proto3,enum=reprise.v1.Reason" json:"failure,omitempty"`
+	// This is no outcome, but the process's next booking, and the device that it got, if any. Since semantics 3.
+	Booking       bool `protobuf:"varint,12,opt,name=booking,proto3" json:"booking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,6 +1534,34 @@ func (x *Loan_Outcome) GetSettings() uint32 {
 	return 0
 }
 
+func (x *Loan_Outcome) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Loan_Outcome) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *Loan_Outcome) GetFailure() reprisev1.Reason {
+	if x != nil {
+		return x.Failure
+	}
+	return reprisev1.Reason(0)
+}
+
+func (x *Loan_Outcome) GetBooking() bool {
+	if x != nil {
+		return x.Booking
+	}
+	return false
+}
+
 var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
@@ -1587,12 +1623,12 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\fprogram_hash\x18\x04 \x01(\fR\vprogramHash\x125\n" +
 	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
-	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\xf4\x02\n" +
+	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\xea\x03\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +
 	"\vinstalments\x18\x03 \x03(\rR\vinstalments\x12\x14\n" +
-	"\x05print\x18\x04 \x01(\x12R\x05print\x1a\xd9\x01\n" +
+	"\x05print\x18\x04 \x01(\x12R\x05print\x1a\xcf\x02\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
@@ -1601,7 +1637,12 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x06domain\x18\x05 \x01(\x0e2\x12.reprise.v1.DomainR\x06domain\x12\x18\n" +
 	"\arequest\x18\x06 \x01(\fR\arequest\x12\x14\n" +
 	"\x05items\x18\a \x01(\fR\x05items\x12\x1a\n" +
-	"\bsettings\x18\b \x01(\rR\bsettings\"-\n" +
+	"\bsettings\x18\b \x01(\rR\bsettings\x12\x18\n" +
+	"\aprocess\x18\t \x01(\x04R\aprocess\x12\x12\n" +
+	"\x04rank\x18\n" +
+	" \x01(\x04R\x04rank\x12,\n" +
+	"\afailure\x18\v \x01(\x0e2\x12.reprise.v1.ReasonR\afailure\x12\x18\n" +
+	"\abooking\x18\f \x01(\bR\abooking\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +
@@ -1710,11 +1751,12 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	20, // 19: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
 	21, // 20: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
 	22, // 21: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 22: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }

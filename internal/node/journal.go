@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/server"
@@ -24,6 +26,13 @@ import (
 )
 
 func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
+	recovery := o.recovery(credentials, members, fs)
+	recovered, err := o.readyLog(ctx, recovery, credentials, members)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The node was asked to stop.
+	} else if err != nil {
+		return err
+	}
 	if findJournal(members.Topology(), o.ID) == nil {
 		if err := o.join(ctx, credentials, members); err != nil || ctx.Err() != nil {
 			return err
@@ -33,7 +42,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	self := findJournal(members.Topology(), o.ID)
 	settings := o.Cluster.LaneSettings()
 	settings.MemoryBytes = MemoryBudget(o.Cluster)
-	settings.AcceptLoss = o.AcceptLoss
+	settings.Recovered = recovered
 	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
 		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) },
@@ -81,6 +90,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	})
 	defer api.Close()
 	api.MountInternal(history.Handler())
+	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })
+	api.MountInternal(recovery.Handler())
 	watcher.Register(api.Metrics()...)
 	watcher.Checks(api.Mux(), false)
 
@@ -90,15 +101,10 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer stop(nil)
 	beside.Go(func() { health.filling.watch(ctx, fs, o.ID.String(), o.Log) })
 	beside.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
-	if o.meanwhile != nil {
-		beside.Go(func() {
-			o.meanwhile(ctx, history.Source())
-			stop(nil)
-		})
-	}
+	beside.Go(func() { recovery.Watch(ctx) })
 	failed := make(chan error, 1)
 	go func() {
-		failed <- serve(o, credentials, api, o.listenAddress(self.ApiAddress))
+		failed <- serve(o, credentials, api, self.ApiAddress)
 		stop(nil)
 	}()
 	err = wait(ctx, mesh)
@@ -110,20 +116,25 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 }
 
 func serve(o Options, credentials *pki.Credentials, api *gateway.Gateway, address string) error {
-	certificate, err := o.Cluster.APICertificate(o.ID)
+	listener, tlsConfig, err := o.listenAPI(credentials, address)
 	if err != nil {
 		return err
+	}
+	o.Log.Info("serving", "api", o.listenAddress(address))
+	return api.Serve(listener, tlsConfig)
+}
+
+func (o *Options) listenAPI(credentials *pki.Credentials, address string) (net.Listener, *tls.Config, error) {
+	certificate, err := o.Cluster.APICertificate(o.ID)
+	if err != nil {
+		return nil, nil, err
 	}
 	tlsConfig, err := credentials.APIServer(certificate)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	o.Log.Info("serving", "api", address)
-	return api.Serve(listener, tlsConfig)
+	listener, err := net.Listen("tcp", o.listenAddress(address))
+	return listener, tlsConfig, err
 }
 
 func (o *Options) listenAddress(advertised string) string {

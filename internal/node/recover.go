@@ -2,41 +2,103 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
 
-	"google.golang.org/protobuf/proto"
+	"connectrpc.com/connect"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
-// historyFolder, in a journal node's data folder, holds its indexes and its catalog.
-const historyFolder = "history"
+const (
+	// historyFolder, in a journal node's data folder, holds its indexes and its catalog.
+	historyFolder = "history"
+	headersWithin = 10 * time.Second
+)
 
-// recoverJournal comes before a journal node accepts a loss, so that it gives up nothing that the archive holds.
-func recoverJournal(ctx context.Context, o Options, credentials *pki.Credentials, fs disk.FS) error {
-	recovery := restore.Recovery{
-		Archive: o.Cluster.ArchiveLocation(), Topology: o.members(fs).Topology(), Node: o.ID, Log: o.Log,
-		Dir: o.DataDir, FS: fs, Derived: []string{historyFolder, lane.LedgersFolder},
-		Serve: func(ctx context.Context, meanwhile func(context.Context, restore.Peers) error) error {
-			outcome := errors.New("the node stopped before its peers had answered")
-			o.AcceptLoss, o.meanwhile = false, func(ctx context.Context, peers restore.Peers) { outcome = meanwhile(ctx, peers) }
-			// The archive shows that the lanes have begun, so empty disks must not found them again meanwhile.
-			begun := proto.CloneOf(o.members(fs).Topology())
-			for _, config := range begun.Lanes {
-				config.Moved = true
-			}
-			if err := runJournal(ctx, o, credentials, access.NewMembers(begun), fs); err != nil {
-				return err
-			}
-			return outcome
-		},
+func recoverJournal(context.Context, Options, *pki.Credentials, disk.FS) error { return nil }
+
+// recovery is the node's part in one, which only answers its peers unless the node accepts a loss.
+func (o *Options) recovery(credentials *pki.Credentials, members *access.Members, fs disk.FS) *restore.Recovery {
+	r := &restore.Recovery{
+		Archive: o.Cluster.ArchiveLocation(), Node: o.ID, Topology: members.Topology(), Configured: map[model.NodeID]string{},
+		Dir: o.DataDir, FS: fs, Client: &http.Client{Transport: credentials.APITransport()}, Log: o.Log,
 	}
-	if recovery.Archive == "" {
-		return nil
+	for _, journal := range o.Cluster.Journals {
+		r.Configured[config.ID(journal.Name)] = journal.API
 	}
-	return recovery.Run(ctx)
+	return r
+}
+
+// readyLog comes before a journal node runs any lane. It returns the entries that lanes go on from after an accepted loss.
+func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials *pki.Credentials, members *access.Members) (map[model.LaneID]wal.Entry, error) {
+	finish := func() error {
+		if err := restore.Finish(o.DataDir, r.FS, historyFolder, lane.LedgersFolder); err != nil {
+			return fmt.Errorf("installing the recovered log: %w", err)
+		}
+		saved, err := server.LoadTopology(r.FS)
+		members.Adopt(saved)
+		return err
+	}
+	if err := finish(); err != nil || !o.AcceptLoss {
+		return nil, err
+	}
+	r.Topology = members.Topology()
+	api := &http.Server{Handler: whileRecovering(r, members), ReadHeaderTimeout: headersWithin, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
+	defer api.Close()
+	recovered, err := r.Run(ctx, func(address string) error {
+		listener, tlsConfig, err := o.listenAPI(credentials, address)
+		if err == nil {
+			go func() { _ = api.Serve(tls.NewListener(listener, tlsConfig)) }() // It ends when it is closed.
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	members.Adopt(r.Topology)
+	return recovered, finish()
+}
+
+// whileRecovering serves other journal nodes, and tells everyone else what the recovery waits for.
+func whileRecovering(r *restore.Recovery, members *access.Members) http.Handler {
+	path, service := r.Handler()
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if peer, err := pki.Peer(request.TLS); err == nil && peer.Node.Role() == model.Journal && !members.Removed(peer.Node) && strings.HasPrefix(request.URL.Path, path) {
+			service.ServeHTTP(w, request)
+			return
+		}
+		refusal := connect.NewError(connect.CodeUnavailable, errors.New(r.Node.String()+" is recovering from a lost majority: "+r.Waiting()))
+		_ = connect.NewErrorWriter().Write(w, request, refusal) // It fails only if the caller has gone.
+	})
+}
+
+// standing describes a running node to one that is recovering.
+func standing(ctx context.Context, mesh *live.Node, journal *server.Node) *historypb.StandResponse {
+	own := restore.Standing(journal.Log(), journal.Topology())
+	for _, id := range journal.Lanes() {
+		if held := own.Lanes[uint32(id)]; held != nil {
+			replica, _ := monitor.Ask[*reprisev1.LocalReplica](ctx, mesh, actor.LanePort(id), lane.Describe{})
+			held.Leads = replica.GetLeader() == mesh.ID().String()
+		}
+	}
+	return own
 }

@@ -91,31 +91,25 @@ func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 	return latest, err
 }
 
-// EntryAfter returns the entry at which a lane's epoch after the cut begins, or 0 if the lane is younger.
+// SealOf returns a lane's seal or marker of an epoch, and its entry, or zeros if the archive has none.
 // The archive must have been opened at that origin.
-func (a *Archive) EntryAfter(ctx context.Context, at *historypb.Origin, lane model.LaneID) (uint64, error) {
+func (a *Archive) SealOf(ctx context.Context, at *historypb.Origin, lane model.LaneID, epoch uint64) (model.Seal, uint64, error) {
 	if int(lane) >= len(at.Extent) || at.Extent[lane] == 0 {
-		return 0, nil
+		return model.Seal{}, 0, nil
 	}
-	segment, err := a.find(ctx, lane, at.Extent[lane], (*historypb.Position).GetEpoch, at.Epoch+1)
+	segment, err := a.find(ctx, lane, at.Extent[lane], (*historypb.Position).GetEpoch, epoch)
 	if err != nil {
-		return 0, err
+		return model.Seal{}, 0, err
 	}
-	_, entries, err := a.seals(ctx, segment)
-	if later := segment.End.Epoch - (at.Epoch + 1); err == nil && later < uint64(len(entries)) {
-		return entries[uint64(len(entries))-1-later], nil
+	seals, entries, err := a.seals(ctx, segment)
+	if later := segment.End.Epoch - epoch; err == nil && later < uint64(len(entries)) {
+		at := uint64(len(entries)) - 1 - later
+		for in := range model.Inputs(seals[at]) {
+			seal, err := in.Seal()
+			return seal, entries[at], err
+		}
 	}
-	return 0, err
-}
-
-// Continues reports whether the archive's history goes on from a log that ends before its cut.
-func (a *Archive) Continues(ctx context.Context, at *historypb.Origin, lane model.LaneID, log Log) (bool, error) {
-	segment, err := a.find(ctx, lane, at.Extent[lane], (*historypb.Position).GetIndex, log.Last)
-	if err != nil {
-		return false, err
-	}
-	differs, err := a.contradicts(ctx, segment, log)
-	return !differs, err
+	return model.Seal{}, 0, err
 }
 
 func recoveryKey(number uint64) string { return fmt.Sprintf("recovery-%d", number) }

@@ -53,17 +53,6 @@ func (s *Source) Await(ctx context.Context, epoch model.Epoch) (history.Head, er
 	return s.learn(&status), nil
 }
 
-// Committed asks each replica of a lane once. It returns how many answered, and the latest committed entry in their logs.
-func (s *Source) Committed(ctx context.Context, lane model.LaneID) (answered int, latest uint64) {
-	for _, r := range s.replicas(lane) {
-		var status historypb.Status
-		if _, err := s.whole(ctx, r, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS, Lane: uint32(lane)}, &status); err == nil {
-			answered, latest = answered+1, max(latest, status.Committed, status.GetPosition().GetIndex())
-		}
-	}
-	return answered, latest
-}
-
 // learn returns the furthest head seen, counting this status of the control lane.
 func (s *Source) learn(status *historypb.Status) history.Head {
 	s.mu.Lock()

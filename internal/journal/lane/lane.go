@@ -23,8 +23,9 @@ type Settings struct {
 	Epoch time.Duration
 	// CheckpointEvery is the logical time between checkpoints while it is busy.
 	CheckpointEvery time.Duration
-	// AcceptLoss lets a replica vote although its peers cannot show its disk to be current.
-	AcceptLoss bool
+	// Recovered has, for each lane that has yet to go on after a recovery, the entry that it goes on from.
+	// Its replica may vote although its peers cannot show its disk to be current.
+	Recovered map[model.LaneID]wal.Entry
 	// Limits say when a lane counts as heavy.
 	Limits balance.Limits
 	// CourierBytesPerS is the load above which followers pass entries on to each other.
@@ -104,9 +105,11 @@ const (
 func New(env actor.Env, cfg Config) *Lane {
 	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}}
 	l.ledger = l.loadLedger()
+	kept, recovered := cfg.Recovered[cfg.ID]
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
-		Applied: l.ledger.Index, AcceptLoss: cfg.AcceptLoss, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder,
+		Applied: l.ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder,
+		AcceptLoss: recovered, KeptTerm: kept.Term, KeptIndex: kept.Index,
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()

@@ -51,6 +51,8 @@ type Config struct {
 	// AcceptLoss is the operator's override. It lets a bare majority of replicas go on
 	// from the best log among them, even though that may lack committed entries.
 	AcceptLoss bool
+	// KeptTerm and KeptIndex, with AcceptLoss, name the entry that a recovery of the whole cluster has chosen to go on from.
+	KeptTerm, KeptIndex uint64
 }
 
 // Machine is what a lane's entries drive. It is called only from Flush, and may call the Group's other methods.

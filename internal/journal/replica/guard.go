@@ -41,7 +41,7 @@ const (
 	// eraTerms is how far the override moves the term, clear of any that an absent replica has used.
 	eraTerms = 1 << 32
 
-	overrideAdvice = "or accept that saved inputs may be lost, and restart the remaining replicas with the override, --accept-loss"
+	overrideAdvice = "or accept that saved inputs may be lost, and restart every journal node with the override, --accept-loss"
 )
 
 type guard struct {
@@ -49,6 +49,7 @@ type guard struct {
 	fenced, proven   bool
 	floor            floor
 	overridden       bool
+	best             position // of all the logs that the override has seen
 	warned           bool
 	founded          bool // the mark is durable
 }
@@ -161,9 +162,10 @@ func (g *Group) checkGuard() {
 	if settled := gd.started + voteLifetime; g.now >= settled {
 		if c := g.takeCensus(settled); (c.led || c.gone > 0 && c.gone == len(c.unheard) && !g.sawOnlyLeavers(c)) && c.coversEveryMajority() && g.doubt(c) == "" {
 			g.fence(c.floor)
-		} else if g.config.AcceptLoss && g.leader == 0 && g.now >= settled+slowProbeInterval {
-			g.override()
 		}
+	}
+	if g.config.AcceptLoss {
+		g.override()
 	}
 	durable := g.durable(g.config.Log.Last(g.config.Lane))
 	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term && g.absence.saved == g.absence.known {
@@ -235,6 +237,9 @@ func (g *Group) probeForFloor() {
 // log of an earlier census may have ended in entries that nobody has any more.
 func (g *Group) fence(f floor) {
 	gd := &g.guard
+	if f.log.before(g.kept()) {
+		return
+	}
 	if !gd.fenced {
 		g.raiseTerm(f.term)
 		gd.floor, gd.fenced = f, true
@@ -250,16 +255,35 @@ func (g *Group) raiseTerm(term uint64) {
 	}
 }
 
+func (g *Group) kept() position { return position{g.config.KeptTerm, g.config.KeptIndex} }
+
+// override goes on from the best log of a majority, but never from less than this run has seen or a recovery has chosen.
 func (g *Group) override() {
-	gd := &g.guard
+	gd, kept := &g.guard, g.kept()
+	for _, seen := range []position{kept, g.takeCensus(0).floor.log} {
+		if gd.best.before(seen) {
+			gd.best = seen
+		}
+	}
+	// A recovery has stopped every replica, so no vote is under way. Witnesses still need the time to answer.
+	due := gd.started + slowProbeInterval
+	if kept.index == 0 {
+		due += voteLifetime
+	}
+	if g.leader != 0 || g.now < due {
+		return
+	}
 	c := g.takeCensus(g.now - 2*slowProbeInterval)
-	if len(c.members.GetVoters())-len(c.unheard) < majority(c.members) {
+	if len(c.members.GetVoters())-len(c.unheard) < majority(c.members) || c.floor.log.before(gd.best) || c.floor.log.index == 0 && len(c.unheard) > c.gone {
 		return
 	}
 	if !gd.overridden {
 		gd.overridden, gd.fenced = true, false
 		g.moveAbsence(journalpb.Absence_STAGE_OVER)
-		c.floor.term = (max(c.floor.term, g.witnessed().term)/eraTerms + 1) * eraTerms
+		// A replica that is late to a recovery joins the era that the others have begun.
+		if begun := kept.index > 0 && c.floor.term/eraTerms > kept.term/eraTerms; !begun {
+			c.floor.term = (max(c.floor.term, g.witnessed().term)/eraTerms + 1) * eraTerms
+		}
 		g.logger.Warn("going on by the operator's override; committed entries may be lost", "unheard", c.unheard, "last_index", c.floor.log.index)
 	}
 	g.fence(c.floor)

@@ -220,6 +220,30 @@ func TestOverrideGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
 	})
 }
 
+func TestOverrideWaitsForTheBestLog(t *testing.T) {
+	t.Parallel()
+	for name, seenFor := range map[string]time.Duration{"seen and then restarted": 1500 * ms, "never seen": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := warm(t, 1, 3)
+			c.cutPower()
+			c.sim.Node(node(1)).Disk().Wipe()
+			c.sim.Node(node(2)).Disk().Wipe()
+			if seenFor > 0 {
+				c.start(node(3))
+			}
+			c.config = acceptLoss
+			c.start(node(1), node(2))
+			c.sim.Run(seenFor)
+			c.sim.Node(node(3)).Kill()
+			if c.sim.Run(10 * time.Second); c.leader(0) != nil {
+				t.Fatal("two empty replicas went on alone")
+			}
+			c.start(node(3))
+			c.settle(20*time.Second, c.founders...)
+		})
+	}
+}
+
 // damageNewestSegment spoils the newest segment's directory, which confirmed writes follow.
 func damageNewestSegment(c *cluster, n *simnet.Node) {
 	names, err := n.Disk().List(wal.Dir)

@@ -25,6 +25,8 @@ type Cluster struct {
 	*config.Cluster
 	// Client is an operator's.
 	Client *client.Client
+	// AcceptLoss is given to the nodes that start while it is set.
+	AcceptLoss bool
 
 	t     testing.TB
 	stops map[model.NodeID]func()
@@ -55,10 +57,10 @@ func (c *Cluster) Start(ids ...model.NodeID) {
 	for _, id := range ids {
 		ctx, cancel := context.WithCancel(context.Background())
 		log := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", id.String())
-		done := make(chan struct{})
+		done, options := make(chan struct{}), node.Options{Cluster: c.Cluster, ID: id, Log: log, AcceptLoss: c.AcceptLoss}
 		go func() {
 			defer close(done)
-			if err := node.Run(ctx, node.Options{Cluster: c.Cluster, ID: id, Log: log}); err != nil {
+			if err := node.Run(ctx, options); err != nil {
 				c.t.Errorf("%s failed: %v", id, err)
 			}
 		}()

@@ -106,7 +106,7 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 		return err
 	}
 	if id == model.ControlLane {
-		add((&model.Input{Kind: model.KindTopology, Body: model.Marshal(r.topology)}).Append(nil))
+		add(topologyEntry(r.topology))
 	}
 	batch.State = &wal.State{Term: r.term, Commit: last}
 	return log.Seed(batch)

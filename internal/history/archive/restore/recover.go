@@ -1,242 +1,339 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
+	"maps"
+	"math/rand/v2"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/history/archive"
-	"github.com/reprise-grid/reprise/internal/history/keeper"
-	"github.com/reprise-grid/reprise/internal/history/rederive"
-	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
-	askEvery = 200 * time.Millisecond
-	// lostAfter is how long a majority of a lane must trail the archive, which gives their logs the time to load.
-	lostAfter = 3 * time.Second
+	askEvery     = 100 * time.Millisecond
+	answerWithin = 2 * time.Second
+	// patience is how long a plan waits for a silent node that it can do without.
+	patience = 20 * time.Second
 )
 
-// recoveryTerm is that of the entries that a recovery writes. It leaves room for the eras between two.
-func recoveryTerm(number uint64) uint64 { return number << 48 }
+// Peers is unused.
+type Peers any
 
-// Peers tells how far the replicas of a lane are.
-type Peers interface {
-	Committed(ctx context.Context, lane model.LaneID) (answered int, latest uint64)
-}
-
-// Recovery readies one journal node to accept a loss without giving up what the archive holds.
+// Recovery is one journal node's part in going on after a lost majority, which is one decision for the whole cluster.
 //
-// If no log that is left reaches the archive's cut, the whole cluster goes back to that cut, as a restore would. The
-// first node to see this says so in the archive, and each node then builds the same logs. Its old ones are set aside.
+// Nodes that accept a loss run no lane at first, so that their logs stand still. The lowest of them waits for the
+// others (survey.go) and plans where every lane goes on from (plan.go, fit.go). Each node changes its log to match
+// (install.go), and only then may its replicas vote without proof that their disks are current.
 type Recovery struct {
-	Archive  string
-	Topology *journalpb.Topology
-	Node     model.NodeID
+	Archive string
+	Node    model.NodeID
+	// Topology is the latest that the node knows, and Configured has the API addresses in its configuration.
+	Topology   *journalpb.Topology
+	Configured map[model.NodeID]string
 	// Dir is the node's data folder, and FS is that folder.
 	Dir string
 	FS  disk.FS
-	// Derived names the folders in Dir that were made from the log.
-	Derived []string
-	// Serve runs the node, with no loss accepted, for as long as it takes to call meanwhile.
-	Serve func(ctx context.Context, meanwhile func(context.Context, Peers) error) error
-	Log   *slog.Logger
+	// Client reaches the API ports of the other journal nodes, as this node.
+	Client connect.HTTPClient
+	Log    *slog.Logger
+
+	// voidBelow is the term of the last return to the archive, as of this start.
+	voidBelow uint64
+
+	mu sync.Mutex
+	// own is replaced, never changed.
+	own     *historypb.StandResponse
+	waiting string
+	// still is the log while the node recovers, and running describes its lanes afterwards.
+	still   *wal.Log
+	running func(context.Context) *historypb.StandResponse
 }
 
-// standing is how a node's log compares with the archive.
-type standing struct {
-	// at is the archive's cut, and topology the latest that it holds.
-	at       *historypb.Origin
-	topology *journalpb.Topology
-	// short has the entry that the log should reach, for each lane in which it does not.
-	short map[model.LaneID]uint64
-	// term is that of the log's latest entry.
-	term uint64
-	// recoveries counts those that there were before.
-	recoveries uint64
+// Handler returns the RecoveryService. It checks no credentials: mount it where only operators and journal nodes can reach it.
+func (r *Recovery) Handler() (path string, handler http.Handler) {
+	return historypbconnect.NewRecoveryServiceHandler(service{r})
 }
 
-// Run returns once the node may start with the override.
-func (r *Recovery) Run(ctx context.Context) error {
-	s, err := r.stand(ctx)
-	if errors.Is(err, archive.ErrEmpty) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("comparing the log with the archive: %w. To accept a loss without the archive, remove its setting for this start", err)
+type service struct{ *Recovery }
+
+func (s service) Stand(ctx context.Context, _ *connect.Request[historypb.StandRequest]) (*connect.Response[historypb.StandResponse], error) {
+	return connect.NewResponse(s.stand(ctx)), nil
+}
+
+func (s service) Reach(ctx context.Context, request *connect.Request[historypb.ReachRequest]) (*connect.Response[historypb.ReachResponse], error) {
+	s.mu.Lock()
+	own, log := s.own, s.still
+	s.mu.Unlock()
+	if !undecided(own) || own.Run != request.Msg.Run || request.Msg.Lane > model.MaxLanes {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is not in that recovery", s.Node))
 	}
-	own, err := archive.Open(r.Archive)
+	end, err := laneLog{log, model.LaneID(request.Msg.Lane)}.reach(ctx, request.Msg)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("%s: %w", s.Node, err)
 	}
-	defer own.Close()
-	covered := true
-	if len(s.short) > 0 {
-		r.Log.Warn("the archive holds more than this log; asking whether a peer's does too", "archived_epoch", s.at.Epoch)
-		err := r.Serve(ctx, func(ctx context.Context, peers Peers) (err error) {
-			covered, err = r.decide(ctx, own, s, peers)
-			return err
-		})
-		if err != nil {
-			return err
+	return connect.NewResponse(end), nil
+}
+
+func (r *Recovery) stand(ctx context.Context) *historypb.StandResponse {
+	r.mu.Lock()
+	own, running := r.own, r.running
+	r.mu.Unlock()
+	if running == nil {
+		return own
+	}
+	answer := running(ctx)
+	answer.Node, answer.Plan, answer.Fulfilled = uint32(r.Node), own.GetPlan(), own.GetFulfilled()
+	return answer
+}
+
+func (r *Recovery) change(change func(*historypb.StandResponse)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	next := proto.CloneOf(r.own)
+	change(next)
+	r.own = next
+}
+
+func (r *Recovery) learn(topology *journalpb.Topology) {
+	if topology.GetVersion() > r.Topology.Version {
+		r.Topology = topology
+		r.change(func(own *historypb.StandResponse) { own.Topology = topology })
+	}
+}
+
+// Waiting says what the recovery is waiting for.
+func (r *Recovery) Waiting() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return cmp.Or(r.waiting, "comparing the logs that are left")
+}
+
+func (r *Recovery) wait(reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if reason != r.waiting {
+		r.waiting = reason
+		r.Log.Warn("the recovery is waiting", "reason", reason)
+	}
+}
+
+// Run returns once the node may start its lanes, after Finish. It returns the entry that each lane goes on from, for those
+// that have yet to. It calls listen with the node's API address, as soon as that is known, to have Handler served there.
+func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (map[model.LaneID]wal.Entry, error) {
+	if err := r.open(ctx); err != nil {
+		return nil, err
+	}
+	defer r.still.Close()
+	var heard []uint32
+	for heardAt, listening := time.Now(), false; ctx.Err() == nil; history.Sleep(ctx, askEvery) {
+		if address := r.addresses(r.Topology)[r.Node]; !listening && address != "" {
+			if err := listen(address); err != nil {
+				return nil, err
+			}
+			listening = true
 		}
+		s := r.survey(ctx, r.Topology)
+		if s.topology != r.Topology {
+			r.learn(s.topology)
+			continue
+		}
+		if slices.Contains(s.topology.Removed, uint32(r.Node)) {
+			return nil, nil //nolint:nilnil // The node finds that out as it starts.
+		}
+		plan, fulfilled := s.plan()
+		led := s.everyLane((*historypb.LaneStanding).GetLeads)
+		if plan != nil && (!fulfilled || led) {
+			return r.takeUp(ctx, s, plan, fulfilled)
+		} else if led {
+			r.Log.Warn("every lane has a leader, so there is no loss to accept")
+			return nil, nil //nolint:nilnil // No lane waits.
+		}
+		if now := slices.Sorted(maps.Keys(s.answers)); !slices.Equal(now, heard) {
+			heard, heardAt = now, time.Now()
+		}
+		if !r.mayPlan(s, time.Since(heardAt)) {
+			continue
+		}
+		plan, err := r.makePlan(ctx, s)
+		if err == nil {
+			return r.takeUp(ctx, s, plan, false)
+		} else if errors.As(err, new(refusal)) {
+			return nil, err
+		}
+		r.wait(fmt.Sprintf("cannot compare the logs: %v", err))
 	}
-	number, at, err := own.Recovery(ctx)
-	if err != nil || covered && (s.term == 0 || s.term >= recoveryTerm(number)) {
-		return err
-	}
-	return r.rebuild(ctx, number, at)
+	return nil, ctx.Err()
 }
 
-func (r *Recovery) stand(ctx context.Context) (s standing, err error) {
-	kept, at, err := archive.OpenAt(ctx, r.Archive, nil)
+// open reads how far the node's log and the archive are.
+func (r *Recovery) open(ctx context.Context) error {
+	b, err := readBackup(ctx, r.Archive)
 	if err != nil {
-		return s, err
-	}
-	defer kept.Close()
-	cut, err := kept.CutAt(ctx, at.Extent)
-	if err != nil {
-		return s, err
-	}
-	s = standing{at: at, topology: cut.Topology, short: map[model.LaneID]uint64{}}
-	if s.recoveries, _, err = kept.Recovery(ctx); err != nil {
-		return s, err
+		return fmt.Errorf("comparing the log with the archive: %w. %s", err, withoutArchive)
 	}
 	log, err := wal.Open(r.FS, wal.Options{})
 	if err != nil {
-		return s, err
+		return err
 	}
-	defer log.Close()
-	for _, lane := range log.Lanes() {
-		term, _ := log.Term(lane, log.Last(lane))
-		s.term = max(s.term, term)
-	}
-	for i, config := range r.Topology.Lanes {
-		lane := model.LaneID(i)
-		want, err := kept.EntryAfter(ctx, at, lane)
+	r.Topology, r.voidBelow = later(r.Topology, b.topology), recoveryTerm(b.recoveries)
+	own := Standing(log, r.Topology)
+	own.Node, own.Run = uint32(r.Node), rand.Uint64()|1
+	for id, lane := range own.Lanes {
+		seal, err := laneLog{log, model.LaneID(id)}.sealThrough(lane.Last.Index)
 		if err != nil {
-			return s, err
-		}
-		if slices.Contains(config.Replicas, uint32(r.Node)) && log.State(lane).Commit < want {
-			s.short[lane] = want
-		}
-	}
-	// A log from before a recovery is given up whatever it holds.
-	if _, short := s.short[model.ControlLane]; !short || s.term < recoveryTerm(s.recoveries) {
-		return s, nil
-	}
-	continues, err := kept.Continues(ctx, at, model.ControlLane, controlLog(log))
-	if err == nil && !continues {
-		err = fmt.Errorf("archive %s holds another history than this node; if that is the one to keep, start with an empty folder", kept.Location())
-	}
-	return s, err
-}
-
-func controlLog(log *wal.Log) archive.Log {
-	const lane = model.ControlLane
-	return archive.Log{First: log.First(lane), Last: log.State(lane).Commit, Entry: func(index uint64) ([]byte, error) {
-		entries, err := log.Entries(lane, index, index+1, 1)
-		if err != nil {
-			return nil, err
-		}
-		return entries[0].Data, nil
-	}}
-}
-
-// decide returns once peers have all that this log lacks of the archive, which it reports, or a recovery has begun.
-func (r *Recovery) decide(ctx context.Context, own *archive.Archive, s standing, peers Peers) (covered bool, _ error) {
-	for hopeAt := time.Now(); ; history.Sleep(ctx, askEvery) {
-		covered, lost := true, false
-		for lane, want := range s.short {
-			answered, latest := peers.Committed(ctx, lane)
-			covered = covered && latest >= want
-			lost = lost || latest < want && answered > len(r.Topology.Lanes[lane].Replicas)/2
-		}
-		number, last, err := own.Recovery(ctx)
-		if err != nil || covered || number > s.recoveries {
-			return covered, err
-		}
-		extent, err := own.Extent(ctx)
-		// The archive stands still until the cluster has gone on from the last recovery.
-		if err == nil && slices.Equal(extent, last.GetExtent()) && s.term < recoveryTerm(number) {
-			return false, nil
-		}
-		if !lost {
-			hopeAt = time.Now()
-		} else if time.Since(hopeAt) > lostAfter {
-			s.at.Topology = refounded(r.Topology, s.topology, model.Epoch(s.at.Epoch))
-			return false, own.AddRecovery(ctx, number+1, s.at)
-		}
-		if ctx.Err() != nil {
-			return false, ctx.Err()
-		}
-	}
-}
-
-// refounded returns the later of two topologies, with each lane begun again by its present replicas.
-func refounded(known, archived *journalpb.Topology, end model.Epoch) *journalpb.Topology {
-	if archived.Version > known.Version {
-		known = archived
-	}
-	next := following(known, archived, end)
-	for _, config := range next.Lanes {
-		config.Founders, config.Moved, config.Leaving = config.Replicas, false, 0
-	}
-	return next
-}
-
-// rebuild replaces the node's log. A crash leaves the old one, none or the new one, and the next start goes on from there.
-func (r *Recovery) rebuild(ctx context.Context, number uint64, at *historypb.Origin) error {
-	work, aside := filepath.Join(r.Dir, staging), filepath.Join(r.Dir, fmt.Sprintf("%s-before-recovery-%d-%d", wal.Dir, number, time.Now().Unix()))
-	r.Log.Warn("going back to the archive; every journal node must be started with --accept-loss", "epoch", at.Epoch, "old_log", aside)
-	if err := os.RemoveAll(work); err != nil {
-		return err
-	}
-	defer os.RemoveAll(work)
-	old, err := keeper.OpenArchiveAt(ctx, r.Archive, filepath.Join(work, "history"), at)
-	if err != nil {
-		return err
-	}
-	defer old.Close()
-	builder := &restorer{
-		Options: Options{Node: r.Node}, disk: r.FS, term: recoveryTerm(number), old: old, carriers: rederive.NewCarriers(old.Source()), topology: at.Topology,
-	}
-	if err := builder.planLanes(ctx); err != nil {
-		return err
-	}
-	if err := builder.writeLog(ctx, work); err != nil {
-		return err
-	}
-	for _, folder := range r.Derived {
-		if err := os.RemoveAll(filepath.Join(r.Dir, folder)); err != nil {
 			return err
 		}
+		lane.Chained, lane.Compacted = uint64(seal.Chained), log.First(model.LaneID(id)) > 1
+		// A log from before a return to the archive is given up whatever it holds.
+		if lane.Last.Term < r.voidBelow {
+			delete(own.Lanes, id)
+		}
 	}
-	if err := os.Rename(filepath.Join(r.Dir, wal.Dir), aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return builder.install(r.FS, r.Dir, work)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.own, r.still = own, log
+	return nil
 }
 
-// install puts a finished log in its place.
-func (r *restorer) install(dir disk.FS, folder, work string) error {
-	if err := server.SaveTopology(dir, r.topology); err != nil {
-		return err
+// Standing says where a node's lanes end.
+func Standing(log *wal.Log, topology *journalpb.Topology) *historypb.StandResponse {
+	own := &historypb.StandResponse{Topology: topology, Lanes: map[uint32]*historypb.LaneStanding{}}
+	for _, id := range log.Lanes() {
+		if own.Term = max(own.Term, log.State(id).Term); log.Last(id) > 0 {
+			own.Lanes[uint32(id)] = &historypb.LaneStanding{Last: laneLog{log, id}.entryID(log.Last(id))}
+		}
 	}
-	// A node that replicates none of the old lanes has no log.
-	if err := os.Rename(filepath.Join(work, wal.Dir), filepath.Join(folder, wal.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return own
+}
+
+// mayPlan reports whether this node is to make the plan now, when the same nodes have answered for so long.
+func (r *Recovery) mayPlan(s survey, steadyFor time.Duration) bool {
+	planner := s.those(undecided)[0]
+	r.change(func(own *historypb.StandResponse) { own.Follows = planner })
+	obstacle, silent := s.obstacle()
+	if len(silent) > 0 && steadyFor < patience {
+		obstacle = fmt.Sprintf("going on without %s in %s; start any whose disk is left, with --accept-loss", names(silent), patience)
 	}
-	return dir.SyncDir(".")
+	if obstacle != "" {
+		r.wait(obstacle)
+		return false
+	}
+	// Any two planners would need some node to follow both.
+	return len(s.those(func(a *historypb.StandResponse) bool { return undecided(a) && a.Follows != uint32(r.Node) })) == 0
+}
+
+// takeUp changes the node's log as planned, unless it has been already.
+func (r *Recovery) takeUp(ctx context.Context, s survey, plan *historypb.RecoveryPlan, fulfilled bool) (map[model.LaneID]wal.Entry, error) {
+	due := r.own.Term < plan.Term && (!fulfilled || len(r.still.Lanes()) > 0)
+	had := r.own
+	if plan.Term == r.voidBelow {
+		had = Standing(r.still, nil) // It is this very plan that gives its logs up.
+	}
+	for id, lane := range had.Lanes {
+		if due && int(id) < len(plan.Lanes) && compareEntries(lane.Last, plan.Lanes[id].Best) > 0 {
+			return nil, fmt.Errorf("the cluster has recovered without this node, whose log of lane %d is better than those that it had; "+
+				"keep a copy of this node's data folder, then start the node with an empty one", id)
+		}
+	}
+	r.change(func(own *historypb.StandResponse) { own.Plan, own.Fulfilled = plan, fulfilled })
+	if due {
+		if err := r.carryOut(ctx, plan); err != nil {
+			return nil, err
+		}
+	}
+	waiting := map[model.LaneID]wal.Entry{}
+	for lane := range plan.Topology.Lanes {
+		// Only the plan's own entries have its term.
+		if !fulfilled && !s.runs(lane, resumed(plan)) {
+			waiting[model.LaneID(lane)] = wal.Entry{Term: plan.Term, Index: 1}
+		}
+	}
+	return waiting, nil
+}
+
+// Running tells the service how to describe the node from now on.
+func (r *Recovery) Running(describe func(context.Context) *historypb.StandResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.running, r.still = describe, nil
+	if r.own != nil {
+		r.own = &historypb.StandResponse{Plan: r.own.Plan, Fulfilled: r.own.Fulfilled}
+	}
+}
+
+// Watch returns once the node's plan, if any, is fulfilled. From then on it is no answer to another loss.
+func (r *Recovery) Watch(ctx context.Context) {
+	for own := r.stand(ctx); own.Plan != nil && ctx.Err() == nil; history.Sleep(ctx, askEvery) {
+		s := r.survey(ctx, own.Topology)
+		if latest, fulfilled := s.plan(); fulfilled || latest.GetTerm() > own.Plan.Term || s.everyLane(resumed(own.Plan)) {
+			r.change(func(own *historypb.StandResponse) { own.Fulfilled = true })
+			return
+		}
+	}
+}
+
+func (r *Recovery) addresses(topology *journalpb.Topology) map[model.NodeID]string {
+	addresses := map[model.NodeID]string{}
+	maps.Copy(addresses, r.Configured)
+	for _, node := range topology.Nodes {
+		addresses[model.NodeID(node.Id)] = node.ApiAddress
+	}
+	return addresses
+}
+
+func (r *Recovery) client(address string) historypbconnect.RecoveryServiceClient {
+	return historypbconnect.NewRecoveryServiceClient(r.Client, "https://"+address)
+}
+
+func (r *Recovery) reachAt(ctx context.Context, topology *journalpb.Topology, node uint32, limits *historypb.ReachRequest) (*historypb.ReachResponse, error) {
+	answer, err := r.client(r.addresses(topology)[model.NodeID(node)]).Reach(ctx, connect.NewRequest(limits))
+	if err != nil {
+		return nil, err
+	}
+	return answer.Msg, nil
+}
+
+// survey asks every journal node once.
+func (r *Recovery) survey(ctx context.Context, topology *journalpb.Topology) survey {
+	s := survey{topology: topology, answers: map[uint32]*historypb.StandResponse{uint32(r.Node): r.stand(ctx)}}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	for node, address := range r.addresses(topology) {
+		if node == r.Node || slices.Contains(topology.Removed, uint32(node)) {
+			continue
+		}
+		asking.Go(func() {
+			answer, err := r.client(address).Stand(ctx, connect.NewRequest(new(historypb.StandRequest)))
+			mu.Lock()
+			defer mu.Unlock()
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				// An earlier release runs there, and may hold anything.
+				s.answers[uint32(node)] = &historypb.StandResponse{Lanes: map[uint32]*historypb.LaneStanding{0: nil}}
+			} else if err == nil && answer.Msg.Node == uint32(node) {
+				s.answers[uint32(node)], s.topology = answer.Msg, later(s.topology, answer.Msg.Topology)
+			}
+		})
+	}
+	asking.Wait()
+	return s
 }

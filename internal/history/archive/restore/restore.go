@@ -26,6 +26,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -184,7 +185,7 @@ func (r *restorer) describeEnd(ctx context.Context) (End, error) {
 	return End{Epoch: end, Time: time.Unix(0, int64(times[0])), Hash: hashes[0]}, nil
 }
 
-func (r *restorer) writeLog(ctx context.Context, folder string) error {
+func (r *restorer) writeLog(ctx context.Context, folder string, more ...*wal.Write) error {
 	dir, err := disk.OpenDir(folder)
 	if err != nil {
 		return err
@@ -199,5 +200,20 @@ func (r *restorer) writeLog(ctx context.Context, folder string) error {
 			err = r.writeLane(ctx, log, plan)
 		}
 	}
+	for _, write := range more {
+		err = errors.Join(err, log.Seed(write))
+	}
 	return errors.Join(err, log.Close())
+}
+
+// install puts a finished log in its place.
+func (r *restorer) install(dir disk.FS, folder, work string) error {
+	if err := server.SaveTopology(dir, r.topology); err != nil {
+		return err
+	}
+	// A node that replicates none of the old lanes has no log.
+	if err := os.Rename(filepath.Join(work, wal.Dir), filepath.Join(folder, wal.Dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return dir.SyncDir(".")
 }

@@ -1,0 +1,194 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+)
+
+// recoveryTerm is that of the entries that a return to the archive writes. It leaves room for the eras between two.
+func recoveryTerm(number uint64) uint64 { return number << 48 }
+
+// refusal is why the logs that are left cannot be recovered, however long the nodes wait.
+type refusal struct{ error }
+
+// backup is what the cluster's archive holds.
+type backup struct {
+	// at is its cut, and topology the latest in it. They are nil if it holds no epoch whole.
+	at       *historypb.Origin
+	topology *journalpb.Topology
+	// needs has the entry that each lane must keep, so as to give up nothing through the cut.
+	needs []uint64
+	// recoveries counts the returns to it so far.
+	recoveries uint64
+}
+
+func readBackup(ctx context.Context, location string) (b backup, _ error) {
+	if location == "" {
+		return b, nil
+	}
+	kept, at, err := archive.OpenAt(ctx, location, nil)
+	if errors.Is(err, archive.ErrEmpty) {
+		return b, nil
+	} else if err != nil {
+		return b, err
+	}
+	defer kept.Close()
+	cut, err := kept.CutAt(ctx, at.Extent)
+	if err != nil {
+		return b, err
+	}
+	b = backup{at: at, topology: cut.Topology, needs: make([]uint64, len(at.Extent))}
+	for lane := range b.needs {
+		if _, b.needs[lane], err = kept.SealOf(ctx, at, model.LaneID(lane), at.Epoch+1); err != nil {
+			return b, err
+		}
+	}
+	b.recoveries, _, err = kept.Recovery(ctx)
+	return b, err
+}
+
+// makePlan decides where every lane goes on from: the best logs, cut to fit, unless the archive holds more.
+func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryPlan, error) {
+	// The archive may have grown until the last node stopped.
+	b, err := readBackup(ctx, r.Archive)
+	if err != nil {
+		return nil, err
+	}
+	plan, whole, err := draft(s, b, r.Archive)
+	if errors.Is(err, errShort) {
+		return r.planReturn(ctx, s, b, plan)
+	} else if err != nil {
+		return nil, err
+	}
+	ends, err := fit(ctx, s.topology, whole, func(ctx context.Context, limits *historypb.ReachRequest) (*historypb.ReachResponse, error) {
+		best := s.best(int(limits.Lane))
+		if best == nil {
+			return &historypb.ReachResponse{Last: new(historypb.EntryId), First: whole + 1}, nil
+		}
+		limits.Run = best.Run
+		return r.reachAt(ctx, s.topology, best.Node, limits)
+	})
+	switch {
+	case errors.Is(err, errLetGo) && b.at != nil:
+		return r.planReturn(ctx, s, b, plan)
+	case errors.Is(err, errLetGo):
+		return nil, refusal{fmt.Errorf("%w; give the nodes the cluster's archive", err)}
+	case err != nil:
+		return nil, err
+	}
+	for lane, end := range ends {
+		if plan.Lanes[lane].Kept = end.Last; lane < len(b.needs) && end.Last.GetIndex() < b.needs[lane] {
+			return r.planReturn(ctx, s, b, plan)
+		}
+	}
+	control := ends[model.ControlLane]
+	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
+	if plan.Topology.Version++; len(plan.Topology.Lanes) != len(plan.Lanes) {
+		r.learn(control.Topology)
+		return nil, errors.New("the control lane names more lanes than any node knew of")
+	}
+	for _, config := range plan.Topology.Lanes {
+		config.AfterEpoch, config.FoundingRuns = min(config.AfterEpoch, control.Epoch), nil
+	}
+	// The planner's number keeps two plans from ever sharing a term.
+	for _, a := range s.answers {
+		plan.Term = max(plan.Term, (archive.EraOf(max(a.Term, recoveryTerm(b.recoveries)))+1)<<32|uint64(r.Node.Number()))
+	}
+	return plan, nil
+}
+
+// draft begins a plan with the best logs, and returns an epoch through which they are all whole.
+func draft(s survey, b backup, location string) (plan *historypb.RecoveryPlan, whole uint64, _ error) {
+	plan, whole = new(historypb.RecoveryPlan), math.MaxUint64
+	var furthest uint64
+	for lane, config := range s.topology.Lanes {
+		best := s.best(lane).GetLanes()[uint32(lane)]
+		if best.GetCompacted() && location != "" && b.at == nil {
+			return nil, 0, refusal{fmt.Errorf("the log of lane %d begins in the archive, but %s is empty; mount it, or correct its location. %s", lane, location, withoutArchive)}
+		}
+		plan.Lanes = append(plan.Lanes, &historypb.LanePlan{Best: best.GetLast(), Voters: s.voters(lane)})
+		whole, furthest = min(whole, max(best.GetChained(), config.AfterEpoch)), max(furthest, best.GetChained())
+	}
+	for lane, config := range s.topology.Lanes {
+		if plan.Lanes[lane].Best == nil && furthest > config.AfterEpoch && b.at == nil {
+			return nil, 0, refusal{fmt.Errorf("no log of lane %d is left and no archive holds it, so going on would discard all that the other lanes "+
+				"have saved since it began; find a disk of %s, or found a new cluster. No log has been changed", lane, names(config.Replicas))}
+		}
+	}
+	// Reading the others from the birth of a lane that has no log would show only that the archive is needed.
+	for lane, needed := range b.needs {
+		if lane < len(plan.Lanes) && plan.Lanes[lane].Best.GetIndex() < needed {
+			return plan, whole, errShort
+		}
+	}
+	return plan, whole, nil
+}
+
+var errShort = errors.New("the archive holds more of some lane than its best log")
+
+const withoutArchive = "To accept a loss without the archive, remove its setting for this start"
+
+// planReturn records in the archive that the whole cluster goes back to its cut, as a restore would.
+func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *historypb.RecoveryPlan) (*historypb.RecoveryPlan, error) {
+	if err := r.checkContinues(ctx, s, b); err != nil {
+		return nil, err
+	}
+	own, err := archive.Open(r.Archive)
+	if err != nil {
+		return nil, err
+	}
+	defer own.Close()
+	b.at.Topology = following(later(s.topology, b.topology), b.topology, model.Epoch(b.at.Epoch))
+	for _, config := range b.at.Topology.Lanes {
+		config.Founders, config.Moved, config.Leaving, config.FoundingRuns = config.Replicas, false, 0, nil
+	}
+	if err := own.AddRecovery(ctx, b.recoveries+1, b.at); err != nil {
+		return nil, err
+	}
+	number, at, err := own.Recovery(ctx)
+	plan.Term, plan.Topology, plan.Archived = recoveryTerm(number), at.GetTopology(), at
+	return plan, err
+}
+
+// checkContinues refuses an archive whose seals are not those of the best control log.
+func (r *Recovery) checkContinues(ctx context.Context, s survey, b backup) error {
+	best := s.best(int(model.ControlLane))
+	if best == nil {
+		return nil
+	}
+	const none = math.MaxUint64
+	hashed := min(best.Lanes[uint32(model.ControlLane)].Chained, b.at.Epoch)
+	end, err := r.reachAt(ctx, s.topology, best.Node, &historypb.ReachRequest{
+		Run: best.Run, Whole: max(hashed, 1) - 1, Epoch: hashed, Settled: none, Chained: none,
+	})
+	if err != nil || end.Gone || len(end.Times) == 0 || end.Times[0] == 0 {
+		return err
+	}
+	kept, _, err := archive.OpenAt(ctx, r.Archive, b.at)
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	seal, _, err := kept.SealOf(ctx, b.at, model.ControlLane, end.First)
+	if err == nil && seal.Epoch != 0 && int64(seal.Time) != end.Times[0] {
+		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, start the nodes with empty folders", kept.Location(), model.NodeID(best.Node))}
+	}
+	return err
+}
+
+// later returns the later of two topologies, of which the second may be nil.
+func later(a, b *journalpb.Topology) *journalpb.Topology {
+	if b.GetVersion() > a.GetVersion() {
+		return b
+	}
+	return a
+}

@@ -78,7 +78,7 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 		var entry []byte
 		for in := range model.Inputs(old) {
 			body, keep, err := in.Body, true, error(nil)
-			opensEpoch := at == plan.cut && (in.Kind == model.KindSeal || in.Kind == model.KindMarker || in.Kind == model.KindDecision)
+			opensEpoch := at == plan.cut && (in.Kind == model.KindSeal || in.Kind == model.KindMarker || in.Kind == model.KindDecision || in.Kind == model.KindPiece)
 			if at >= plan.cut && !opensEpoch {
 				body, keep, err = vouchingPart(in, r.old.End)
 			} else if in.Kind.Carried() && len(body) == 0 {

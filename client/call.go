@@ -126,7 +126,7 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered 
 				continue
 			}
 			retries.awaited = slices.Contains(busy, true)
-			pause, err := retries.after(a.err)
+			pause, err := retries.after(a.endpoint, a.err)
 			if err != nil {
 				return nil, err
 			}
@@ -156,19 +156,32 @@ type retries struct {
 	failures int
 	// awaited says that a node has yet to answer or fail.
 	awaited bool
+	// untrusted holds the errors of the endpoints whose certificates were refused.
+	untrusted map[int]error
 }
 
 // after returns how long to wait before the next attempt, or why there is none.
-func (r *retries) after(err error) (time.Duration, error) {
+func (r *retries) after(endpoint int, err error) (time.Duration, error) {
 	if _, unsendable := errors.AsType[invalidText](err); unsendable {
 		return 0, connect.NewError(connect.CodeInvalidArgument, errors.New("the request holds text that is not UTF-8"))
 	}
-	if !transient(err) {
+	n := len(r.client.apis())
+	// One node may have missed a change of the authority.
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		if r.untrusted == nil {
+			r.untrusted = map[int]error{}
+		}
+		if r.untrusted[endpoint] = err; len(r.untrusted) >= n {
+			return 0, err
+		}
+	} else if !transient(err) {
 		return 0, err
 	}
 	r.failures++
-	n := len(r.client.apis())
 	if r.failures >= 2*n && !r.awaited && !r.client.reached.Load() {
+		for _, untrusted := range r.untrusted {
+			return 0, untrusted // That says more than that another node is down.
+		}
 		return 0, fmt.Errorf("cannot reach the cluster at %s: %w; start it with `reprise up`, or check %s",
 			strings.Join(r.client.config.Endpoints, ", "), err, ConfigEnv)
 	}
@@ -191,9 +204,6 @@ func (c *Client) gaveUp(last error) error {
 
 // transient reports whether the same request may yet succeed, here or at another node.
 func transient(err error) bool {
-	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-		return false
-	}
 	switch connect.CodeOf(err) {
 	case connect.CodeUnavailable, connect.CodeAborted, connect.CodeDeadlineExceeded, connect.CodeCanceled:
 		return true

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -14,43 +13,35 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-const (
-	// overlap is how long after a stream has opened the other must still bring replies, to have covered for it.
-	overlap = time.Second
-	// parallelRecoveries is how many jobs' logs are read at once.
-	parallelRecoveries = 4
-)
+// parallelRecoveries is how many jobs' logs are read at once.
+const parallelRecoveries = 4
 
 // replyStream is the state of one listener. Pushed replies are all there while some stream has stayed whole.
+// One that opens later becomes whole only by the logs: what another stream brings says nothing of what it has yet to bring.
 type replyStream struct {
-	// openedAt is zero while it is closed.
-	openedAt time.Time
-	whole    bool
+	// opening numbers the times that a stream has opened. It is 0 while this one is closed.
+	opening uint64
+	whole   bool
 }
 
 func (b *inbox) someWhole() bool {
 	return slices.ContainsFunc(b.streams, func(s replyStream) bool { return s.whole })
 }
 
-// heard notes a response on a stream, and reports whether that stream is whole.
-func (b *inbox) heard(listener int, address uint64) bool {
+// heard notes a response on a stream.
+func (b *inbox) heard(listener int, address uint64) {
 	b.state.Lock()
 	defer b.state.Unlock()
 	stream := &b.streams[listener]
-	if stream.openedAt.IsZero() {
-		*stream, b.address = replyStream{openedAt: time.Now(), whole: len(b.asked) == 0}, address
-	} else if stream.whole {
-		for i := range b.streams {
-			other := &b.streams[i]
-			other.whole = other.whole || !other.openedAt.IsZero() && time.Since(other.openedAt) > overlap
-		}
+	if stream.opening == 0 {
+		b.openings++
+		*stream, b.address = replyStream{opening: b.openings, whole: len(b.asked) == 0}, address
+		b.considerRecovery()
 	}
-	b.considerRecovery()
-	return stream.whole
 }
 
 func (b *inbox) considerRecovery() {
-	if !b.someWhole() && slices.ContainsFunc(b.streams, func(s replyStream) bool { return !s.openedAt.IsZero() }) {
+	if !b.someWhole() && slices.ContainsFunc(b.streams, func(s replyStream) bool { return s.opening != 0 }) {
 		select {
 		case b.gap <- struct{}{}:
 		default:
@@ -64,6 +55,13 @@ func (b *inbox) ask(job, epoch uint64) {
 	defer b.state.Unlock()
 	if _, known := b.asked[job]; !known {
 		b.asked[job] = epoch
+		for i := range b.streams {
+			if stream := &b.streams[i]; b.resumed && stream.opening != 0 {
+				b.openings++
+				*stream = replyStream{opening: b.openings}
+			}
+		}
+		b.considerRecovery()
 	}
 	b.asks++
 	b.lastAsked[job] = b.asks
@@ -82,6 +80,9 @@ func (s *Session) recoverReplies() error {
 		streams, asked, address, needless := slices.Clone(b.streams), maps.Clone(b.asked), b.address, b.someWhole()
 		// A long session has asked many jobs, and those that it still talks to should not wait for the others.
 		jobs := slices.SortedFunc(maps.Keys(asked), func(x, y uint64) int { return cmp.Compare(b.lastAsked[y], b.lastAsked[x]) })
+		for job, from := range asked {
+			asked[job] = max(from, b.through+1)
+		}
 		b.state.Unlock()
 		if needless {
 			continue
@@ -91,7 +92,7 @@ func (s *Session) recoverReplies() error {
 		}
 		b.state.Lock()
 		for i, then := range streams {
-			if now := &b.streams[i]; !then.openedAt.IsZero() && now.openedAt.Equal(then.openedAt) {
+			if now := &b.streams[i]; then.opening != 0 && now.opening == then.opening {
 				now.whole = true
 			}
 		}
@@ -121,7 +122,7 @@ func (s *Session) readRepliesOf(ctx context.Context, job, address, from, through
 		for _, block := range response.Blocks {
 			for _, record := range block.Records {
 				if sent := record.GetSent(); sent.GetAddress() == address {
-					s.replies.pass(&reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}, fromLog)
+					s.replies.pass(&reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}, true)
 				}
 			}
 		}

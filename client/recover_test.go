@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -61,7 +63,7 @@ func openBroken(t *testing.T, last uint64, logs func(pushed <-chan struct{}, sen
 }
 
 func TestRepliesThatBothStreamsMissedAreReadFromTheLog(t *testing.T) {
-	const last = 2 * replyReach
+	const last = 8192
 	_, numbers := openBroken(t, last, func(pushed <-chan struct{}, send func(*reprisev1.LogsResponse) error) error {
 		<-pushed
 		block := &reprisev1.Block{Epoch: 9000}
@@ -126,5 +128,105 @@ func TestTheLatestJobsRepliesAreReadFirst(t *testing.T) {
 	}
 	if slices.Sort(first); !slices.Equal(first, []uint64{latest, jobs - 2, jobs - 1, jobs}) {
 		t.Errorf("the logs of jobs %v were read first", first)
+	}
+}
+
+// script is what the streams of a session push, in the order of their opening. One that has a script ends after it, unless it stays.
+type script struct {
+	pushed [][]*reprisev1.RepliesResponse
+	stays  bool
+	logged []*reprisev1.Reply
+	// handling is how long each reply takes the session.
+	handling time.Duration
+}
+
+func oneByOne(replies ...*reprisev1.Reply) (responses []*reprisev1.RepliesResponse) {
+	for _, reply := range replies {
+		responses = append(responses, &reprisev1.RepliesResponse{Replies: []*reprisev1.Reply{reply}})
+	}
+	return responses
+}
+
+// expect demands so many different replies, and none twice. It returns the epoch from which the log was last read.
+func (c script) expect(t *testing.T, want int) uint64 {
+	var opened atomic.Int32
+	var readFrom atomic.Uint64
+	sent := make(chan struct{})
+	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
+	n.logs = func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
+		readFrom.Store(r.FromEpoch)
+		response := &reprisev1.LogsResponse{ThroughEpoch: r.ThroughEpoch}
+		for _, reply := range c.logged {
+			if reply.Epoch >= r.FromEpoch {
+				sent := &reprisev1.Sent{Number: reply.Number, To: &reprisev1.Sent_Address{Address: 77}}
+				response.Blocks = append(response.Blocks, &reprisev1.Block{Epoch: reply.Epoch, Part: reply.Part, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Sent{Sent: sent}}}})
+			}
+		}
+		return send(response)
+	}
+	n.replies = func(ctx context.Context, send func(*reprisev1.RepliesResponse) error) error {
+		stream := int(opened.Add(1)) - 1
+		if _ = send(&reprisev1.RepliesResponse{Address: 77}); stream < len(c.pushed) {
+			<-sent
+			for _, response := range c.pushed[stream] {
+				_ = send(response)
+			}
+		}
+		if c.stays || stream >= len(c.pushed) {
+			<-ctx.Done()
+		}
+		return failure(connect.CodeUnavailable)
+	}
+	client, _ := serve(t, n, n)
+	came, all := map[[2]uint64]bool{}, make(chan struct{})
+	s, err := client.OpenSession(t.Context(), func(r *reprisev1.Reply) {
+		time.Sleep(c.handling)
+		if id := [2]uint64{uint64(r.Part), r.Number}; came[id] {
+			t.Errorf("%v came twice", r)
+		} else if came[id] = true; len(came) == want {
+			close(all)
+		}
+	})
+	if err == nil {
+		defer s.Close()
+		err = s.Send(t.Context(), Message{Job: 1, WantReply: true})
+	}
+	if close(sent); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-all:
+	case <-time.After(20 * time.Second):
+		s.Close()
+		t.Errorf("%d of %d replies came", len(came), want)
+	}
+	return readFrom.Load()
+}
+
+func numbered(from, through uint64) (replies []*reprisev1.Reply) {
+	for number := from; number <= through; number++ {
+		replies = append(replies, &reprisev1.Reply{Job: 1, Number: number, Epoch: 9000})
+	}
+	return replies
+}
+
+// Both streams have ended at their nodes, and the session is still reading one of them long after a third has opened.
+func TestABacklogDoesNotVouchForANewStream(t *testing.T) {
+	t.Parallel()
+	script{pushed: [][]*reprisev1.RepliesResponse{nil, oneByOne(numbered(1, 20)...)}, logged: numbered(1, 21), handling: 100 * time.Millisecond}.expect(t, 21)
+}
+
+func TestAReplyIsPassedOnHoweverFarItTrails(t *testing.T) {
+	t.Parallel()
+	late := []*reprisev1.RepliesResponse{{Replies: numbered(2, 20_000)}, {Replies: numbered(1, 3)}}
+	script{pushed: [][]*reprisev1.RepliesResponse{late, nil}, stays: true}.expect(t, 20_000)
+}
+
+func TestTheLogIsReadFromWhereANodeHasVouchedForEveryPart(t *testing.T) {
+	t.Parallel()
+	behind, ahead := &reprisev1.Reply{Job: 1, Part: 1, Number: 1, Epoch: 8601}, &reprisev1.Reply{Job: 1, Number: 1, Epoch: 9100}
+	pushed := []*reprisev1.RepliesResponse{{Replies: []*reprisev1.Reply{ahead, {Job: 1, Number: 2, Epoch: 12000}}, ThroughEpoch: 8600}}
+	if from := (script{pushed: [][]*reprisev1.RepliesResponse{pushed, pushed}, logged: []*reprisev1.Reply{behind, ahead}}).expect(t, 3); from != 8601 {
+		t.Errorf("the log was read from epoch %d", from)
 	}
 }

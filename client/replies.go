@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,8 +15,6 @@ const (
 	replyListeners = 2
 	// secondListenerWait bounds how long one unhealthy node delays the opening of a session.
 	secondListenerWait = time.Second
-	// replyReach is how many later replies of its part a reply may trail and still be passed on.
-	replyReach = 4096
 )
 
 // inbox merges the listeners' replies and drops the repeats.
@@ -26,11 +25,16 @@ type inbox struct {
 	// state guards the rest. It is free during onReply, which may therefore call Forget.
 	state sync.Mutex
 	// seen is by job and part.
-	seen map[uint64]map[uint32]*seenReplies
+	seen map[uint64]map[uint32]seenReplies
 	// endpoints holds each listener's node.
 	endpoints []int
 	streams   []replyStream
-	// asked has, for each job that may reply, an epoch before which all its replies have come.
+	openings  uint64
+	// resumed says that a job may have replied before any stream opened, so that none can vouch for an epoch.
+	resumed bool
+	// through is an epoch through which a whole stream has brought every reply.
+	through uint64
+	// asked has, for each job that may reply, an epoch before which it has not.
 	asked map[uint64]uint64
 	// lastAsked numbers those jobs by their latest message that wanted a reply, of which there have been asks.
 	lastAsked map[uint64]uint64
@@ -41,20 +45,16 @@ type inbox struct {
 	gap chan struct{}
 }
 
-// route is the way by which a reply came.
-type route int
-
-const (
-	fromWholeStream route = iota
-	fromBrokenStream
-	fromLog
-)
-
 func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) error {
 	listeners := min(replyListeners, len(s.client.apis()))
 	s.replies = &inbox{
-		onReply: onReply, seen: map[uint64]map[uint32]*seenReplies{}, endpoints: slices.Repeat([]int{-1}, listeners),
-		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1),
+		seen: map[uint64]map[uint32]seenReplies{}, endpoints: slices.Repeat([]int{-1}, listeners),
+		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1), resumed: s.resumed,
+	}
+	s.replies.onReply = func(reply *reprisev1.Reply) {
+		if s.ctx.Err() == nil {
+			callBack(func() { onReply(reply) })
+		}
 	}
 	s.tasks.Go(func() { s.close(s.recoverReplies()) })
 	listening := make(chan struct{}, listeners)
@@ -68,15 +68,13 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 				pick:    func() int { return s.replies.move(listener, rotation) },
 				resume:  func() *reprisev1.RepliesRequest { return &reprisev1.RepliesRequest{Session: s.name} },
 				yield: func(response *reprisev1.RepliesResponse) error {
-					by := fromBrokenStream
-					if s.replies.heard(listener, response.Address) {
-						by = fromWholeStream
-					}
+					s.replies.heard(listener, response.Address)
 					announce()
 					for _, reply := range response.Replies {
 						raise(&s.epoch, reply.Epoch)
-						s.replies.pass(reply, by)
+						s.replies.pass(reply, false)
 					}
+					s.replies.reached(listener, response.ThroughEpoch)
 					return nil
 				},
 			}.run(s.ctx, s.client))
@@ -112,49 +110,59 @@ func (b *inbox) move(listener int, rotation func() int) int {
 	return endpoint
 }
 
-func (b *inbox) pass(reply *reprisev1.Reply, by route) {
+// reached notes a stream's word that it has brought every reply through an epoch, since it opened.
+func (b *inbox) reached(listener int, epoch uint64) {
+	b.state.Lock()
+	defer b.state.Unlock()
+	if b.streams[listener].whole && !b.resumed {
+		b.through = max(b.through, epoch)
+	}
+}
+
+func (b *inbox) pass(reply *reprisev1.Reply, fromLog bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.fresh(reply, by) {
+	if b.fresh(reply, fromLog) {
 		b.onReply(reply)
 	}
 }
 
-func (b *inbox) fresh(reply *reprisev1.Reply, by route) bool {
+func (b *inbox) fresh(reply *reprisev1.Reply, fromLog bool) (fresh bool) {
 	b.state.Lock()
 	defer b.state.Unlock()
-	from, asked := b.asked[reply.Job]
-	if !asked && by == fromLog {
+	if _, asked := b.asked[reply.Job]; !asked && fromLog {
 		return false // The job has been forgotten, and with it which replies are repeats.
-	}
-	if b.seen[reply.Job] == nil {
-		b.seen[reply.Job] = map[uint32]*seenReplies{}
-	}
-	seen := b.seen[reply.Job][reply.Part]
-	if seen == nil {
-		seen = new(seenReplies)
-		b.seen[reply.Job][reply.Part] = seen
-	}
-	at, repeated := slices.BinarySearch(seen.numbers, reply.Number)
-	if repeated || reply.Number <= seen.through {
+	} else if b.through != 0 && reply.Epoch <= b.through {
 		return false
 	}
-	seen.numbers = slices.Insert(seen.numbers, at, reply.Number)
-	if by == fromWholeStream {
-		if old := len(seen.numbers) - replyReach; old > 0 {
-			seen.through, seen.numbers = seen.numbers[old-1], seen.numbers[old:]
-		}
-		if asked {
-			b.asked[reply.Job] = max(from, max(reply.Epoch, epochSlack)-epochSlack) // Other parts may be behind.
-		}
+	if b.seen[reply.Job] == nil {
+		b.seen[reply.Job] = map[uint32]seenReplies{}
 	}
-	return true
+	seen := b.seen[reply.Job][reply.Part]
+	for b.through != 0 && len(seen) > 0 && seen[0].lastEpoch <= b.through {
+		seen = seen[1:]
+	}
+	b.seen[reply.Job][reply.Part], fresh = seen.with(reply)
+	return fresh
 }
 
-// seenReplies holds the numbers of a part's latest replies, in order. All through the given one have come too.
-type seenReplies struct {
-	through uint64
-	numbers []uint64
+// seenReplies holds the numbers of a part's replies that have come, in order.
+type seenReplies []replyRun
+
+// replyRun is some consecutive numbers.
+type replyRun struct{ first, last, lastEpoch uint64 }
+
+func (s seenReplies) with(reply *reprisev1.Reply) (_ seenReplies, fresh bool) {
+	n := reply.Number
+	at, _ := slices.BinarySearchFunc(s, n, func(r replyRun, n uint64) int { return cmp.Compare(r.last, n) })
+	switch {
+	case at < len(s) && s[at].first <= n:
+		return s, false
+	case at > 0 && s[at-1].last == n-1:
+		s[at-1].last, s[at-1].lastEpoch = n, reply.Epoch
+		return s, true
+	}
+	return slices.Insert(s, at, replyRun{n, n, reply.Epoch}), true
 }
 
 func (b *inbox) forget(job uint64) {

@@ -58,7 +58,11 @@ func (s *Session) request(wait time.Duration) {
 		}
 	}
 	now, err := s.client.recent(s.ctx)
-	if runs, few := s.take(max(now.passed(), s.epoch.Load(), 1)); err != nil {
+	epoch := uint64(1)
+	if !s.resumed {
+		epoch = max(now.passed(), s.epoch.Load(), 1)
+	}
+	if runs, few := s.take(epoch); err != nil {
 		s.settle(runs, cmp.Or(s.Err(), err))
 	} else if len(runs) > 0 {
 		s.send(runs, few)
@@ -90,7 +94,7 @@ func (s *Session) take(epoch uint64) (runs []*run, few bool) {
 		for ; n < len(stream.waiting) && size+r.bytes < maxRequestBytes; n++ {
 			m := &stream.waiting[n]
 			m.epoch, r.bytes = cmp.Or(m.epoch, epoch), r.bytes+m.size()
-			if m.blocks {
+			if m.sent != nil {
 				r.blocked++
 			}
 			if m.WantReply && s.replies != nil {
@@ -218,6 +222,7 @@ func (s *Session) settle(runs []*run, err error) {
 		} else {
 			stream.acknowledged = r.after + uint64(len(r.messages))
 		}
+		earlier := len(settled)
 		for _, over := range stream.underWay[from:to] {
 			settled = append(settled, over.messages)
 			released += over.blocked
@@ -231,6 +236,7 @@ func (s *Session) settle(runs []*run, err error) {
 				s.queued -= stream.waiting[i].size()
 			}
 			settled, stream.waiting, stream.failed = append(settled, stream.waiting), nil, err
+			stream.doubt(slices.Concat(settled[earlier:]...))
 		} else if len(stream.waiting) == 0 {
 			stream.waiting = nil
 		}
@@ -239,9 +245,11 @@ func (s *Session) settle(runs []*run, err error) {
 	s.expect(released)
 	s.mu.Unlock()
 	s.room.Broadcast()
-	for _, messages := range settled {
-		for i := range messages {
-			messages[i].saved(err)
+	callBack(func() {
+		for _, messages := range settled {
+			for i := range messages {
+				messages[i].saved(err)
+			}
 		}
-	}
+	})
 }

@@ -60,9 +60,11 @@ func (m *Message) size() int {
 type Session struct {
 	client *Client
 	name   string
-	ctx    context.Context
-	close  context.CancelCauseFunc
-	tasks  sync.WaitGroup
+	// resumed says that its messages may have been sent before, at any time.
+	resumed bool
+	ctx     context.Context
+	close   context.CancelCauseFunc
+	tasks   sync.WaitGroup
 	// epoch is the latest that the session has seen. No later message is placed before it.
 	epoch   atomic.Uint64
 	replies *inbox
@@ -98,15 +100,20 @@ type partStream struct {
 	listed bool
 	// rewound says that its messages are being sent again. It sends nothing ahead until they are saved.
 	rewound bool
-	// failed is final: whether the failed messages were saved is unknown, so numbering cannot go on.
-	failed error
+	// failed stays until the messages that are in doubt have been sent again: only they can have their numbers.
+	failed   error
+	doubtful []doubtfulMessage
+	// resuming says that the first of them has been.
+	resuming bool
+	// abandoned are the Sends that have returned early since the last message was queued.
+	abandoned []*PendingError
 }
 
 type queuedMessage struct {
 	Message
 	saved func(error)
-	// blocks says that its caller waits in Send.
-	blocks bool
+	// sent is set if its caller waits in Send.
+	sent *outcome
 	// epoch is its first attempt's. With a later one, a retry could pass for a new message.
 	epoch uint64
 }
@@ -116,7 +123,20 @@ type queuedMessage struct {
 // Replies that both nodes missed are read from the jobs' logs; if that fails, the session ends.
 // The context bounds only the opening.
 func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)) (*Session, error) {
-	s := &Session{client: c, name: rand.Text(), streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
+	return c.openSession(ctx, rand.Text(), false, onReply)
+}
+
+// ResumeSession is OpenSession for a program that repeats the messages of an earlier session with that Name, from the first.
+// Those that were saved are not saved again, and their replies are read from the jobs' logs.
+func (c *Client) ResumeSession(ctx context.Context, name string, onReply func(*reprisev1.Reply)) (*Session, error) {
+	return c.openSession(ctx, name, true, onReply)
+}
+
+// Name returns what ResumeSession needs.
+func (s *Session) Name() string { return s.name }
+
+func (c *Client) openSession(ctx context.Context, name string, resumed bool, onReply func(*reprisev1.Reply)) (*Session, error) {
+	s := &Session{client: c, name: name, resumed: resumed, streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
 	s.room.L, s.returned = &s.mu, make(chan struct{}, 1)
 	s.ctx, s.close = context.WithCancelCause(context.WithoutCancel(ctx))
 	if onReply != nil {
@@ -128,17 +148,24 @@ func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)
 	return s, nil
 }
 
-// Send returns once the message is saved.
+// Send returns once the message is saved. After an error it is safe to send the same message again, before any other
+// to that part. If the context ends while the message is on its way, the error is a *PendingError, which can be waited on at any time.
 func (s *Session) Send(ctx context.Context, m Message) error {
-	result := make(chan error, 1)
-	if err := s.post(queuedMessage{Message: m, saved: func(err error) { result <- err }, blocks: true}); err != nil {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
+	sent := s.abandonedLike(&m)
+	if sent == nil {
+		sent = &outcome{done: make(chan struct{})}
+		if err := s.post(queuedMessage{Message: m, saved: sent.set, sent: sent}); err != nil {
+			return err
+		}
+	}
 	select {
-	case err := <-result:
-		return err
+	case <-sent.done:
+		return sent.err
 	case <-ctx.Done():
-		return ctx.Err()
+		return s.abandon(&m, sent, ctx.Err())
 	}
 }
 
@@ -172,12 +199,12 @@ func (s *Session) post(m queuedMessage) error {
 		stream = &partStream{}
 		s.streams[m.Job][m.Part] = stream
 	}
-	if stream.failed != nil {
-		return fmt.Errorf("an earlier message to job %d failed, so open a new session: %w", m.Job, stream.failed)
+	if stream.failed != nil && !stream.resume(&m) {
+		return fmt.Errorf("an earlier message to job %d failed, and may be saved; send it again first, or open a new session: %w", m.Job, stream.failed)
 	}
-	stream.waiting = append(stream.waiting, m)
+	stream.waiting, stream.abandoned = append(stream.waiting, m), nil
 	s.queued += m.size()
-	if m.blocks {
+	if m.sent != nil {
 		s.noteReturn()
 	}
 	s.offer(stream)
@@ -201,9 +228,12 @@ func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
 func (s *Session) Err() error { return context.Cause(s.ctx) }
 
 // Close ends the session. Messages that are not yet acknowledged may or may not be saved.
+// It waits for the session's callbacks to return, unless it is called from one.
 func (s *Session) Close() {
 	s.mu.Lock()
 	s.close(ErrSessionClosed)
 	s.mu.Unlock()
-	s.tasks.Wait()
+	if !inCallback() {
+		s.tasks.Wait()
+	}
 }

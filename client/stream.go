@@ -59,7 +59,9 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 	var brokenSince time.Time
 	retries := retries{client: c}
 	for {
-		heard, refused, err := s.once(ctx, c)
+		apis := c.apis()
+		endpoint := s.pick() % len(apis)
+		heard, refused, err := s.once(ctx, c, apis[endpoint])
 		switch {
 		case refused != nil:
 			return refused
@@ -73,7 +75,7 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 		if heard || brokenSince.IsZero() {
 			brokenSince, retries.failures = time.Now(), 0
 		}
-		pause, final := retries.after(err)
+		pause, final := retries.after(endpoint, err)
 		if final != nil {
 			return final
 		}
@@ -89,11 +91,10 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 }
 
 // once reads from one node. refused is yield's error, and err the stream's.
-func (s subscription[Req, Res]) once(ctx context.Context, c *Client) (heard bool, refused, err error) {
+func (s subscription[Req, Res]) once(ctx context.Context, c *Client, api API) (heard bool, refused, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	apis := c.apis()
-	stream, err := s.method(apis[s.pick()%len(apis)], ctx, request(c, s.resume()))
+	stream, err := s.method(api, ctx, request(c, s.resume()))
 	if err != nil {
 		return false, nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -16,9 +17,10 @@ import (
 )
 
 type sendOptions struct {
-	message client.Message
-	raw     bool
-	timeout time.Duration
+	message   client.Message
+	raw       bool
+	timeout   time.Duration
+	requestID string
 }
 
 func newSendCommand() *cobra.Command {
@@ -38,6 +40,7 @@ func newSendCommand() *cobra.Command {
 	flags.Uint32Var(&o.message.Part, "part", 0, "the part of the job to send to")
 	flags.Uint64Var(&o.message.Key, "key", 0, "picks one of the part's listening processes")
 	flags.Int64Var(&o.message.Tag, "tag", 0, "a number that is logged with the delivery")
+	flags.StringVar(&o.requestID, "request-id", "", "names the message, so that it is saved once however often the command is repeated")
 	return command
 }
 
@@ -51,7 +54,7 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 	job, err := r.api.Job(ctx, id)
 	if err != nil {
 		return err
-	} else if job.State != reprisev1.JobState_JOB_STATE_RUNNING {
+	} else if job.State != reprisev1.JobState_JOB_STATE_RUNNING && o.requestID == "" {
 		return fmt.Errorf("job %d takes no messages, since its state is %s; `reprise jobs --live` lists those that run", id, format.Name(job.State))
 	}
 	var onReply func(*reprisev1.Reply)
@@ -64,16 +67,25 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 			}
 		}
 	}
-	session, err := r.api.OpenSession(ctx, onReply)
+	var session *client.Session
+	if o.requestID == "" {
+		session, err = r.api.OpenSession(ctx, onReply)
+	} else {
+		session, err = r.api.ResumeSession(ctx, o.requestID, onReply)
+	}
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	if err := session.Send(ctx, o.message); err != nil {
+	if err := session.Send(ctx, o.message); mayBeSaved(err) {
+		return fmt.Errorf("%w. The message may be saved; repeat the command with --request-id %s, and it is saved only once", err, session.Name())
+	} else if err != nil {
 		return err
 	}
 	saved := object("job", id, "saved", true)
-	if !o.message.WantReply {
+	if !o.message.WantReply && job.State != reprisev1.JobState_JOB_STATE_RUNNING {
+		return r.result(saved, fmt.Sprintf("The message is saved, but job %d no longer runs; `reprise logs %[1]d --kind delivery,rejection` shows what became of it.", id))
+	} else if !o.message.WantReply {
 		return r.result(saved, fmt.Sprintf("The message to job %d is saved.", id))
 	}
 	select {
@@ -88,6 +100,12 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 		err = ctx.Err()
 	}
 	return fmt.Errorf("the message is saved, but %w; `reprise logs %d --kind delivery,rejection,sent` shows what became of it", err, id)
+}
+
+func mayBeSaved(err error) bool {
+	_, pending := errors.AsType[*client.PendingError](err)
+	code := connect.CodeOf(err)
+	return pending || code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeResourceExhausted
 }
 
 func (o *sendOptions) payload(command *cobra.Command, value string) (_ *reprisev1.Payload, err error) {

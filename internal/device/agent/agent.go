@@ -83,7 +83,7 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
 		env: env, driver: driver, started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
-		byName: map[string]*device{}, windows: map[windowID]*window{}, relays: replies.Relays{},
+		byName: map[string]*device{}, windows: map[windowID]*window{},
 	}
 	a.listener, _ = driver.(Listener)
 	provider, devices := driver.Describe()
@@ -138,7 +138,7 @@ func (a *Agent) receiveFromJournal(from actor.Addr, msg any) {
 	case *meshpb.Outputs:
 		a.receiveOutputs(from.Node, m)
 	case *meshpb.Listening:
-		a.receiveOutputs(from.Node, m.GetProbe())
+		a.tellLoss(a.relays.Answered(a.env, from.Node, m))
 	case *meshpb.ControlDevice:
 		a.env.Send(from, a.control(m.GetRequest()))
 	}
@@ -207,10 +207,7 @@ func (a *Agent) watch(after model.Epoch) {
 }
 
 func (a *Agent) listen() {
-	listen := &meshpb.Listen{Addresses: []uint64{model.AgentAddress(a.env.Self().Node)}}
-	for _, node := range a.outbox.producer.Topology().GetNodes() {
-		a.env.Send(actor.Addr{Node: model.NodeID(node.GetId()), Port: actor.PortMain}, listen)
-	}
+	a.tellLoss(a.relays.Renew(a.env, a.outbox.producer.Topology(), []uint64{model.AgentAddress(a.env.Self().Node)}))
 }
 
 // startedAt is when this incarnation began, by the clock as it is set now.

@@ -17,12 +17,16 @@ const (
 
 func (a *Agent) receiveOutputs(relay model.NodeID, m *meshpb.Outputs) {
 	outputs, lost := a.relays.Take(a.env, relay, m)
-	if lost && a.listener != nil {
-		a.env.Log().Warn("programs' replies to this agent may have been lost; they are in the jobs' logs", "relay", relay.String())
-		a.listener.RepliesLost(a.now())
-	}
+	a.tellLoss(lost)
 	for _, output := range outputs {
 		a.receiveOutput(output)
+	}
+}
+
+func (a *Agent) tellLoss(lost bool) {
+	if lost && a.listener != nil {
+		a.env.Log().Warn("programs' replies to this agent may have been lost; they are in the jobs' logs")
+		a.listener.RepliesLost(a.now())
 	}
 }
 

@@ -701,10 +701,13 @@ func (x *Listening) GetSilent() []uint32 {
 }
 
 // From a copy to the relay beside its lane's leader: each reply of the shard through that epoch has reached
-// its listener, or its loss will be told. It is answered if another copy has named a later epoch.
+// its listener, or its loss will be told. The answer to one with no epoch has the latest that any copy has named.
 type Delivered struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 only asks.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// In the answer: a copy has named an epoch within the last second, so more may follow.
+	Ongoing       bool `protobuf:"varint,2,opt,name=ongoing,proto3" json:"ongoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +747,13 @@ func (x *Delivered) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Delivered) GetOngoing() bool {
+	if x != nil {
+		return x.Ongoing
+	}
+	return false
 }
 
 // From a worker to a relay, and from there to listeners.
@@ -817,7 +827,9 @@ type Batch struct {
 	// How often it has sent its batches again.
 	Round uint64 `protobuf:"varint,8,opt,name=round,proto3" json:"round,omitempty"`
 	// How often it has heard of a loss before it, or 0 once that is confirmed.
-	Losses        uint64 `protobuf:"varint,9,opt,name=losses,proto3" json:"losses,omitempty"`
+	Losses uint64 `protobuf:"varint,9,opt,name=losses,proto3" json:"losses,omitempty"`
+	// Those losses were of replies that were sent at least so many nanoseconds ago.
+	LossAge       int64 `protobuf:"varint,10,opt,name=loss_age,json=lossAge,proto3" json:"loss_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +923,13 @@ func (x *Batch) GetRound() uint64 {
 func (x *Batch) GetLosses() uint64 {
 	if x != nil {
 		return x.Losses
+	}
+	return 0
+}
+
+func (x *Batch) GetLossAge() int64 {
+	if x != nil {
+		return x.LossAge
 	}
 	return 0
 }
@@ -2000,12 +2019,13 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05probe\x18\x02 \x01(\v2\x18.reprise.mesh.v1.OutputsR\x05probe\x12\x16\n" +
 	"\x06missed\x18\x03 \x03(\x06R\x06missed\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x16\n" +
-	"\x06silent\x18\x05 \x03(\rR\x06silent\"!\n" +
+	"\x06silent\x18\x05 \x03(\rR\x06silent\";\n" +
 	"\tDelivered\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"p\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aongoing\x18\x02 \x01(\bR\aongoing\"p\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
-	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xd1\x01\n" +
+	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xec\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2015,7 +2035,9 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04node\x18\x06 \x01(\rR\x04node\x12\x12\n" +
 	"\x04port\x18\a \x01(\rR\x04port\x12\x14\n" +
 	"\x05round\x18\b \x01(\x04R\x05round\x12\x16\n" +
-	"\x06losses\x18\t \x01(\x04R\x06losses\"\xa1\x01\n" +
+	"\x06losses\x18\t \x01(\x04R\x06losses\x12\x19\n" +
+	"\bloss_age\x18\n" +
+	" \x01(\x03R\alossAge\"\xa1\x01\n" +
 	"\fOutputsTaken\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +

@@ -12,15 +12,18 @@ import (
 
 // Receiver takes the batches of one sender, and of those that follow it at its address.
 type Receiver struct {
+	// LostBefore is the uptime before which the replies of the latest loss were sent.
+	LostBefore time.Duration
+
 	stream, taken, losses uint64
 	// A relay's receiver has passed on the batches through passed. marks say how far it had come at each probe since.
-	passed uint64
-	marks  []mark
+	passed, passedLosses uint64
+	marks                []mark
 }
 
 type mark struct {
-	at    time.Duration
-	taken uint64
+	at            time.Duration
+	taken, losses uint64
 }
 
 // Take returns the outputs of a message that are in their turn, and whether replies are lost for good. It answers a probe.
@@ -37,17 +40,21 @@ func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func(
 	if b.Stream != r.stream {
 		lost, *r = b.Late && r.stream != 0, Receiver{stream: b.Stream}
 	}
-	lost = lost || b.Dropped > r.taken || b.Losses > r.losses
+	if lost = lost || b.Dropped > r.taken; lost {
+		r.LostBefore = env.Uptime()
+	} else if lost = b.Losses > r.losses; lost {
+		r.LostBefore = env.Uptime() - time.Duration(b.LossAge)
+	}
 	r.taken, r.losses = max(r.taken, b.First-1), max(r.losses, b.Losses)
 	switch {
 	case len(m.Outputs) == 0:
 		if b.Number >= b.First || b.Dropped != 0 || b.Losses != 0 {
-			r.marks = append(r.marks, mark{env.Uptime(), r.taken})
+			r.marks = append(r.marks, mark{env.Uptime(), r.taken, r.losses})
 			for before := cleared(); len(r.marks) > 0 && r.marks[0].at < before; r.marks = r.marks[1:] {
-				r.passed = r.marks[0].taken
+				r.passed, r.passedLosses = r.marks[0].taken, r.marks[0].losses
 			}
 			env.Send(SenderOf(b), &meshpb.OutputsTaken{
-				Stream: b.Stream, Taken: r.taken, InTransit: r.taken - r.passed, Probed: b.Number, Round: b.Round, Losses: r.losses,
+				Stream: b.Stream, Taken: r.taken, InTransit: r.taken - r.passed, Probed: b.Number, Round: b.Round, Losses: r.passedLosses,
 			})
 		}
 	case b.Number == r.taken+1:
@@ -61,15 +68,4 @@ func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func(
 // SenderOf returns the actor that numbered a batch.
 func SenderOf(b *meshpb.Batch) actor.Addr {
 	return actor.Addr{Node: model.NodeID(b.GetNode()), Port: actor.Port(b.GetPort())}
-}
-
-// Relays has a listener's Receiver for each relay.
-type Relays map[model.NodeID]*Receiver
-
-// Take is that of the relay's Receiver.
-func (all Relays) Take(env actor.Env, relay model.NodeID, m *meshpb.Outputs) (outputs []*meshpb.Output, lost bool) {
-	if all[relay] == nil {
-		all[relay] = new(Receiver)
-	}
-	return all[relay].Take(env, m)
 }

@@ -3,12 +3,25 @@
 //
 // A sender never repeats a batch because time has passed, which would burden a link that is only slow.
 // It sends a probe, and repeats what the probe has overtaken. Commands ride along, and have retries of their own.
+//
+// No set of failures hides a loss, since each holder of a reply answers for it until another does:
+//
+//  1. A copy keeps a reply until its relay lets go. Until then it reports no more than Margin epochs past it. A new
+//     copy answers for those epochs, unless it hears that they are delivered: it sends their replies again, and
+//     tells of a loss if they lie before its checkpoint.
+//  2. A relay lets go once its listeners have confirmed the reply, or have been out of touch for LongestTransit.
+//     In the second case it must itself have been in touch with the control lane's replicas for that long: see Presence.
+//  3. A listener that was out of touch with a relay for that long, while those replicas did not call the relay
+//     silent, needs that same run of the relay to account for the time. Otherwise it tells of a loss: see Relays.
 package replies
 
 import (
 	"iter"
+	"math"
 	"slices"
+	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -29,37 +42,63 @@ func Size(output *meshpb.Output) int {
 
 func isCommand(output *meshpb.Output) bool { return output.Reservation != 0 }
 
+// Promised reports whether an output is a reply whose loss must be told. A call that waits for its own reads the log.
+func Promised(output *meshpb.Output) bool {
+	return !isCommand(output) && !model.IsOwnAddress(output.Address)
+}
+
+// Never is later than every epoch.
+const Never model.Epoch = math.MaxUint64
+
+// Earliest returns the earliest epoch of the replies among some outputs, or Never.
+func Earliest(outputs []*meshpb.Output) model.Epoch {
+	from := Never
+	for _, output := range outputs {
+		if !isCommand(output) {
+			from = min(from, model.Epoch(output.Epoch))
+		}
+	}
+	return from
+}
+
 // Sender numbers batches of replies, and keeps them until they are confirmed.
 type Sender struct {
-	self           actor.Addr
+	env            actor.Env
 	stream         uint64
 	late           bool
 	first, dropped uint64
+	// droppedFrom is the earliest epoch of the replies that dropped stands for.
+	droppedFrom model.Epoch
 	// losses counts the calls of Lost, of which the receiver has confirmed told. round counts the repeats.
 	losses, told, round uint64
-	kept                []batch
-	bytes               int
+	// lostBefore is the uptime before which the replies of those losses were sent.
+	lostBefore time.Duration
+	kept       []batch
+	bytes      int
 }
 
 type batch struct {
 	replies []*meshpb.Output
 	bytes   int
+	// from is the earliest epoch of its replies.
+	from model.Epoch
 }
 
 // NewSender begins a stream. late says that replies before it may have been dropped.
 func NewSender(env actor.Env, late bool) *Sender {
-	return &Sender{self: env.Self(), stream: env.Rand().Uint64(), late: late, first: 1}
+	return &Sender{env: env, stream: env.Rand().Uint64(), late: late, first: 1, droppedFrom: Never}
 }
 
 func (s *Sender) last() uint64 { return s.first + uint64(len(s.kept)) - 1 }
 
 func (s *Sender) message(number uint64, outputs []*meshpb.Output) *meshpb.Outputs {
+	self := s.env.Self()
 	b := &meshpb.Batch{
 		Stream: s.stream, Number: number, First: s.first, Dropped: s.dropped, Late: s.late, Round: s.round,
-		Node: uint32(s.self.Node), Port: uint32(s.self.Port),
+		Node: uint32(self.Node), Port: uint32(self.Port),
 	}
 	if s.losses > s.told {
-		b.Losses = s.losses
+		b.Losses, b.LossAge = s.losses, int64(s.env.Uptime()-s.lostBefore)
 	}
 	return &meshpb.Outputs{Outputs: outputs, Batch: b}
 }
@@ -81,7 +120,7 @@ func (s *Sender) Batches(outputs []*meshpb.Output) iter.Seq[*meshpb.Outputs] {
 }
 
 func (s *Sender) next(outputs []*meshpb.Output) *meshpb.Outputs {
-	b := batch{replies: outputs}
+	b := batch{replies: outputs, from: Earliest(outputs)}
 	if slices.ContainsFunc(outputs, isCommand) {
 		b.replies = slices.DeleteFunc(slices.Clone(outputs), isCommand)
 	}
@@ -92,15 +131,23 @@ func (s *Sender) next(outputs []*meshpb.Output) *meshpb.Outputs {
 		b.bytes += Size(reply)
 	}
 	for len(s.kept) > 0 && s.bytes+b.bytes > KeptBytes {
-		s.dropped = s.first
+		s.dropped, s.droppedFrom = s.first, min(s.droppedFrom, s.kept[0].from)
 		s.forgetFirst()
 	}
 	s.kept, s.bytes = append(s.kept, b), s.bytes+b.bytes
 	return s.message(s.last(), outputs)
 }
 
-// Lost tells the receiver that replies which may have been its own never reached this sender.
-func (s *Sender) Lost() { s.losses++ }
+// Lost tells the receiver that replies which may have been its own, sent before that uptime, never reached this sender.
+func (s *Sender) Lost(before time.Duration) {
+	if s.losses > s.told {
+		before = max(before, s.lostBefore)
+	}
+	s.losses, s.lostBefore = s.losses+1, before
+}
+
+// Telling reports whether a loss has yet to be confirmed.
+func (s *Sender) Telling() bool { return s.losses > s.told }
 
 func (s *Sender) forgetFirst() {
 	s.first, s.bytes = s.first+1, s.bytes-s.kept[0].bytes
@@ -108,7 +155,16 @@ func (s *Sender) forgetFirst() {
 }
 
 // Waiting reports whether anything is unconfirmed.
-func (s *Sender) Waiting() bool { return len(s.kept) > 0 || s.dropped != 0 || s.losses > s.told }
+func (s *Sender) Waiting() bool { return len(s.kept) > 0 || s.dropped != 0 || s.Telling() }
+
+// Earliest returns the earliest epoch of a reply that is unconfirmed, or Never.
+func (s *Sender) Earliest() model.Epoch {
+	from := s.droppedFrom
+	for _, b := range s.kept {
+		from = min(from, b.from)
+	}
+	return from
+}
 
 // Probe returns a message that asks how far the batches have come. It must travel the way that they did.
 func (s *Sender) Probe() *meshpb.Outputs { return s.message(s.last(), nil) }
@@ -121,8 +177,8 @@ func (s *Sender) Confirm(m *meshpb.OutputsTaken) []*meshpb.Outputs {
 	for len(s.kept) > 0 && s.first+m.InTransit <= m.Taken {
 		s.forgetFirst()
 	}
-	if s.told = max(s.told, m.Losses); s.dropped <= m.Taken {
-		s.dropped = 0
+	if s.told = max(s.told, m.Losses); s.dropped+m.InTransit <= m.Taken {
+		s.dropped, s.droppedFrom = 0, Never
 	}
 	// The receiver has dropped what came after a hole. A probe that was on its way while that was sent again proves nothing.
 	if m.Taken >= m.Probed || m.Round != s.round {

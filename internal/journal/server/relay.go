@@ -18,8 +18,8 @@ const (
 	// A node that has just started can feed copies before its listeners have renewed their leases. For so long,
 	// it keeps that many bytes of outputs for them, as the other copy's worker may die before sending its own.
 	earlyFor, earlyBytes = 2 * time.Second, 8 << 20
-	// longestTransit is how long copies keep a reply that this relay has, and its listener has not confirmed.
-	longestTransit = 5 * time.Second
+	// strayGap is how finely the times of replies without a listener are remembered.
+	strayGap = 100 * time.Millisecond
 	// maxMissed bounds the addresses that are remembered to have missed replies.
 	maxMissed = 1 << 16
 )
@@ -32,7 +32,14 @@ type relay struct {
 	leases    map[uint64][]lease
 	// missed holds the addresses whose replies found no listener: a session's until that uptime, and an agent's until it is told.
 	missed map[uint64]time.Duration
-	now    time.Duration // as of the last tick
+	// Until overflowUntil, any address may have missed replies. Until lostUntil, any new listener may have, if they were sent before lostBefore.
+	overflowUntil, lostUntil, lostBefore time.Duration
+	now                                  time.Duration // as of the last message
+	presence                             replies.Presence
+	// strays are the times of replies that no listener here will confirm. Copies keep them while theirs may yet come.
+	strays []time.Duration
+	// delivered holds the latest epoch through which a copy of each shard, which has one port on every worker, has delivered its replies.
+	delivered map[actor.Port]delivery
 	// waiting are the listeners that have something to flush.
 	waiting []*listener
 	// early holds the outputs that found no listener, by address. It is nil after earlyUntil.
@@ -45,7 +52,13 @@ func newRelay(now time.Duration) relay {
 	return relay{
 		copies: map[actor.Addr]*source{}, listeners: map[actor.Addr]*listener{}, leases: map[uint64][]lease{},
 		early: map[uint64][]*meshpb.Output{}, earlyUntil: now + earlyFor, missed: map[uint64]time.Duration{}, now: now,
+		presence: replies.NewPresence(now), delivered: map[actor.Port]delivery{},
 	}
+}
+
+type delivery struct {
+	epoch uint64
+	at    time.Duration
 }
 
 type source struct {
@@ -58,9 +71,9 @@ type listener struct {
 	addr     actor.Addr
 	expires  time.Duration
 	outgoing []*meshpb.Output
-	// It has confirmed all that came before clearedAt. probed is the latest batch as of probedAt.
+	// It has confirmed all that came before clearedAt. probed is the probe that was sent at probedAt.
 	clearedAt, probedAt time.Duration
-	probed              uint64
+	probed              *meshpb.Batch
 }
 
 type lease struct {
@@ -68,29 +81,35 @@ type lease struct {
 	expires time.Duration
 }
 
-func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
+func (r *relay) listen(env actor.Env, from actor.Addr, m *meshpb.Listen) {
+	r.now = env.Uptime()
+	reply := &meshpb.Listening{Stamp: m.Stamp}
+	if from.Node.Role() == model.Journal && from.Port == actor.PortMain {
+		r.presence.Greeted(from.Node, r.now)
+		env.Send(from, reply)
+		return
+	}
 	l := r.listeners[from]
 	if l == nil {
 		l = &listener{Sender: replies.NewSender(env, r.early == nil || r.earlySize >= earlyBytes), addr: from}
-		r.listeners[from] = l
-	}
-	l.expires = env.Uptime() + listenLease
-	reply := &meshpb.Listening{Probe: l.Probe()}
-	if len(l.outgoing) == 0 {
-		if l.probed, l.probedAt = reply.Probe.Batch.Number, env.Uptime(); !l.Waiting() {
-			l.clearedAt = l.probedAt
+		if r.listeners[from] = l; r.now < r.lostUntil {
+			l.Lost(r.lostBefore)
 		}
 	}
-	for _, address := range addresses {
+	l.expires = r.now + listenLease
+	for _, address := range m.Addresses {
 		if from.Node.Role() != model.Journal && address != model.AgentAddress(from.Node) {
 			continue
 		}
+		held := len(r.leases[address])
 		others := slices.DeleteFunc(r.leases[address], func(other lease) bool { return other.holder == l })
+		_, missed := r.missed[address]
+		missed = missed || len(others) == held && r.now < r.overflowUntil
 		r.leases[address] = append(others, lease{l, l.expires})
 		reply.Addresses = append(reply.Addresses, address)
-		if _, missed := r.missed[address]; missed && from.Node.Role() == model.Agent {
+		if missed && from.Node.Role() == model.Agent {
 			delete(r.missed, address)
-			l.Lost()
+			l.Lost(r.now)
 		} else if missed {
 			reply.Missed = append(reply.Missed, address)
 		}
@@ -99,12 +118,26 @@ func (r *relay) listen(env actor.Env, from actor.Addr, addresses []uint64) {
 			r.forward(waiting)
 		}
 	}
+	// The listener takes the probe to cover all that has come so far.
+	l.flush(env)
+	reply.Probe, reply.Silent = l.Probe(), r.presence.Silent(r.now)
+	if l.probed, l.probedAt = reply.Probe.Batch, r.now; !l.Waiting() {
+		l.clearedAt = l.probedAt
+	}
 	env.Send(from, reply)
+}
+
+func (r *relay) noteDelivered(env actor.Env, from actor.Addr, m *meshpb.Delivered) {
+	if d := r.delivered[from.Port]; m.Epoch == 0 {
+		env.Send(from, &meshpb.Delivered{Epoch: d.epoch, Ongoing: d.epoch != 0 && env.Uptime()-d.at < time.Second})
+	} else {
+		r.delivered[from.Port] = delivery{max(d.epoch, m.Epoch), env.Uptime()}
+	}
 }
 
 func (r *relay) confirm(env actor.Env, from actor.Addr, m *meshpb.OutputsTaken) {
 	if l := r.listeners[from]; l != nil {
-		if m.Stream == l.Probe().Batch.Stream && m.Taken >= l.probed {
+		if m.Stream == l.probed.Stream && m.Taken >= l.probed.Number && m.Losses >= l.probed.Losses {
 			l.clearedAt = l.probedAt
 		}
 		for _, again := range l.Confirm(m) {
@@ -127,7 +160,10 @@ func (r *relay) expire(now time.Duration) {
 		r.leases[address] = slices.DeleteFunc(leases, func(l lease) bool { return now > l.expires })
 	}
 	maps.DeleteFunc(r.leases, func(_ uint64, leases []lease) bool { return len(leases) == 0 })
-	maps.DeleteFunc(r.listeners, func(_ actor.Addr, l *listener) bool { return now > l.expires })
+	maps.DeleteFunc(r.listeners, func(_ actor.Addr, l *listener) bool {
+		return now > l.expires && (!l.Waiting() || r.presence.MayLetGo(now))
+	})
+	r.cleared(now)
 	maps.DeleteFunc(r.copies, func(_ actor.Addr, s *source) bool { return now > s.expires })
 }
 
@@ -139,11 +175,17 @@ func (r *relay) take(env actor.Env, m *meshpb.Outputs) {
 		s = new(source)
 		r.copies[sender] = s
 	}
-	s.expires = env.Uptime() + listenLease
-	outputs, lost := s.TakeForOthers(env, m, func() time.Duration { return r.cleared(env.Uptime()) })
+	r.now = env.Uptime()
+	s.expires = r.now + listenLease
+	outputs, lost := s.TakeForOthers(env, m, func() time.Duration { return r.cleared(r.now) })
 	if lost {
+		if r.now >= r.lostUntil || s.LostBefore > r.lostBefore {
+			r.lostBefore = s.LostBefore
+		}
+		r.lostUntil = r.now + replies.LongestTransit
+		r.stray()
 		for _, l := range r.listeners {
-			l.Lost()
+			l.Lost(s.LostBefore)
 		}
 	}
 	r.forward(outputs)
@@ -151,18 +193,36 @@ func (r *relay) take(env actor.Env, m *meshpb.Outputs) {
 
 // cleared returns the uptime before which every reply has reached its listeners, or has taken too long.
 func (r *relay) cleared(now time.Duration) time.Duration {
-	at := now
+	at, overdue := now, time.Duration(-1)
+	if r.presence.MayLetGo(now) {
+		overdue = now - replies.LongestTransit
+	}
 	for _, l := range r.listeners {
-		if heard := l.expires - listenLease; (l.Waiting() || len(l.outgoing) > 0) && now-heard < longestTransit {
+		if heard := l.expires - listenLease; (l.Waiting() || len(l.outgoing) > 0) && heard > overdue {
 			at = min(at, l.clearedAt)
 		}
 	}
-	return max(at, now-longestTransit)
+	for len(r.strays) > 0 && r.strays[0] < overdue {
+		r.strays = r.strays[1:]
+	}
+	if len(r.strays) > 0 {
+		at = min(at, r.strays[0])
+	}
+	return max(at, overdue)
+}
+
+func (r *relay) stray() {
+	if last := len(r.strays) - 1; last < 0 || r.now >= r.strays[last]+strayGap {
+		r.strays = append(r.strays, r.now)
+	}
 }
 
 func (r *relay) forward(outputs []*meshpb.Output) {
 	for _, output := range outputs {
 		address := model.Mailbox(output.Address)
+		if len(r.leases[address]) == 0 && replies.Promised(output) {
+			r.stray()
+		}
 		switch {
 		case len(r.leases[address]) > 0:
 		case r.early != nil && r.earlySize < earlyBytes:
@@ -182,7 +242,9 @@ func (r *relay) forward(outputs []*meshpb.Output) {
 
 func (r *relay) miss(output *meshpb.Output) {
 	switch address := model.Mailbox(output.Address); {
-	case output.Reservation != 0, len(r.missed) >= maxMissed:
+	case output.Reservation != 0:
+	case len(r.missed) >= maxMissed:
+		r.overflowUntil = r.now + replies.LongestTransit
 	case address == model.AgentAddress(model.NodeID(address)):
 		r.missed[address] = math.MaxInt64
 	default:
@@ -192,13 +254,17 @@ func (r *relay) miss(output *meshpb.Output) {
 
 func (r *relay) flush(env actor.Env) {
 	for _, l := range r.waiting {
-		for m := range l.Batches(l.outgoing) {
-			env.Send(l.addr, m)
-		}
-		l.outgoing = nil
+		l.flush(env)
 	}
 	clear(r.waiting)
 	r.waiting = r.waiting[:0]
+}
+
+func (l *listener) flush(env actor.Env) {
+	for m := range l.Batches(l.outgoing) {
+		env.Send(l.addr, m)
+	}
+	l.outgoing = nil
 }
 
 // Brief implements actor.Brief. Only a change of topology touches the disk.

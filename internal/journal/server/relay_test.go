@@ -26,7 +26,7 @@ func TestNewRelayKeepsOutputsForListenersThatHaveYetToRenew(t *testing.T) {
 		env.Clock = c.renewsAfter
 		r.expire(env.Clock)
 		for range 2 {
-			r.listen(env, gateway, []uint64{address})
+			r.listen(env, gateway, &meshpb.Listen{Addresses: []uint64{address}})
 			r.flush(env)
 		}
 		got := 0
@@ -46,7 +46,7 @@ func TestASilentListenerGetsItsRepliesOrWordOfTheirLoss(t *testing.T) {
 		env, r := actortest.NewEnv(actor.Addr{}), newRelay(0)
 		var receiver replies.Receiver
 		renew := func() bool {
-			r.listen(env, gateway, []uint64{address})
+			r.listen(env, gateway, &meshpb.Listen{Addresses: []uint64{address}})
 			_, lost := receiver.Take(env, actortest.Take[*meshpb.Listening](env)[0].Probe)
 			return lost
 		}
@@ -74,7 +74,7 @@ func TestAListenerThatFirstComesLateIsToldWhatItMissed(t *testing.T) {
 	r.expire(2 * earlyFor)
 	r.forward([]*meshpb.Output{{Address: session}})
 
-	r.listen(env, gateway, []uint64{session, other})
+	r.listen(env, gateway, &meshpb.Listen{Addresses: []uint64{session, other}})
 	if missed := actortest.Take[*meshpb.Listening](env)[0].Missed; len(missed) != 1 || missed[0] != session {
 		t.Errorf("the gateway hears that %v missed replies", missed)
 	}
@@ -82,7 +82,7 @@ func TestAListenerThatFirstComesLateIsToldWhatItMissed(t *testing.T) {
 	var receiver replies.Receiver
 	notices := 0
 	for range 4 {
-		r.listen(env, agent, []uint64{own})
+		r.listen(env, agent, &meshpb.Listen{Addresses: []uint64{own}})
 		if _, lost := receiver.Take(env, actortest.Take[*meshpb.Listening](env)[0].Probe); lost {
 			notices++
 		}
@@ -97,7 +97,7 @@ func TestACopyKeepsAReplyUntilItsListenerHasIt(t *testing.T) {
 	addresses := []uint64{model.AgentAddress(agent.Node)}
 	env, r := actortest.NewEnv(actor.Addr{}), newRelay(0)
 	sender := replies.NewSender(env, false)
-	r.listen(env, agent, addresses)
+	r.listen(env, agent, &meshpb.Listen{Addresses: addresses})
 	for m := range sender.Batches([]*meshpb.Output{{Address: addresses[0]}}) {
 		r.take(env, m)
 	}
@@ -115,7 +115,7 @@ func TestACopyKeepsAReplyUntilItsListenerHasIt(t *testing.T) {
 		return sender.Waiting()
 	}
 	before := keeps()
-	r.listen(env, agent, addresses)
+	r.listen(env, agent, &meshpb.Listen{Addresses: addresses})
 	probe := actortest.Take[*meshpb.Listening](env)[0].Probe.Batch
 	r.confirm(env, agent, &meshpb.OutputsTaken{Stream: probe.Stream, Taken: probe.Number, Probed: probe.Number})
 	if after := keeps(); !before || after {

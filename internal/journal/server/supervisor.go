@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/cache"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -36,7 +37,10 @@ type supervisor struct {
 	departures  map[model.LaneID]departure
 }
 
-type tick struct{}
+type (
+	tick  struct{}
+	greet struct{}
+)
 
 // Start is the start function of the node's actor at PortMain.
 func (n *Node) Start(env actor.Env) actor.Actor {
@@ -46,6 +50,7 @@ func (n *Node) Start(env actor.Env) actor.Actor {
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log) })
 	s.adopt(n.Topology())
 	env.Send(env.Self(), tick{})
+	env.Send(env.Self(), greet{})
 	return s
 }
 
@@ -58,7 +63,14 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	case *meshpb.OutputsTaken:
 		s.relay.confirm(s.env, from, m)
 	case *meshpb.Listen:
-		s.relay.listen(s.env, from, m.Addresses)
+		s.relay.listen(s.env, from, m)
+	case *meshpb.Listening:
+		s.relay.presence.Answered(from.Node, m, s.env.Uptime())
+	case *meshpb.Delivered:
+		s.relay.noteDelivered(s.env, from, m)
+	case greet:
+		s.relay.presence.Greet(s.env, s.Topology())
+		s.env.After(replies.GreetEvery, greet{})
 	case *meshpb.GetTopology:
 		s.env.Send(from, s.Topology())
 	case *journalpb.Topology:

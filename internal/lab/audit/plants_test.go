@@ -88,13 +88,14 @@ func afterGrant(change func(*reprisev1.ReservationEvent)) func(*trace.Trace) {
 	}
 }
 
-// loseReply drops the reply to the first such input that had one, and all that could excuse that.
+// loseReply drops the reply to the first such input that had one and every notice, in a fault of several nodes.
 func loseReply(such func(*trace.Input) bool) func(*trace.Trace) {
 	return func(t *trace.Trace) {
 		lost := t.Replies[slices.IndexFunc(t.Replies, func(r trace.Reply) bool {
 			return slices.ContainsFunc(t.Inputs, func(in *trace.Input) bool { return in.Tag == r.Tag && such(in) })
 		})]
-		t.Replies, t.Warned, t.Faults = slices.DeleteFunc(t.Replies, func(r trace.Reply) bool { return r.Tag == lost.Tag }), nil, nil
+		t.Replies, t.Warned = slices.DeleteFunc(t.Replies, func(r trace.Reply) bool { return r.Tag == lost.Tag }), nil
+		t.Faults = []*trace.Fault{{Name: "several nodes", End: lost.At}}
 	}
 }
 

@@ -58,8 +58,8 @@ func (r *Report) WriteText(out io.Writer) error {
 			fmt.Fprintf(w, "%s: %s\n", result.Check, example)
 		}
 	}
-	fmt.Fprintf(w, "Scenario %s, seed %d: %d inputs (%d rejected, %d replies lost, %d of them unannounced), %d records, %d logged faults.\n",
-		r.Scenario, r.Seed, r.Inputs, r.Rejected, r.LostReplies, r.SilentLosses, r.Records, r.Faults)
+	fmt.Fprintf(w, "Scenario %s, seed %d: %d inputs (%d rejected, %d replies lost), %d records, %d logged faults.\n",
+		r.Scenario, r.Seed, r.Inputs, r.Rejected, r.LostReplies, r.Records, r.Faults)
 	fmt.Fprintf(w, "%d results were spread to other parts, windows moved %d times, and %d commands ran in those.\n", r.Spread, r.Moves, r.MovedCommands)
 	fmt.Fprintf(w, "The largest fault revoked %d reservations, in an epoch of %d records. The largest node held %d MiB.\n",
 		r.MostRevoked, r.MostRecords, r.PeakMemoryMiB)

@@ -19,7 +19,6 @@ func (w *world) check() {
 	past := newPast(w)
 	w.checkSaved(past)
 	w.checkOutputs(past)
-	w.checkReplies(past)
 	w.checkResultOrder(past)
 	w.checkDelivery(past)
 	w.checkWindows(past)
@@ -33,6 +32,7 @@ func (w *world) check() {
 	w.checkSteering(past)
 	w.result.Coverage.Jobs = len(w.client.jobs)
 	w.result.Coverage.Divergences = len(past.head.Divergences)
+	w.checkReplies(past)
 }
 
 // arrival is a result or client message in the journal.

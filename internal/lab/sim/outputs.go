@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -50,15 +52,25 @@ type heardReplies struct {
 	excused bool
 }
 
-// checkReplies demands that every reply to an agent came to it.
-func (w *world) checkReplies(p *past) {
-	var missing []*meshpb.Output
+// toldWithin is how long a lost reply's listener may have to wait for it, or for word of its loss.
+const toldWithin = 2 * replies.LongestTransit
+
+func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	for i, heard := range w.heard {
 		for id, out := range p.outputs {
 			if !heard.excused && id.reservation == 0 && out.Address == model.AgentAddress(w.agents[i].ID()) && !heard.replies[id] {
 				missing = append(missing, out)
 			}
 		}
+	}
+	return missing
+}
+
+// checkReplies demands that every reply to an agent comes to it. The cluster may run on, so this is the last check.
+func (w *world) checkReplies(p *past) {
+	missing := w.missingReplies(p)
+	for until := w.net.Now() + toldWithin; len(missing) > 0 && !w.corrupted && w.net.Now() < until; missing = w.missingReplies(p) {
+		w.net.Run(time.Second)
 	}
 	if len(missing) > 0 && !w.corrupted {
 		first := slices.MinFunc(missing, func(a, b *meshpb.Output) int {

@@ -41,6 +41,8 @@ type Listener struct {
 	// unconfirmed belongs to the actor, which closes confirmed when it empties.
 	unconfirmed map[model.NodeID]bool
 	confirmed   chan struct{}
+	// opened is the uptime at which the actor took it.
+	opened time.Duration
 	// promised says that Listen has returned.
 	promised atomic.Bool
 
@@ -113,12 +115,12 @@ type listening struct {
 
 func newListening(env actor.Env, router *producer.Router, awaiting *awaiting) *listening {
 	return &listening{
-		env: env, relays: replies.Relays{}, router: router, awaiting: awaiting, listeners: map[uint64][]*Listener{}, seen: NewRecent[uint64, *seenReplies](seenCells),
+		env: env, router: router, awaiting: awaiting, listeners: map[uint64][]*Listener{}, seen: NewRecent[uint64, *seenReplies](seenCells),
 	}
 }
 
 func (r *listening) add(l *Listener) {
-	l.unconfirmed = map[model.NodeID]bool{}
+	l.unconfirmed, l.opened = map[model.NodeID]bool{}, r.env.Uptime()
 	for _, node := range r.router.Topology().Nodes {
 		l.unconfirmed[model.NodeID(node.Id)] = true
 	}
@@ -132,9 +134,11 @@ func (r *listening) renew() {
 			delete(r.listeners, address)
 		}
 	}
-	r.unannounced = r.awaiting.renew(slices.Collect(maps.Keys(r.listeners)))
-	if len(r.unannounced) == 0 {
-		clear(r.relays) // They will forget this node, and nobody misses what they drop.
+	r.unannounced = nil
+	if addresses := r.awaiting.renew(slices.Collect(maps.Keys(r.listeners))); len(addresses) == 0 {
+		r.relays = replies.Relays{} // They will forget this node, and nobody misses what they drop.
+	} else {
+		r.tellLoss(r.relays.Renew(r.env, r.router.Topology(), addresses))
 	}
 }
 
@@ -142,15 +146,12 @@ func (r *listening) flush() {
 	if len(r.unannounced) == 0 {
 		return
 	}
-	listen := &meshpb.Listen{Addresses: r.unannounced}
-	for _, node := range r.router.Topology().Nodes {
-		r.env.Send(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, listen)
-	}
+	replies.Announce(r.env, r.router.Topology(), r.unannounced)
 	r.unannounced = nil
 }
 
 func (r *listening) confirm(relay model.NodeID, msg *meshpb.Listening) {
-	r.pass(relay, msg.Probe)
+	r.tellLoss(r.relays.Answered(r.env, relay, msg))
 	for _, address := range msg.Addresses {
 		for _, l := range r.listeners[address] {
 			if !l.unconfirmed[relay] {
@@ -166,15 +167,21 @@ func (r *listening) confirm(relay model.NodeID, msg *meshpb.Listening) {
 	}
 }
 
-func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
-	outputs, lost := r.relays.Take(r.env, relay, msg)
+func (r *listening) tellLoss(lost bool) {
 	if lost {
 		for _, listeners := range r.listeners {
 			for _, l := range listeners {
-				l.lose()
+				if l.opened <= r.relays.LostBefore {
+					l.lose()
+				}
 			}
 		}
 	}
+}
+
+func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
+	outputs, lost := r.relays.Take(r.env, relay, msg)
+	r.tellLoss(lost)
 	for _, out := range outputs {
 		if model.IsOwnAddress(out.Address) {
 			reply := replyOf(out)

@@ -62,7 +62,7 @@ func (j *judge) checkReplies() {
 const lossReach = 70 * time.Second
 
 // checkLostReplies demands every reply that a program sent. A session reads those that it missed from the log. A provider may
-// miss one only if it was told, or killed, or if the input was under way in a fault of several nodes, which may have been all that held it.
+// miss one only if it was told, or killed.
 func (j *judge) checkLostReplies() {
 	replied := map[int64]bool{}
 	for _, r := range j.Replies {
@@ -76,13 +76,7 @@ func (j *judge) checkLostReplies() {
 		if !replied[in.Tag] {
 			j.verdict.LostReplies++
 			saved := max(in.Sent, in.Acknowledged)
-			warned := slices.ContainsFunc(j.Warned[in.Sender], func(at time.Duration) bool { return at >= in.Sent && at < saved+lossReach })
-			outnumbered := slices.ContainsFunc(j.Faults, func(f *trace.Fault) bool {
-				return !f.Single && in.Sent <= f.End && saved+MaxStall >= f.Start
-			})
-			if excused = in.Reservation != 0 && (warned || outnumbered); excused && !warned {
-				j.verdict.SilentLosses++
-			}
+			excused = in.Reservation != 0 && slices.ContainsFunc(j.Warned[in.Sender], func(at time.Duration) bool { return at >= in.Sent && at < saved+lossReach })
 		}
 		j.expect(trace.Delivery, replied[in.Tag] || excused, "the reply to input %d from %s, sent at %v, never came, and nothing said so", in.Tag, in.Sender, in.Sent)
 	}

@@ -28,8 +28,6 @@ type Verdict struct {
 	Inputs      int `json:"inputs"`
 	Rejected    int `json:"rejected"`
 	LostReplies int `json:"lost_replies"`
-	// SilentLosses counts those of them that no notice announced, in faults of several nodes.
-	SilentLosses int `json:"silently_lost_replies"`
 	// Spread counts the results for another part than their window's, and Moves the windows that moved.
 	Spread int `json:"spread_results"`
 	Moves  int `json:"moved_windows"`

@@ -59,6 +59,7 @@ type shardCopy struct {
 	ready, held      sent
 	unsure           unsure
 	replies          *replies.Sender
+	undelivered      undelivered
 	running, leaving bool
 
 	resendAt, loadSince, busy time.Duration
@@ -102,6 +103,8 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		c.tellProgress(from, msg)
 	case *meshpb.OutputsTaken:
 		c.confirmReplies(from, msg)
+	case *meshpb.Delivered:
+		c.deliveredElsewhere(msg)
 	case throttle:
 		c.governor.unstamped = msg
 		c.throttle()
@@ -165,7 +168,7 @@ func (c *shardCopy) Flush() {
 	c.sendOutputs()
 	if report {
 		c.telemetry.Flush(c.env)
-		c.subscriber.Report(copies.Status{Complete: complete, Wake: c.cells.Wake(), Millicores: c.millicores})
+		c.subscriber.Report(copies.Status{Complete: c.reportable(complete), Wake: c.cells.Wake(), Millicores: c.millicores})
 		c.subscriber.Upload(c.orders.uploader, complete)
 	}
 	c.subscriber.Flush()
@@ -202,6 +205,7 @@ func (c *shardCopy) tick() {
 		c.relay(c.replies.Probe())
 	}
 	c.review()
+	c.reviewReplies()
 	c.subscriber.Upload(c.orders.uploader, c.complete())
 	now := c.env.Uptime()
 	if now >= c.resendAt && c.cells.Complete() >= c.subscriber.News.Verified {
@@ -223,6 +227,7 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 
 func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
 	c.outbox, c.ready, c.held, c.unsure = outbox{}, sent{}, sent{}, nil
+	c.inheritReplies()
 	c.replies = replies.NewSender(c.env, false) // The last one's may rest on entries that are lost.
 	// A cell's end must follow its other crossings, as it did when they were sent.
 	for _, last := range []bool{false, true} {
@@ -268,7 +273,7 @@ func (c *shardCopy) Crossing(in *model.Input, last bool) {
 }
 
 func (c *shardCopy) Output(out *meshpb.Output) {
-	if model.Epoch(out.Epoch) > c.subscriber.News.VerifiedAtStart {
+	if c.sends(out) {
 		to := c.destination(model.CellID(out.Cell))
 		to.outputs = append(to.outputs, out)
 	}

@@ -1,0 +1,111 @@
+package worker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// A new copy waits for word that the replies of verified epochs are delivered: for inheritFor,
+	// or while another copy is at it, for longestInheritance. It holds up to inheritedBytes of them meanwhile.
+	inheritFor, longestInheritance = 1500 * time.Millisecond, replies.LongestTransit + 2*time.Second
+	inheritedBytes                 = 4 << 20
+)
+
+// undelivered keeps a shard's replies from being lost in silence with both of its copies. See package replies.
+type undelivered struct {
+	// from is the earliest epoch of a reply that this copy still answers for.
+	from model.Epoch
+	// elsewhere is the epoch through which another copy has delivered them, and told the latest that this one has named.
+	elsewhere, told model.Epoch
+	// unknown is this copy's checkpoint, if replies before it may be undelivered. Their loss has been announced, if announced says so.
+	unknown   model.Epoch
+	announced bool
+	// inherited are the replies of epochs that were verified when this copy began.
+	inherited        []*meshpb.Output
+	bytes            int
+	began, waitUntil time.Duration
+}
+
+// inheritReplies is called as the copy starts from a checkpoint.
+func (c *shardCopy) inheritReplies() {
+	news, now := c.subscriber.News, c.env.Uptime()
+	c.undelivered = undelivered{from: replies.Never, began: now, waitUntil: now + inheritFor}
+	if news.Checkpoint != 0 && news.Checkpoint+replies.Margin > news.VerifiedAtStart {
+		c.undelivered.unknown, c.undelivered.from = news.Checkpoint, news.Checkpoint
+	}
+	c.nameDelivered(0)
+}
+
+// sends reports whether an output is to go out now. It keeps one that earlier copies may not have delivered.
+func (c *shardCopy) sends(out *meshpb.Output) bool {
+	u, epoch, verified := &c.undelivered, model.Epoch(out.Epoch), c.subscriber.News.VerifiedAtStart
+	if !replies.Promised(out) || epoch+replies.Margin <= verified || epoch <= min(verified, u.elsewhere) {
+		return epoch > verified
+	}
+	if u.from = min(u.from, epoch); epoch <= verified {
+		if u.inherited, u.bytes = append(u.inherited, out), u.bytes+replies.Size(out); u.bytes > inheritedBytes {
+			c.sendInherited()
+		}
+	}
+	return epoch > verified
+}
+
+func (c *shardCopy) sendInherited() {
+	u := &c.undelivered
+	c.ready.outputs, u.inherited, u.bytes = append(c.ready.outputs, u.inherited...), nil, 0
+}
+
+// deliveredElsewhere takes word of other copies' replies.
+func (c *shardCopy) deliveredElsewhere(m *meshpb.Delivered) {
+	u := &c.undelivered
+	if u.elsewhere = max(u.elsewhere, model.Epoch(m.Epoch)); u.elsewhere >= u.unknown {
+		u.unknown = 0
+	}
+	if m.Ongoing {
+		u.waitUntil = min(c.env.Uptime()+inheritFor, u.began+longestInheritance)
+	}
+	u.inherited = slices.DeleteFunc(u.inherited, func(out *meshpb.Output) bool {
+		if out.Epoch <= m.Epoch {
+			u.bytes -= replies.Size(out)
+		}
+		return out.Epoch <= m.Epoch
+	})
+}
+
+// reviewReplies is called at each tick.
+func (c *shardCopy) reviewReplies() {
+	u := &c.undelivered
+	if c.env.Uptime() >= u.waitUntil {
+		if c.sendInherited(); u.unknown != 0 && !u.announced {
+			c.replies.Lost(u.began)
+			u.announced = true
+		} else if !c.replies.Telling() {
+			u.unknown = 0
+		}
+	}
+	u.from = min(c.replies.Earliest(), replies.Earliest(u.inherited), replies.Earliest(c.ready.outputs), replies.Earliest(c.held.outputs))
+	if u.unknown != 0 {
+		u.from = min(u.from, u.unknown)
+	}
+	if through := min(c.complete(), u.from-1); u.unknown != 0 || len(u.inherited) > 0 {
+		c.nameDelivered(0)
+	} else if through > u.told || u.from != replies.Never {
+		u.told = through
+		c.nameDelivered(through)
+	}
+}
+
+func (c *shardCopy) nameDelivered(through model.Epoch) {
+	c.env.Send(actor.Addr{Node: c.orders.leader, Port: actor.PortMain}, &meshpb.Delivered{Epoch: uint64(through)})
+}
+
+// reportable returns the latest of the complete epochs that may be verified.
+func (c *shardCopy) reportable(complete model.Epoch) model.Epoch {
+	return min(complete, min(complete, c.undelivered.from-1)+replies.Margin)
+}

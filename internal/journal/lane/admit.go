@@ -77,7 +77,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		refuse(meshpb.OfferReply_STATUS_INVALID, err.Error())
 	case !l.raft.Writable() && !l.mayUseReserve(offer.Inputs):
 		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space. Jobs can still be cancelled")
-	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes:
+	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes && (l.ID == model.ControlLane || epoch > l.epoch || l.deciding() || slices.Contains(l.held.ordered, from)):
 		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", l.ID))
 	case l.congested && submissionIn(offer.Inputs) != nil:
 		refuse(meshpb.OfferReply_STATUS_BUSY, "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing")

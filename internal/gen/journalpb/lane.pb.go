@@ -261,7 +261,9 @@ type LaneConfig struct {
 	// The node that was last dropped from the replicas. It may still be a voter.
 	Leaving uint32 `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// For a lane that was added: the runs of its founders that began before it, and so have forgotten nothing of it.
-	FoundingRuns  []uint64 `protobuf:"fixed64,6,rep,packed,name=founding_runs,json=foundingRuns,proto3" json:"founding_runs,omitempty"`
+	FoundingRuns []uint64 `protobuf:"fixed64,6,rep,packed,name=founding_runs,json=foundingRuns,proto3" json:"founding_runs,omitempty"`
+	// What each recovery kept of the lane, oldest first.
+	Recoveries    []*Kept `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,66 @@ func (x *LaneConfig) GetFoundingRuns() []uint64 {
 	return nil
 }
 
+func (x *LaneConfig) GetRecoveries() []*Kept {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+// Says that a lane gave up every entry after index whose term is lower than term.
+type Kept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Kept) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Kept) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // The body of a digests input: what two copies of every shard of a lane agreed on.
 type Digests struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -355,7 +417,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +429,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +442,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Digests) GetFromEpoch() uint64 {
@@ -430,7 +492,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +504,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +517,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateDigest) GetShard() uint32 {
@@ -490,7 +552,7 @@ type Hashes struct {
 
 func (x *Hashes) Reset() {
 	*x = Hashes{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +564,7 @@ func (x *Hashes) String() string {
 func (*Hashes) ProtoMessage() {}
 
 func (x *Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +577,7 @@ func (x *Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hashes.ProtoReflect.Descriptor instead.
 func (*Hashes) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hashes) GetFromEpoch() uint64 {
@@ -550,7 +612,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +624,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +637,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetShard() uint32 {
@@ -636,7 +698,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +710,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +723,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Layout) GetPacks() []*Pack {
@@ -707,7 +769,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +781,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +794,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pack) GetShard() uint32 {
@@ -775,7 +837,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +849,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +862,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -834,7 +896,7 @@ type CheckpointRef struct {
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +908,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +921,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -950,7 +1012,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1024,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1037,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -1146,7 +1208,7 @@ type CellAgents struct {
 
 func (x *CellAgents) Reset() {
 	*x = CellAgents{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1220,7 @@ func (x *CellAgents) String() string {
 func (*CellAgents) ProtoMessage() {}
 
 func (x *CellAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1233,7 @@ func (x *CellAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
 func (*CellAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellAgents) GetSteps() []int64 {
@@ -1213,7 +1275,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1287,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1300,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1306,7 +1368,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
 	"\vapi_address\x18\x03 \x01(\tR\n" +
-	"apiAddress\"\xba\x01\n" +
+	"apiAddress\"\xf4\x01\n" +
 	"\n" +
 	"LaneConfig\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +
@@ -1315,7 +1377,13 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"afterEpoch\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\rR\aleaving\x12#\n" +
-	"\rfounding_runs\x18\x06 \x03(\x06R\ffoundingRuns\"\xb0\x01\n" +
+	"\rfounding_runs\x18\x06 \x03(\x06R\ffoundingRuns\x128\n" +
+	"\n" +
+	"recoveries\x18\x14 \x03(\v2\x18.reprise.journal.v1.KeptR\n" +
+	"recoveries\"0\n" +
+	"\x04Kept\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb0\x01\n" +
 	"\aDigests\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +
@@ -1410,46 +1478,48 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
 	(*Revocation)(nil),      // 1: reprise.journal.v1.Revocation
 	(*JournalNode)(nil),     // 2: reprise.journal.v1.JournalNode
 	(*LaneConfig)(nil),      // 3: reprise.journal.v1.LaneConfig
-	(*Digests)(nil),         // 4: reprise.journal.v1.Digests
-	(*StateDigest)(nil),     // 5: reprise.journal.v1.StateDigest
-	(*Hashes)(nil),          // 6: reprise.journal.v1.Hashes
-	(*Chunk)(nil),           // 7: reprise.journal.v1.Chunk
-	(*Layout)(nil),          // 8: reprise.journal.v1.Layout
-	(*Pack)(nil),            // 9: reprise.journal.v1.Pack
-	(*ShardCheckpoint)(nil), // 10: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 11: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 12: reprise.journal.v1.LaneState
-	(*CellAgents)(nil),      // 13: reprise.journal.v1.CellAgents
-	(*Stream)(nil),          // 14: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 15: reprise.journal.v1.Divergence
+	(*Kept)(nil),            // 4: reprise.journal.v1.Kept
+	(*Digests)(nil),         // 5: reprise.journal.v1.Digests
+	(*StateDigest)(nil),     // 6: reprise.journal.v1.StateDigest
+	(*Hashes)(nil),          // 7: reprise.journal.v1.Hashes
+	(*Chunk)(nil),           // 8: reprise.journal.v1.Chunk
+	(*Layout)(nil),          // 9: reprise.journal.v1.Layout
+	(*Pack)(nil),            // 10: reprise.journal.v1.Pack
+	(*ShardCheckpoint)(nil), // 11: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 12: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 13: reprise.journal.v1.LaneState
+	(*CellAgents)(nil),      // 14: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 15: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 16: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
 	2,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
 	3,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
 	1,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
-	5,  // 3: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
-	8,  // 4: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
-	9,  // 5: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
-	8,  // 6: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	14, // 7: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	11, // 8: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	11, // 9: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	15, // 10: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 11: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	5,  // 12: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
-	11, // 13: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	13, // 14: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 3: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
+	6,  // 4: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
+	9,  // 5: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
+	10, // 6: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
+	9,  // 7: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
+	15, // 8: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	12, // 9: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	12, // 10: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	16, // 11: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 12: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	6,  // 13: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	12, // 14: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
+	14, // 15: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1464,7 +1534,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -132,6 +132,7 @@ func (x *Crew) GetSlow() []uint32 {
 type Heeded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +174,13 @@ func (x *Heeded) GetNode() uint32 {
 	return 0
 }
 
+func (x *Heeded) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_reprise_mesh_v1_health_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_health_proto_rawDesc = "" +
@@ -183,9 +191,10 @@ const file_reprise_mesh_v1_health_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"0\n" +
 	"\x04Crew\x12\x14\n" +
 	"\x05sound\x18\x01 \x03(\rR\x05sound\x12\x12\n" +
-	"\x04slow\x18\x02 \x03(\rR\x04slow\"\x1c\n" +
+	"\x04slow\x18\x02 \x03(\rR\x04slow\"0\n" +
 	"\x06Heeded\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04nodeB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04termB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_health_proto_rawDescOnce sync.Once

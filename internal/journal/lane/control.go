@@ -171,7 +171,8 @@ func (c *controlDuties) enlist(node model.NodeID, m *meshpb.Enlist) {
 		c.rosterWait = rosterTicks
 	}
 	w, isNew := c.roster.Enlist(node, m.Lanes)
-	c.unbalanced, w.Share, w.Crowding = c.unbalanced || isNew, int64(m.ShareBytes), m.Crowding
+	reseated := w.Review(c.env.Uptime(), isNew, func(lane uint32) placement.Standing { return c.standing(node, lane) })
+	c.unbalanced, w.Share, w.Crowding = c.unbalanced || isNew || reseated, int64(m.ShareBytes), m.Crowding
 	w.Cores, w.Holdings = int(m.Cores), make(map[string]int64, len(m.Holdings))
 	for _, holding := range m.Holdings {
 		w.Holdings[holding.Owner] = int64(holding.Bytes)
@@ -184,6 +185,7 @@ func (c *controlDuties) sendRoster(w *placement.Enlisted) {
 }
 
 func (c *controlDuties) tick() {
+	c.timeCommits()
 	c.advise(0, func(model.NodeID) bool { return false })
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
 	c.room, c.crowding = c.roster.Room(c.topology.Drained), c.roster.Crowding()

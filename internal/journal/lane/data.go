@@ -35,6 +35,8 @@ type dataDuties struct {
 	placement placement.Lane
 	// settled is the epoch through which some copy of each shard has had every crossing stamped.
 	settled [model.ShardsPerLane]model.Epoch
+	// stamped is the same for each copy.
+	stamped map[copyID]model.Epoch
 	ticks   int
 	// first is the worker whose copy of each shard the leader feeds.
 	first      [model.ShardsPerLane]model.NodeID
@@ -59,8 +61,8 @@ type progress struct {
 }
 
 func newDataDuties(l *leader) *dataDuties {
-	d := &dataDuties{leader: l, roundTrips: map[model.NodeID]roundTrips{}}
-	d.markers.taken = max(l.epoch, l.afterEpoch())
+	d := &dataDuties{leader: l, roundTrips: map[model.NodeID]roundTrips{}, stamped: map[copyID]model.Epoch{}}
+	d.markers = newMarkerSources(l)
 	return d
 }
 
@@ -84,6 +86,7 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 func (d *dataDuties) tick() {
 	d.watchMarkers()
 	d.expireInquiries()
+	d.timeCommits()
 	d.advise(d.markers.better, d.markers.cutOff)
 	d.wakeSoon, d.millicores = false, 0
 	var shards [model.ShardsPerLane]placement.Shard
@@ -92,12 +95,14 @@ func (d *dataDuties) tick() {
 		d.millicores += shards[i].Millicores
 	}
 	if d.ticks++; d.ticks > adoptTicks {
+		d.judgeWorkers()
 		d.placement.Tick(deadTicks, &shards)
 	}
 	for shard, workers := range d.placement.Workers {
 		d.View.setWorkers(shard, workers)
 	}
 	maps.DeleteFunc(d.roundTrips, func(_ model.NodeID, r roundTrips) bool { return d.env.Uptime()-r.heardAt > deadTicks*leaderTickEvery })
+	maps.DeleteFunc(d.stamped, func(c copyID, _ model.Epoch) bool { return !slices.Contains(d.placement.Workers[c.shard], c.node) })
 	d.askEnded()
 	if d.ticks%reportTicks == 0 {
 		d.report()
@@ -146,7 +151,7 @@ func (d *dataDuties) report() {
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
 		CellBytes: uint64(d.placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(),
-		Bytes: d.ledger.Bytes, Millicores: uint32(d.millicores), Cells: uint32(d.placement.Cells()),
+		Bytes: d.ledger.Bytes, Millicores: uint32(d.millicores), Cells: uint32(d.placement.Cells()), Crew: d.crew(),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.ledger.Balance(epoch))
@@ -163,9 +168,11 @@ func (d *dataDuties) outvoted(divergence *journalpb.Divergence) {
 func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	var running []int
 	var sizes [model.ShardsPerLane]int64
+	maps.DeleteFunc(d.stamped, func(c copyID, _ model.Epoch) bool { return c.node == from.Node })
 	for _, r := range m.Running {
 		shard := int(r.Shard % model.ShardsPerLane)
 		running, sizes[shard] = append(running, shard), int64(r.Bytes)
+		d.stamped[copyID{shard, from.Node}] = model.Epoch(r.Settled)
 		d.placement.NoteCells(from.Node, shard, int(r.Cells))
 		if slices.Contains(d.placement.Workers[shard], from.Node) {
 			d.settled[shard] = max(d.settled[shard], model.Epoch(r.Settled))
@@ -175,9 +182,12 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 
 	now, followers := d.env.Uptime(), d.feedersOf(from.Node)
+	delay := time.Duration(m.Unanswered)
 	if m.Term == d.term {
-		d.roundTrips[from.Node] = d.roundTrips[from.Node].with(now-time.Duration(m.Echo), now)
+		trip := now - time.Duration(m.Echo)
+		d.roundTrips[from.Node], delay = d.roundTrips[from.Node].with(trip, now), max(delay, trip)
 	}
+	d.placement.NoteDelay(from.Node, delay)
 	reply := &meshpb.Assignments{Term: d.term, Stamp: int64(now)}
 	for shard, workers := range d.placement.Workers {
 		at := slices.Index(workers, from.Node)

@@ -18,6 +18,10 @@ const (
 	// One node alone must say so for longer, as a single link may only have stalled.
 	// An agent has no twin to answer for it meanwhile.
 	loneTicks, loneAgentTicks = 10, 4
+	// The word of agents, or of a lone worker, moves the lead freeMoves times. Then it rests between moves: for firstRest, in
+	// which a leader notices any node's silence, and twice as long each time. It is forgiven after twice longestRest.
+	freeMoves              = 2
+	firstRest, longestRest = 8 * time.Second, 2 * time.Minute
 )
 
 // reach holds the replicas that each worker and agent says that it cannot reach. Raft sees nothing of that.
@@ -36,14 +40,64 @@ func (r reach) fails(node, replica model.NodeID) bool {
 	return slices.Contains(r[node].replicas, uint32(replica))
 }
 
-// stranded counts the nodes that cannot reach a replica.
-func (r reach) stranded(replica model.NodeID) (n int) {
+// stranded returns the nodes that cannot reach a replica, in order.
+func (r reach) stranded(replica model.NodeID) (nodes []model.NodeID) {
 	for node := range r {
 		if r.fails(node, replica) {
-			n++
+			nodes = append(nodes, node)
 		}
 	}
-	return n
+	slices.Sort(nodes)
+	return nodes
+}
+
+// heeded counts the moves of the lead that each node's word has caused. Every replica keeps it.
+type heeded map[model.NodeID]heeding
+
+type heeding struct {
+	moves int
+	// The last was at that uptime, and ended that term.
+	at   time.Duration
+	term uint64
+}
+
+func (h heeded) expire(now time.Duration) {
+	maps.DeleteFunc(h, func(_ model.NodeID, last heeding) bool { return now-last.at > 2*longestRest })
+}
+
+// rests reports whether a node's word must wait. It holds for the term in which it was heeded.
+func (h heeded) rests(node model.NodeID, term uint64, now time.Duration) bool {
+	last := h[node]
+	return last.moves >= freeMoves && last.term != term && now < last.at+min(firstRest<<min(last.moves-freeMoves, 8), longestRest)
+}
+
+func (l *Lane) noteHeeded(node model.NodeID, term uint64) {
+	if l.vitals.heeded == nil {
+		l.vitals.heeded = heeded{}
+	}
+	if last := l.vitals.heeded[node]; term > last.term {
+		l.vitals.heeded[node] = heeding{last.moves + 1, l.env.Uptime(), term}
+	}
+}
+
+// heed charges a move of the lead to the nodes that asked for it. Two workers that agree are always believed.
+func (l *leader) heed(nodes []model.NodeID) {
+	if workersAgree(nodes) {
+		return
+	}
+	for _, node := range nodes {
+		if l.vitals.heeded[node].term == l.term {
+			continue
+		}
+		l.noteHeeded(node, l.term)
+		for _, peer := range l.healthyFollowers() {
+			l.env.Send(actor.Addr{Node: peer, Port: actor.LanePort(l.ID)}, &meshpb.Heeded{Node: uint32(node), Term: l.term})
+		}
+	}
+}
+
+func workersAgree(nodes []model.NodeID) bool {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return node.Role() != model.Worker })) > 1
 }
 
 func (r reach) strandsAgent(replica model.NodeID) bool {
@@ -75,13 +129,17 @@ func (l *Lane) setReach(node model.NodeID, replicas []uint32) {
 }
 
 // advise steers the lead to the replica that the most workers and agents reach. Each move strands fewer, so the
-// moves end. The lane's duties come first: they may name a better replica, and rule others out.
+// moves end if they tell the truth. The lane's duties come first: they may name a better replica, and rule others out.
 func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
-	own := l.reach.stranded(l.env.Self().Node)
+	accusers := l.reach.stranded(l.env.Self().Node)
+	if !workersAgree(accusers) {
+		accusers = slices.DeleteFunc(accusers, func(node model.NodeID) bool { return l.vitals.heeded.rests(node, l.term, l.env.Uptime()) })
+	}
+	own := len(accusers)
 	best, fewest := model.NodeID(0), own
 	if own > 0 {
 		for _, node := range l.healthyFollowers() {
-			if n := l.reach.stranded(node); n < fewest && !ruledOut(node) && slices.Contains(l.Topology.Lanes[l.ID].Replicas, uint32(node)) {
+			if n := len(l.reach.stranded(node)); n < fewest && !ruledOut(node) && slices.Contains(l.Topology.Lanes[l.ID].Replicas, uint32(node)) {
 				best, fewest = node, n
 			}
 		}
@@ -96,13 +154,14 @@ func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 		}
 	}
 	if l.strandedFor == patience {
-		l.env.Log().Warn("workers or agents cannot reach this leader; handing over", "lane", l.ID, "stranded", own, "to", best)
+		l.env.Log().Warn("workers or agents cannot reach this leader; handing over", "lane", l.ID, "stranded", accusers, "to", best)
 	}
 	if better == 0 && l.strandedFor >= patience {
 		better = best
+		l.heed(accusers)
 	}
 	unfit := model.NodeID(l.Topology.Lanes[l.ID].Replicas[0])
-	if !ruledOut(unfit) && l.reach.stranded(unfit) <= own {
+	if !ruledOut(unfit) && len(l.reach.stranded(unfit)) <= own {
 		unfit = 0
 	}
 	l.raft.Advise(better, unfit)

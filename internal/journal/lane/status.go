@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -9,6 +10,7 @@ import (
 func (l *Lane) describeReplica() *reprisev1.LocalReplica {
 	replica := &reprisev1.LocalReplica{
 		Lane: uint32(l.ID), Term: l.raft.Term(), FirstIndex: l.Log.First(l.ID), AppliedIndex: l.ledger.Index, Waiting: l.raft.Waiting(),
+		Epoch: uint64(l.ledger.Seal.Epoch),
 	}
 	if l.knownLeader != 0 {
 		replica.Leader = l.knownLeader.String()
@@ -21,7 +23,7 @@ func (l *leader) status() *reprisev1.LaneStatus {
 		Lane: uint32(l.ID), Leader: l.env.Self().Node.String(), Epoch: uint64(l.ledger.Seal.Epoch),
 		VerifiedEpoch: uint64(l.ledger.Verified), CheckpointEpoch: uint64(l.ledger.CheckpointEpoch()),
 		Inputs: l.ledger.Inputs, Crossings: l.ledger.Crossings, Bytes: l.ledger.Bytes, CarriedBytes: l.ledger.CarriedBytes,
-		TopologyVersion: l.Topology.Version,
+		TopologyVersion: l.Topology.Version, Problems: l.laneProblems(),
 	}
 	for _, peer := range l.raft.Peers() {
 		status.Replicas = append(status.Replicas, &reprisev1.ReplicaStatus{
@@ -31,6 +33,10 @@ func (l *leader) status() *reprisev1.LaneStatus {
 	data, isData := l.duties.(*dataDuties)
 	if !isData {
 		return status
+	}
+	_, slow := data.placement.Crew()
+	for _, node := range slow {
+		status.SlowWorkers = append(status.SlowWorkers, node.String())
 	}
 	for i, agreed := range l.verifier.shards {
 		shard := &reprisev1.ShardStatus{
@@ -55,5 +61,5 @@ func (c *controlDuties) problems() (problems []string) {
 	if c.verifier.shards[0].Disputed != nil {
 		problems = append(problems, "two copies of the grid disagree, and no third has decided yet")
 	}
-	return append(problems, c.clockProblems()...)
+	return slices.Concat(problems, c.unheardWorkers(), c.clockProblems())
 }

@@ -50,6 +50,10 @@ func (w *world) scheduleFaults() {
 		w.loseAMachine()
 		return
 	}
+	if w.hampersAWorker() {
+		w.hamperAWorkerForGood()
+		return
+	}
 	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == w.spared })
 	w.rand.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+w.rand.IntN(len(kinds))]

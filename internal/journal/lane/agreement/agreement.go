@@ -31,7 +31,9 @@ type Run struct {
 	// Have is the epoch through which it has reported.
 	Have model.Epoch
 	// Reported says that the run has reached Have itself, and not just been excused the epochs before.
-	Reported   bool
+	Reported bool
+	// At is the epoch that it has reached itself, which is before Have while it catches up.
+	At         model.Epoch
 	Wake       model.Time
 	Millicores int
 
@@ -93,7 +95,7 @@ func (r *Run) skipTo(epoch model.Epoch) {
 
 // Add takes the digests of the epochs after..through, and reports whether they follow on from Have.
 func (r *Run) Add(after, through model.Epoch, digests []model.CellDigest) bool {
-	if after > r.Have {
+	if r.At = max(r.At, through); after > r.Have {
 		return false
 	}
 	r.Reported = r.Reported || through >= r.Have

@@ -32,6 +32,7 @@ type Enlisted struct {
 	// Holdings are the bytes of each owner's cells there, if they fill much of the share. "" stands for owners who are not known yet.
 	Holdings map[string]int64
 	silent   int
+	absences map[uint32]absence
 }
 
 // Len returns the number of workers.
@@ -66,11 +67,15 @@ func (r *Roster) Age(limit int) bool {
 // Balance spreads the workers over that many data lanes with few changes, and returns those that changed.
 func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 	b := balance{serving: make([][]*Enlisted, lanes+1)}
+	// vacant counts the seats that do not count. It is bounded, since the fault may be the lane's own.
+	vacant := make([]int, lanes+1)
 	for _, w := range r.workers {
 		isDrained := slices.Contains(drained, uint32(w.Node))
 		for _, lane := range w.Lanes {
 			if isDrained || lane == 0 || int(lane) > lanes {
 				b.leave(w, lane)
+			} else if !w.countsIn(lane) && vacant[lane] < mostWorkers {
+				vacant[lane]++
 			} else {
 				b.serving[lane] = append(b.serving[lane], w)
 			}
@@ -80,7 +85,7 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 		}
 	}
 	quota := func(lane int) int {
-		return min(len(b.workers), evenShare(lane, lanes, len(b.workers))+r.lent[uint32(lane)])
+		return min(len(b.workers)-vacant[lane], evenShare(lane, lanes, len(b.workers))+r.lent[uint32(lane)])
 	}
 	for lane := 1; lane <= lanes; lane++ {
 		for len(b.serving[lane]) > quota(lane) {
@@ -118,7 +123,11 @@ func (b *balance) level() {
 		if byLanes(from, to) < 2 {
 			return
 		}
-		lane := from.Lanes[slices.IndexFunc(from.Lanes, func(lane uint32) bool { return !slices.Contains(to.Lanes, lane) })]
+		at := slices.IndexFunc(from.Lanes, func(lane uint32) bool { return from.countsIn(lane) && !slices.Contains(to.Lanes, lane) })
+		if at < 0 {
+			return
+		}
+		lane := from.Lanes[at]
 		b.leave(from, lane)
 		b.join(to, lane)
 	}
@@ -133,6 +142,7 @@ func (b *balance) leave(w *Enlisted, lane uint32) {
 	if int(lane) < len(b.serving) {
 		b.serving[lane] = slices.DeleteFunc(b.serving[lane], func(other *Enlisted) bool { return other == w })
 	}
+	delete(w.absences, lane)
 	b.set(w, slices.DeleteFunc(slices.Clone(w.Lanes), func(l uint32) bool { return l == lane }))
 }
 

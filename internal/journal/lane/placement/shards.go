@@ -49,6 +49,13 @@ type Lane struct {
 	members []*member
 	// uneven counts the ticks for which some busy shard has been worth moving.
 	uneven int
+
+	// now counts the calls of Judge.
+	now  int
+	laps [model.ShardsPerLane][]*lap
+	// failures counts a shard's new copies in a row that did not catch up.
+	failures [model.ShardsPerLane]int
+	shunned  map[model.NodeID]shunning
 }
 
 type member struct {
@@ -56,6 +63,9 @@ type member struct {
 	leaving bool
 	silent  int
 	load    int
+	// delayed is what its last hello showed, and delayedFor counts the ticks of that.
+	delayed    bool
+	delayedFor int
 	memory
 }
 
@@ -135,6 +145,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 			}
 			l.add(shard, to, shards[shard].weight())
 		}
+		l.relieve(shard, &shards[shard])
 	}
 	l.startMoves(shards)
 }
@@ -157,11 +168,17 @@ func (l *Lane) finishMove(shard int, s *Shard) {
 	if slices.ContainsFunc(workers, func(n model.NodeID) bool { return n != l.retiring[shard] && !s.CaughtUp(n) }) {
 		return
 	}
-	if l.retiring[shard] == workers[0] && s.Uploading && l.bytes[shard] > smallBytes && l.waited[shard] < uploadPatience {
+	if l.retiring[shard] == workers[0] && s.Uploading && l.bytes[shard] > smallBytes && l.waited[shard] < uploadPatience &&
+		!slices.Contains(l.laggards(shard), workers[0]) {
 		l.waited[shard]++
 		return
 	}
 	l.remove(shard, l.retiring[shard])
+}
+
+// unwanted reports whether a worker gets a copy of a shard only if nobody else can run it.
+func (l *Lane) unwanted(shard int, m *member) bool {
+	return m.leaving || m.node == l.outvoted[shard] || l.slow(m.node)
 }
 
 // lightest returns the best worker for another copy of a shard, or nil.
@@ -171,7 +188,7 @@ func (l *Lane) lightest(shard int) *member {
 	bestCost := 0
 	for _, m := range l.members {
 		cost := m.load + m.crowdingCost(l.bytes[shard])
-		if m.leaving || m.node == l.outvoted[shard] {
+		if l.unwanted(shard, m) {
 			cost += lastResort
 		}
 		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost) {
@@ -214,7 +231,7 @@ func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
 	}
 	for _, node := range l.Workers[shard] {
 		from = l.member(node)
-		if !from.leaving && to.crowdingCost(l.bytes[shard]) > 0 {
+		if !from.leaving && (to.crowdingCost(l.bytes[shard]) > 0 || l.slow(to.node)) {
 			continue
 		}
 		if from.relievedOf(l.bytes[shard]) {

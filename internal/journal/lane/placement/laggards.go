@@ -1,0 +1,204 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// A worker that says hello may still do too little, so each copy is also judged by its progress. Being behind is
+// not enough, since a busy job is behind anywhere: a twin must have kept up meanwhile, or its worker be known to be slow.
+
+const (
+	// A copy has lapTicks to reach the epoch at which the lane was, and its twin keeps up if it takes promptTicks.
+	lapTicks, promptTicks = 25, 10
+	// A lap is a tick longer for each so many bytes that the copy may be saving, or that its worker has to fetch.
+	savedPerTick, fetchedPerTick = 6 << 20, 1 << 20
+	// Each new copy of a shard that fails doubles the laps of the next, up to mostFailures times.
+	mostFailures = 6
+	// A worker that has been silent for more than heardTicks may be dead, which is no mark against it.
+	heardTicks = 10
+	// One that has had its answers longDelay late for delayedTicks is slow, whatever its copies do.
+	longDelay, delayedTicks = time.Second, 15
+	// A slow worker gets no copies for shunTicks, and four times as long each time, up to longestShun.
+	shunTicks, longestShun = 300, 64 * 300
+)
+
+// lap follows one copy from some epoch to the one at which its lane was at the time.
+type lap struct {
+	node           model.NodeID
+	from, at, goal model.Epoch
+	ticks          int
+	// paced says that a twin has kept up for all of this lap.
+	paced bool
+	// finished says that it reached the last lap's goal, and proven that it ever has.
+	finished, proven bool
+	// restarted says that it has gone back to a checkpoint since then.
+	restarted bool
+	// behind says that it neither reached the last goal nor gained on the lane.
+	behind bool
+}
+
+func (p *lap) keepsUp() bool { return p.finished && p.ticks <= promptTicks }
+
+// gains reports whether the copy has gone a quarter further than the lane.
+func (p *lap) gains(epoch model.Epoch) bool {
+	return p.at > p.from && p.at-p.from > (epoch-p.goal)*5/4
+}
+
+// shunning keeps copies from a worker until that tick. It outlasts the worker's membership, as a swamped link also breaks.
+type shunning struct{ until, ticks int }
+
+// NoteDelay takes how late the answers to a worker's hellos are.
+func (l *Lane) NoteDelay(node model.NodeID, delay time.Duration) {
+	m := l.member(node)
+	if m.delayed = delay > longDelay; !m.delayed {
+		m.delayedFor = 0
+	}
+}
+
+// Judge comes before each Tick. It takes the lane's epoch and each copy's, which is 0 until
+// the copy has started. It returns the workers that it has just found to be slow.
+func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeID) model.Epoch) (slow []model.NodeID) {
+	l.now++
+	shun := func(node model.NodeID) {
+		if l.shun(node) {
+			slow = append(slow, node)
+		}
+	}
+	for _, m := range l.members {
+		if m.delayed && m.silent <= heardTicks {
+			if m.delayedFor++; m.delayedFor >= delayedTicks {
+				shun(m.node)
+			}
+		}
+	}
+	for shard, workers := range l.Workers {
+		laps := slices.DeleteFunc(l.laps[shard], func(p *lap) bool { return !slices.Contains(workers, p.node) })
+		for _, node := range workers {
+			if !slices.ContainsFunc(laps, func(p *lap) bool { return p.node == node }) {
+				laps = append(laps, &lap{node: node, from: reached(shard, node), goal: epoch, paced: true})
+			}
+		}
+		l.laps[shard] = laps
+		for _, p := range laps {
+			p.at, p.ticks = reached(shard, p.node), p.ticks+1
+			p.paced = p.paced && slices.ContainsFunc(laps, func(twin *lap) bool { return twin != p && twin.keepsUp() })
+			if l.outrun(shard, p, epoch) {
+				shun(p.node)
+			}
+		}
+	}
+	return slow
+}
+
+// outrun ends a lap if that is due, and reports whether the copy fell behind in it while a twin did not.
+func (l *Lane) outrun(shard int, p *lap, epoch model.Epoch) (outrun bool) {
+	m := l.member(p.node)
+	switch {
+	case p.at >= p.goal:
+		if !p.proven {
+			l.failures[shard] = 0
+		}
+		p.finished, p.proven, p.restarted, p.behind = true, true, false, false
+	case p.at < p.from && !p.restarted:
+		p.finished, p.restarted = false, true
+	case p.ticks < l.lapLength(shard, p, m) || m.silent > heardTicks:
+		return false
+	default:
+		behind := !p.gains(epoch)
+		if behind && !p.behind && !p.proven {
+			l.failures[shard] = min(l.failures[shard]+1, mostFailures)
+		}
+		p.finished, p.behind, outrun = false, behind, behind && p.paced
+	}
+	p.from, p.goal, p.ticks, p.paced = p.at, epoch, 0, true
+	return outrun
+}
+
+func (l *Lane) lapLength(shard int, p *lap, m *member) int {
+	ticks := lapTicks + int(l.bytes[shard]/savedPerTick)
+	if p.at == 0 {
+		ticks += int(m.used / fetchedPerTick)
+	}
+	if !p.proven {
+		ticks <<= l.failures[shard]
+	}
+	return ticks
+}
+
+// shun reports whether the worker was not shunned already. One that has done well for longestShun starts afresh.
+func (l *Lane) shun(node model.NodeID) bool {
+	last := l.shunned[node]
+	if l.now < last.until {
+		return false
+	}
+	ticks := min(4*last.ticks, longestShun)
+	if last.ticks == 0 || l.now > last.until+longestShun {
+		ticks = shunTicks
+	}
+	if l.shunned == nil {
+		l.shunned = map[model.NodeID]shunning{}
+	}
+	l.shunned[node] = shunning{l.now + ticks, ticks}
+	return true
+}
+
+func (l *Lane) slow(node model.NodeID) bool { return l.now < l.shunned[node].until }
+
+// Crew returns the workers that say hello, and which of them get no copies for now.
+func (l *Lane) Crew() (sound, slow []model.NodeID) {
+	for _, m := range l.members {
+		if l.slow(m.node) {
+			slow = append(slow, m.node)
+		} else {
+			sound = append(sound, m.node)
+		}
+	}
+	return sound, slow
+}
+
+// Delayed returns the workers whose hellos come, but which hear the answers late or never.
+func (l *Lane) Delayed() (nodes []model.NodeID) {
+	for _, m := range l.members {
+		if m.delayedFor >= delayedTicks {
+			nodes = append(nodes, m.node)
+		}
+	}
+	return nodes
+}
+
+// laggards returns the slow workers whose copies of a shard are behind. The last has come least far, or is the newest.
+func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
+	laps := slices.DeleteFunc(slices.Clone(l.laps[shard]), func(p *lap) bool {
+		return !p.behind || !l.slow(p.node) || !slices.Contains(l.Workers[shard], p.node)
+	})
+	slices.SortStableFunc(laps, func(a, b *lap) int { return cmp.Compare(b.at, a.at) })
+	for _, p := range laps {
+		nodes = append(nodes, p.node)
+	}
+	return nodes
+}
+
+// relieve moves a shard away from a laggard. That one goes on until the others have caught up, so a wrong verdict delays nothing.
+func (l *Lane) relieve(shard int, s *Shard) {
+	laggards := l.laggards(shard)
+	if len(laggards) == 0 {
+		return
+	}
+	to := l.lightest(shard)
+	spare := to != nil && !l.unwanted(shard, to)
+	if len(laggards) > 1 && len(l.Workers[shard]) > s.Copies && spare {
+		l.remove(shard, laggards[len(laggards)-1])
+		laggards = laggards[:len(laggards)-1]
+	}
+	if len(l.Workers[shard]) <= s.Copies && spare {
+		l.add(shard, to, s.weight())
+	}
+	// A worker that is leaving must be let go, even if only a slow one can take its place.
+	if from := l.member(l.retiring[shard]); len(l.Workers[shard]) > s.Copies && (spare || from == nil || !from.leaving) {
+		l.retiring[shard] = laggards[len(laggards)-1]
+	}
+}

@@ -1,0 +1,129 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// race is a lane that passes ten epochs a tick, and copies that each have a speed.
+type race struct {
+	*rig
+	epoch model.Epoch
+	at    map[[2]int]model.Epoch
+	// started counts the copies that were added.
+	started int
+}
+
+func newRace(workers ...model.NodeID) *race {
+	r := &race{rig: newRig(workers...), epoch: 1, at: map[[2]int]model.Epoch{}}
+	for shard := range r.shards {
+		r.shards[shard].CaughtUp = func(node model.NodeID) bool { return r.reached(shard, node)+30 >= r.epoch }
+	}
+	r.race(20, func(int, model.NodeID) model.Epoch { return 100 })
+	r.started = 0
+	return r
+}
+
+func (r *race) reached(shard int, node model.NodeID) model.Epoch {
+	return r.at[[2]int{shard, int(node)}]
+}
+
+func (r *race) race(ticks int, speed func(shard int, node model.NodeID) model.Epoch) {
+	for range ticks {
+		r.epoch += 10
+		at := map[[2]int]model.Epoch{}
+		for shard, workers := range r.Workers {
+			for _, node := range workers {
+				from := r.reached(shard, node)
+				if from == 0 {
+					from = max(r.epoch, 301) - 300 // its checkpoint
+					r.started++
+				}
+				at[[2]int{shard, int(node)}] = min(r.epoch, from+speed(shard, node))
+			}
+		}
+		r.at = at
+		r.Judge(r.epoch, r.reached)
+		r.run(1)
+	}
+}
+
+func slowOn(nodes ...model.NodeID) func(int, model.NodeID) model.Epoch {
+	return func(_ int, node model.NodeID) model.Epoch {
+		if slices.Contains(nodes, node) {
+			return 3
+		}
+		return 100
+	}
+}
+
+func TestSlowWorkersLoseTheirCopiesAndGetThemBackOnceWell(t *testing.T) {
+	for _, slow := range [][]model.NodeID{{1}, {1, 2}} {
+		r := newRace(1, 2, 3, 4, 5)
+		r.race(60, slowOn(slow...))
+		r.wantTwoCopies(t)
+		for _, node := range slow {
+			if shards := r.shardsOf(node); len(shards) > 0 {
+				t.Errorf("of the slow workers %v, %d still runs shards %v", slow, node, shards)
+			}
+		}
+		if r.race(shunTicks+100, slowOn()); len(r.shardsOf(1)) < 5 {
+			t.Errorf("a worker that has recovered runs only shards %v", r.shardsOf(1))
+		}
+	}
+}
+
+func TestASlowWorkerIsTriedLessAndLessOften(t *testing.T) {
+	r := newRace(1, 2, 3)
+	if r.race(36_000, slowOn(1)); r.started > 5*11 {
+		t.Errorf("%d copies were started in an hour", r.started)
+	}
+}
+
+func TestAShardThatIsBehindOnEveryCopyStays(t *testing.T) {
+	r := newRace(1, 2, 3, 4)
+	r.race(6000, func(shard int, node model.NodeID) model.Epoch {
+		if shard == 5 {
+			return model.Epoch(node)
+		}
+		return 100
+	})
+	if r.started > 0 {
+		t.Errorf("%d copies were started for one busy job", r.started)
+	}
+}
+
+func TestALoadedMachineDoesNotKeepCopiesMoving(t *testing.T) {
+	r, random := newRace(1, 2, 3), rand.New(rand.NewPCG(1, 2))
+	// Some worker is always starved, each for four seconds.
+	for range 900 {
+		r.race(40, slowOn(model.NodeID(1+random.IntN(3))))
+	}
+	if r.started > 200 {
+		t.Errorf("%d copies were started in an hour", r.started)
+	}
+}
+
+func TestACopyThatIsCatchingUpIsLeftAlone(t *testing.T) {
+	r := newRace(1, 2, 3, 4)
+	r.alive = r.alive[1:]
+	r.race(200, func(int, model.NodeID) model.Epoch { return 14 })
+	if _, slow := r.Crew(); len(slow) > 0 || r.started == 0 {
+		t.Errorf("%d copies were started, and workers %v count as slow", r.started, slow)
+	}
+}
+
+func TestAWorkerThatLeavesIsLetGoEvenToASlowOne(t *testing.T) {
+	r := newRace(1, 2, 3)
+	r.race(60, slowOn(1))
+	r.leaving = 2
+	r.race(400, func(_ int, node model.NodeID) model.Epoch {
+		return map[model.NodeID]model.Epoch{1: 11, 2: 100, 3: 100}[node]
+	})
+	if shards := r.shardsOf(2); len(shards) > 0 {
+		t.Errorf("it still runs shards %v", shards)
+	}
+}

@@ -1425,8 +1425,10 @@ func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListDevicesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Devices       []*Device              `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Devices []*Device              `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	// The grid's epoch, for a change's seen_epoch. It is 0 before semantics 3.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1470,13 @@ func (x *ListDevicesResponse) GetDevices() []*Device {
 	return nil
 }
 
+func (x *ListDevicesResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ControlDeviceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A device, or a provider for all of its devices.
@@ -1479,7 +1488,9 @@ type ControlDeviceRequest struct {
 	// With "set": the simulator's settings, such as "readout_error".
 	Settings map[string]float64 `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// With "fail": revoke every window of these devices, however far away, and give none back.
-	ForGood       bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
+	ForGood bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
+	// The epoch that ListDevices gave just before the first attempt. With it, no late attempt can undo a later change.
+	SeenEpoch     uint64 `protobuf:"varint,6,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1558,13 @@ func (x *ControlDeviceRequest) GetForGood() bool {
 		return x.ForGood
 	}
 	return false
+}
+
+func (x *ControlDeviceRequest) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
 }
 
 type ControlDeviceResponse struct {
@@ -3461,7 +3479,9 @@ type SetQuotaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Quota *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
 	// Remove the quota of that project.
-	Remove        bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// The epoch that ListDevices gave just before the first attempt. With it, no late attempt can undo a later change.
+	SeenEpoch     uint64 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3508,6 +3528,13 @@ func (x *SetQuotaRequest) GetRemove() bool {
 		return x.Remove
 	}
 	return false
+}
+
+func (x *SetQuotaRequest) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
 }
 
 type SetQuotaResponse struct {
@@ -3693,8 +3720,10 @@ type SetMaintenanceRequest struct {
 	// A device, or a provider for all of its devices.
 	Device string `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
 	// Leave both out to remove the window.
-	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	End           *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	Start *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	End   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The epoch that ListDevices gave just before the first attempt. With it, no late attempt can undo a later change.
+	SeenEpoch     uint64 `protobuf:"varint,5,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3755,6 +3784,13 @@ func (x *SetMaintenanceRequest) GetEnd() *timestamppb.Timestamp {
 		return x.End
 	}
 	return nil
+}
+
+func (x *SetMaintenanceRequest) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
 }
 
 type SetMaintenanceResponse struct {
@@ -3911,15 +3947,18 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.reprise.v1.BlockR\x06blocks\x12#\n" +
 	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\x12=\n" +
 	"\fthrough_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vthroughTime\"\x14\n" +
-	"\x12ListDevicesRequest\"C\n" +
+	"\x12ListDevicesRequest\"Y\n" +
 	"\x13ListDevicesResponse\x12,\n" +
-	"\adevices\x18\x01 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\x81\x02\n" +
+	"\adevices\x18\x01 \x03(\v2\x12.reprise.v1.DeviceR\adevices\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa0\x02\n" +
 	"\x14ControlDeviceRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x15\n" +
 	"\x06for_ms\x18\x03 \x01(\rR\x05forMs\x12J\n" +
 	"\bsettings\x18\x04 \x03(\v2..reprise.v1.ControlDeviceRequest.SettingsEntryR\bsettings\x12\x19\n" +
-	"\bfor_good\x18\x05 \x01(\bR\aforGood\x1a;\n" +
+	"\bfor_good\x18\x05 \x01(\bR\aforGood\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18\x06 \x01(\x04R\tseenEpoch\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x17\n" +
@@ -4053,10 +4092,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x127\n" +
 	"\tallowance\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tallowance\x121\n" +
-	"\x06period\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06period\"R\n" +
+	"\x06period\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06period\"q\n" +
 	"\x0fSetQuotaRequest\x12'\n" +
 	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x12\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18\x03 \x01(\x04R\tseenEpoch\"\x12\n" +
 	"\x10SetQuotaResponse\"\x9a\x01\n" +
 	"\x05Usage\x12'\n" +
 	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\x12-\n" +
@@ -4065,13 +4106,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"period_end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tperiodEnd\"\x12\n" +
 	"\x10ListUsageRequest\"<\n" +
 	"\x11ListUsageResponse\x12'\n" +
-	"\x05usage\x18\x01 \x03(\v2\x11.reprise.v1.UsageR\x05usage\"\xae\x01\n" +
+	"\x05usage\x18\x01 \x03(\v2\x11.reprise.v1.UsageR\x05usage\"\xcd\x01\n" +
 	"\x15SetMaintenanceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
-	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"e\n" +
+	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18\x05 \x01(\x04R\tseenEpoch\"e\n" +
 	"\x16SetMaintenanceResponse\x127\n" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +

@@ -39,7 +39,6 @@ func (s *seam) addOutbox(crossings []byte) {
 }
 
 func (s *seam) addMatcher(m *matcher) {
-	s.irregular = s.irregular || len(m.superseded) > 0
 	for _, stamp := range m.waiting() {
 		s.awaited[keyOf(&stamp.Input)] = true
 	}

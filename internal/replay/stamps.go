@@ -33,37 +33,30 @@ type waitingStamp struct {
 type matcher struct {
 	stamps  map[crossingKey]waitingStamp
 	derived map[crossingKey]model.Input
-	// superseded are crossings still to be derived whose recorded bytes were used instead.
-	superseded map[crossingKey]bool
 	// repeats are stamps that came while an earlier one of that name was waiting. Nothing can match them.
 	repeats []waitingStamp
 	supply  func(crossing *model.Input)
 }
 
 func newMatcher(supply func(crossing *model.Input)) *matcher {
-	return &matcher{
-		stamps: map[crossingKey]waitingStamp{}, derived: map[crossingKey]model.Input{},
-		superseded: map[crossingKey]bool{}, supply: supply,
-	}
+	return &matcher{stamps: map[crossingKey]waitingStamp{}, derived: map[crossingKey]model.Input{}, supply: supply}
 }
 
-// addStamp takes a stamp of an epoch. One with a body is a recorded input, and needs no supply.
+// addStamp takes a stamp of an epoch. One with a body is a recorded input, and needs no supply. It leaves
+// a derived crossing of its name alone: a wrong copy may have used the number, and the right crossing be stamped later.
 func (m *matcher) addStamp(stamp *model.Input, epoch model.Epoch) (repeat bool) {
+	if len(stamp.Body) > 0 {
+		return false
+	}
 	key := keyOf(stamp)
-	if _, repeat = m.stamps[key]; repeat && len(stamp.Body) == 0 {
+	if _, repeat = m.stamps[key]; repeat {
 		m.repeats = append(m.repeats, waitingStamp{*stamp, epoch})
 		return true
 	}
-	derived, early := m.derived[key]
-	switch {
-	case len(stamp.Body) > 0 && !early:
-		m.superseded[key] = true
-	case len(stamp.Body) > 0:
-		delete(m.derived, key)
-	case early && matches(stamp, &derived):
+	if derived, early := m.derived[key]; early && matches(stamp, &derived) {
 		delete(m.derived, key)
 		m.supply(&derived)
-	default:
+	} else {
 		m.stamps[key] = waitingStamp{*stamp, epoch}
 	}
 	return false
@@ -73,13 +66,10 @@ func (m *matcher) addStamp(stamp *model.Input, epoch model.Epoch) (repeat bool) 
 func (m *matcher) addDerived(crossings []byte) {
 	for in := range model.Inputs(crossings) {
 		key := keyOf(in)
-		switch stamp, waiting := m.stamps[key]; {
-		case waiting && matches(&stamp.Input, in):
+		if stamp, waiting := m.stamps[key]; waiting && matches(&stamp.Input, in) {
 			delete(m.stamps, key)
 			m.supply(in)
-		case m.superseded[key]:
-			delete(m.superseded, key)
-		default:
+		} else {
 			m.derived[key] = *in
 		}
 	}

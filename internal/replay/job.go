@@ -22,7 +22,7 @@ const chunkDigests = 2048
 
 // JobSource is the part of a history.Source that Job reads. It asks for each
 // cell's epochs in rising order, and for different cells at once. If it is
-// a history.Seeker too, Job may ask for the same digests again.
+// a history.Seeker too, or the context has a check for room, Job may ask for the same digests again.
 type JobSource interface {
 	Head(ctx context.Context) (history.Head, error)
 	Tape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func(inputs []byte) error) error
@@ -63,16 +63,33 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 			p.attach(options.Watch(p.cell))
 		}
 	}
-	for from := report.From + 1; from <= report.Through && report.Divergence == nil; from = report.From + model.Epoch(report.EpochsVerified) + 1 {
-		if err := replayParts(ctx, src, parts, from, report); err != nil {
-			return nil, err
-		}
+	progress := func(verified uint64) {
 		if options.Progress != nil {
-			options.Progress(report.EpochsVerified, uint64(report.Through-report.From))
+			options.Progress(verified, uint64(report.Through-report.From))
 		}
+	}
+	var err error
+	if atOnce := partsThatFit(ctx, job, len(parts)); atOnce < len(parts) {
+		err = replayInTurn(ctx, src, parts, atOnce, report, progress)
+	} else {
+		err = replayTogether(ctx, src, parts, report, progress)
+	}
+	if err != nil {
+		return nil, err
 	}
 	report.LogicalTime = time.Duration(times.last - times.first)
 	return report, nil
+}
+
+// replayTogether takes parts through all the epochs of a report side by side, and fills it in.
+func replayTogether(ctx context.Context, src JobSource, parts []*partReplay, report *Report, progress func(verified uint64)) error {
+	for from := report.From + 1; from <= report.Through && report.Divergence == nil; from = report.From + model.Epoch(report.EpochsVerified) + 1 {
+		if err := replayParts(ctx, src, parts, from, report); err != nil {
+			return err
+		}
+		progress(report.EpochsVerified)
+	}
+	return nil
 }
 
 // span is the times of the first and the last marker.
@@ -139,7 +156,8 @@ func replayParts(ctx context.Context, src JobSource, parts []*partReplay, from m
 
 // partReplay is one cell of the job, and how it compares so far.
 type partReplay struct {
-	cell   model.CellID
+	cell model.CellID
+	// player is nil once the part has been replayed by itself.
 	player *player
 	// onMatch may be nil.
 	onMatch func(model.CellDigest, []byte)
@@ -182,6 +200,10 @@ func (p *partReplay) readDigests(ctx context.Context, src JobSource, from, last 
 // replay runs some epochs whose digests have been read.
 func (p *partReplay) replay(ctx context.Context, src JobSource, from, through model.Epoch) error {
 	p.saved = p.saved[:model.DigestsThrough(p.saved, through)]
+	if p.player == nil {
+		p.matched = len(p.saved)
+		return nil
+	}
 	err := p.player.play(ctx, src, p.cell, from, through)
 	switch {
 	case p.mismatch != nil:

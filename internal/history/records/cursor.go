@@ -63,10 +63,34 @@ func (c *cursor) prepare() error {
 		r.cached.Add(1)
 	} else {
 		c.blocks[0], c.err = c.derive(want)
-		r.derived.Add(1)
+		if r.derived.Add(1); r.inTurn && c.err == nil {
+			c.endTurn()
+		}
 	}
 	c.checked = c.err == nil
 	return c.err
+}
+
+// endTurn derives as many more blocks as the cursor may hold, since its next turn starts from a checkpoint again.
+func (c *cursor) endTurn() {
+	c.blocks = c.blocks[:1]
+	for size := len(c.blocks[0]); size < c.maxBytes && len(c.blocks) < len(c.digests); {
+		block, err := c.derive(c.digests[len(c.blocks)])
+		if err != nil {
+			break // It is met again, after the blocks that come before it.
+		}
+		c.blocks, size = append(c.blocks, block), size+len(block)
+	}
+	c.freeDerivation()
+}
+
+// freeDerivation stops it, and waits until it has let go of its cells.
+func (c *cursor) freeDerivation() {
+	if d := c.derivation; d != nil {
+		c.stopDeriving()
+		for range d.blocks {
+		}
+	}
 }
 
 func (c *cursor) next() ([]byte, error) {

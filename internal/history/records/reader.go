@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 const (
@@ -45,6 +46,8 @@ type reader struct {
 	// derivations ends every derivation in progress when it is cancelled.
 	derivations       context.Context
 	cancelDerivations context.CancelFunc
+	// inTurn says that there was no room to derive all shards side by side.
+	inTurn bool
 }
 
 func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter, send func(*reprisev1.LogsResponse) error) *reader {
@@ -171,7 +174,7 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 		c.maxBytes = batchBytes / max(len(busy), 8)
 		fetching.Go(func() error {
 			// One block can be larger than a cursor's part of the batch.
-			if held.Load() < batchBytes && c.prepare() == nil {
+			if !r.inTurn && held.Load() < batchBytes && c.prepare() == nil {
 				held.Add(int64(len(c.blocks[0])))
 			}
 			return nil // a failure is met again below, after the blocks that come before it
@@ -181,6 +184,10 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 
 	for _, d := range digests {
 		block, err := r.cursor(d.Cell).next()
+		if !r.inTurn && errors.As(err, new(replay.NoRoomError)) {
+			r.takeTurns()
+			block, err = r.cursor(d.Cell).next()
+		}
 		if err != nil {
 			return errors.Join(err, r.out.flush(r.ctx, d.Epoch-1))
 		}
@@ -195,6 +202,15 @@ func (r *reader) send(digests []model.CellDigest, through model.Epoch) error {
 		c.endBatch(through)
 	}
 	return r.out.flush(r.ctx, through)
+}
+
+// takeTurns frees all derivations, and from now on keeps only one at a time.
+func (r *reader) takeTurns() {
+	r.inTurn = true
+	for _, c := range r.shards {
+		c.freeDerivation()
+		c.err = nil
+	}
 }
 
 func (r *reader) fetch(digests []model.CellDigest, maxBytes int) ([][]byte, error) {

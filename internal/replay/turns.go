@@ -1,0 +1,63 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Workers keep parts on their disks, so a job may hold far more than the node that replays it.
+// But each part replays from its own tape, and so they can take turns.
+
+// partsThatFit returns how many parts there is room for if each fills its limit, and at least one.
+func partsThatFit(ctx context.Context, job *reprisev1.Job, parts int) int {
+	// A part's objects take up to twice what its limit counts.
+	each := 2 * int64(cmp.Or(job.GetSpec().GetMemoryMib(), cell.DefaultMemoryMiB)) << 20
+	for parts > 1 && CheckRoom(ctx, int64(parts)*each) != nil {
+		parts = min(parts/2, runtime.GOMAXPROCS(0))
+	}
+	return parts
+}
+
+// replayInTurn gives the report that replayTogether would, with only a few parts in memory at once.
+func replayInTurn(ctx context.Context, src JobSource, parts []*partReplay, atOnce int, report *Report, progress func(verified uint64)) error {
+	alone := make([]Report, len(parts))
+	var mutex sync.Mutex
+	var sum uint64
+	group, each := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i, p := range parts {
+		group.Go(func() error {
+			defer func() { *p = partReplay{cell: p.cell} }()
+			var counted uint64
+			alone[i] = Report{From: report.From, Through: report.Through}
+			return replayTogether(each, src, parts[i:i+1], &alone[i], func(verified uint64) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				sum, counted = sum+verified-counted, verified
+				progress(sum / uint64(len(parts)))
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	first := 0
+	for i := range alone {
+		if cmp.Or(cmp.Compare(alone[i].EpochsVerified, alone[first].EpochsVerified), cmp.Compare(parts[i].cell, parts[first].cell)) < 0 {
+			first = i
+		}
+	}
+	// The job's chain goes by epoch, so the digests that have matched are read once more.
+	chain := Report{From: report.From, Through: report.From + model.Epoch(alone[first].EpochsVerified)}
+	err := replayTogether(ctx, src, parts, &chain, func(uint64) { progress(sum / uint64(len(parts))) })
+	report.Hash, report.EpochsVerified, report.Divergence = chain.Hash, chain.EpochsVerified, alone[first].Divergence
+	return err
+}

@@ -60,6 +60,8 @@ type Watcher interface {
 	cell.Sink
 	// Input may keep the body. The markers of epochs in which the cell does nothing may be left out.
 	Input(*model.Input)
+	// Waking comes before each marker, with the time of the cell's next timer, or 0.
+	Waking(model.Time)
 	Block(digest model.CellDigest, records []byte)
 }
 

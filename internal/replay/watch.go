@@ -7,6 +7,9 @@ func (p *partReplay) attach(w Watcher) {
 	listener, onMatch := p.player.listener, p.onMatch
 	p.player.sent = w
 	p.player.listener = func(in *model.Input) {
+		if in.Kind == model.KindMarker {
+			w.Waking(p.player.set.Wake())
+		}
 		if w.Input(in); listener != nil {
 			listener(in)
 		}

@@ -26,14 +26,13 @@ func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.Con
 	inForce, err := rules.For(g.uplink.Topology().Semantics)
 	if err != nil {
 		return err
-	} else if !inForce.BorrowsOutcomes() {
-		return refuse(connect.CodeFailedPrecondition, "a job can continue another only under semantics 2; ask an operator to finish the upgrade")
+	} else if !inForce.KeepsLentDevices() {
+		return refuse(connect.CodeFailedPrecondition, "a job can continue another only under semantics 3; ask an operator to finish the upgrade")
 	}
 	recorder, program, err := g.prepareRerun(ctx, cmp.Or(r.Msg.Rerun, new(reprisev1.RerunRequest)))
 	if err != nil {
 		return err
 	}
-	program.Rules = &inForce
 	owner := access.CallerOf(ctx).User
 	if recorder.Through, err = g.lastBorrowable(ctx, recorder.job, owner, r.Msg.RequestId); err != nil {
 		return err

@@ -4,71 +4,80 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
 // lentOutcomeBytes is about what an outcome takes besides its items.
 const lentOutcomeBytes = 256
 
+// lentOutcome is what one command is to get, or one booking.
 type lentOutcome struct {
 	job, command   uint64
 	device         string
 	domain         reprisev1.Domain
 	request, items []byte
 	settings       int
-	// twin is the next outcome of the same request and device, or 0.
-	twin  int
+	lentRole
 	taken bool
 }
+
+// lentRole is as in a journalpb.Loan_Outcome. It is zero in a loan from before semantics 3.
+type lentRole struct {
+	process, rank uint64
+	failure       reprisev1.Reason
+	booking       bool
+}
+
+// measured reports whether it is a device's own outcome.
+func (r lentRole) measured() bool { return r.failure == noReason && !r.booking }
 
 // lentOutcomes are taken in any order, each at a cost that does not depend on their number.
 type lentOutcomes struct {
 	all   []lentOutcome
 	left  int
 	bytes int64
-	// devices and twins only speed up searches, which give what a scan of all would.
+	// windows has the device of each booking that has been taken, by handle.
+	windows btree.Map[uint64, string]
+	// devices and queues only speed up searches, which give what a scan of all would.
 	devices []lentDevice
-	twins   map[twinKey]twinList
+	queues  map[lentKey][]int
 }
 
 type lentDevice struct {
 	name   string
 	domain reprisev1.Domain
-	// No outcome of the device is left before first.
-	first, left int
 }
 
-type twinKey struct {
-	request [sha256.Size]byte
-	device  int
-}
-
-type twinList struct{ first, last int }
-
-func (l *lentOutcomes) keyOf(o *lentOutcome) (key twinKey) {
-	key.device = slices.IndexFunc(l.devices, func(d lentDevice) bool { return d.name == o.device && d.domain == o.domain })
-	copy(key.request[:], o.request)
-	return key
+// lentKey names a queue of outcomes: those of a device, of a device and request, or of a process.
+type lentKey struct {
+	// device counts from 1.
+	device   int
+	request  [sha256.Size]byte
+	process  uint64
+	bookings bool
 }
 
 func (l *lentOutcomes) add(o lentOutcome) {
-	key, at := l.keyOf(&o), len(l.all)
-	if key.device < 0 {
-		key.device, l.devices = len(l.devices), append(l.devices, lentDevice{name: o.device, domain: o.domain, first: at})
+	keys := []lentKey{{process: o.process, bookings: o.booking}}
+	if o.measured() {
+		d := lentDevice{o.device, o.domain}
+		if !slices.Contains(l.devices, d) {
+			l.devices = append(l.devices, d)
+		}
+		key := lentKey{device: slices.Index(l.devices, d) + 1}
+		keys = append(keys, key)
+		copy(key.request[:], o.request)
+		keys = append(keys, key)
 	}
-	if l.twins == nil {
-		l.twins = map[twinKey]twinList{}
+	if l.queues == nil {
+		l.queues = map[lentKey][]int{}
 	}
-	list, exists := l.twins[key]
-	if exists {
-		l.all[list.last].twin = at
-	} else {
-		list.first = at
+	for _, key := range keys {
+		l.queues[key] = append(l.queues[key], len(l.all))
 	}
-	list.last = at
-	l.twins[key], l.all = list, append(l.all, o)
-	l.devices[key.device].left++
-	l.left, l.bytes = l.left+1, l.bytes+lentOutcomeBytes+int64(len(o.items))
+	l.all, l.left, l.bytes = append(l.all, o), l.left+1, l.bytes+lentOutcomeBytes+int64(len(o.items))
 }
 
 // extend adds items to the last outcome. None must have been taken.
@@ -78,44 +87,39 @@ func (l *lentOutcomes) extend(items []byte) {
 	}
 }
 
-// find returns the first outcome that is from a device which a booking allows, and that answers a request unless that is nil. It returns -1 for none.
-func (l *lentOutcomes) find(w *wish, request *[sha256.Size]byte) int {
+// head returns the first outcome of a queue that is left, or -1.
+func (l *lentOutcomes) head(key lentKey) int {
+	queue := l.queues[key]
+	at := slices.IndexFunc(queue, func(i int) bool { return !l.all[i].taken })
+	if at < 0 {
+		delete(l.queues, key)
+		return -1
+	}
+	l.queues[key] = queue[at:]
+	return queue[at]
+}
+
+func (w *wish) allows(device string, domain reprisev1.Domain) bool {
+	return device == w.device || w.device == "" && domain == w.domain && !slices.Contains(w.avoid, device)
+}
+
+// find returns the first outcome that a device gave which a booking allows, and that answers a request unless that is zero. It returns -1 for none.
+func (l *lentOutcomes) find(w *wish, request [sha256.Size]byte) int {
 	found := -1
-	for i := range l.devices {
-		d := &l.devices[i]
-		if d.left == 0 || d.name != w.device && (w.device != "" || d.domain != w.domain || slices.Contains(w.avoid, d.name)) {
+	for i, d := range l.devices {
+		if !w.allows(d.name, d.domain) {
 			continue
 		}
-		if request == nil {
-			for o := &l.all[d.first]; o.taken || o.device != d.name || o.domain != d.domain; o = &l.all[d.first] {
-				d.first++
-			}
-			found = earlier(found, d.first)
-		} else if list, exists := l.twins[twinKey{*request, i}]; exists {
-			found = earlier(found, list.first)
+		if at := l.head(lentKey{device: i + 1, request: request}); at >= 0 && (found < 0 || at < found) {
+			found = at
 		}
 	}
 	return found
 }
 
-func earlier(found, at int) int {
-	if found < 0 {
-		return at
-	}
-	return min(found, at)
-}
-
-// take removes an outcome that find has returned for a request.
 func (l *lentOutcomes) take(at int) lentOutcome {
 	o := l.all[at]
-	key := l.keyOf(&o)
-	if o.twin == 0 {
-		delete(l.twins, key)
-	} else {
-		l.twins[key] = twinList{o.twin, l.twins[key].last}
-	}
 	l.all[at] = lentOutcome{taken: true}
-	l.devices[key.device].left--
 	if l.left, l.bytes = l.left-1, l.bytes-int64(len(o.items)); l.left == 0 {
 		*l = lentOutcomes{}
 	}
@@ -123,14 +127,18 @@ func (l *lentOutcomes) take(at int) lentOutcome {
 }
 
 // walk covers those that are left.
-func (l *lentOutcomes) walk(k *codec, settings int) {
+func (l *lentOutcomes) walk(k *codec, settings int, roles bool) {
 	fields := func(o *lentOutcome) {
 		numbers(k, &o.job, &o.command)
 		k.name(&o.device)
 		walkDomain(k, &o.domain)
 		k.bytes(&o.request)
 		k.bytes(&o.items)
-		bounded(k, &o.settings, 0, settings)
+		if bounded(k, &o.settings, 0, settings); roles {
+			numbers(k, &o.process, &o.rank)
+			numbers(k, &o.failure)
+			k.flags(&o.booking)
+		}
 	}
 	n := k.count(l.left)
 	for i := 0; i < len(l.all) && !k.loading(); i++ {
@@ -143,5 +151,18 @@ func (l *lentOutcomes) walk(k *codec, settings int) {
 		var o lentOutcome
 		fields(&o)
 		l.add(o)
+	}
+	if roles {
+		l.walkWindows(k)
+	}
+}
+
+func (l *lentOutcomes) walkWindows(k *codec) {
+	handles, devices := l.windows.KeyValues()
+	numberList(k, &handles)
+	list(k, &devices, k.name)
+	k.require(len(handles) == len(devices))
+	for i := 0; k.loading() && k.ok() && i < len(handles); i++ {
+		l.windows.Set(handles[i], devices[i])
 	}
 }

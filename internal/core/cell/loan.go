@@ -1,8 +1,11 @@
 package cell
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
+	"sort"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -12,13 +15,21 @@ import (
 // A job that continues another starts with a loan of recorded outcomes. While one of them could answer
 // a booking's commands, the booking gets a stand-in: a window that the grid knows nothing of. The first
 // command in it that has no recorded outcome turns it into a request for real time, under the same id.
+//
+// A loan also says what each process got when the program was rerun: the device of each booking, and each command's
+// outcome or failure. A process that does the same again gets the same. Any other can have what is left.
 
 // lender is the agent of a stand-in. No node has that id.
 var lender = model.NodeOf(model.Agent, 0)
 
+// NothingMoreLent is the failure of an outcome that is never taken. It says that its process's further commands are to run on a device.
+const NothingMoreLent = reprisev1.Reason_REASON_JOB_ENDED
+
 type loan struct {
 	outcomes lentOutcomes
 	settings []string
+	// roles says that it was taken under rules that heed each outcome's role.
+	roles bool
 	awaited
 	// due holds the results of borrowed commands. A cell takes them all before it settles, so they are never saved.
 	due []dueResults
@@ -28,6 +39,7 @@ type dueResults struct {
 	reservation *reservation
 	command     *command
 	items       []byte
+	lentRole
 	// cause is that of the step which sent the command.
 	cause *Cause
 }
@@ -36,6 +48,7 @@ func (c *Cell) takeLoan(l *journalpb.Loan) {
 	if !c.rules.BorrowsOutcomes() {
 		return
 	}
+	c.loan.roles = c.rules.KeepsLentDevices()
 	c.addToLoan(l)
 	c.awaitLoan(l)
 }
@@ -45,19 +58,24 @@ func (c *Cell) addToLoan(l *journalpb.Loan) {
 		c.loan.settings = append(c.loan.settings, l.Settings...)
 	}
 	for _, o := range l.GetOutcomes() {
+		var role lentRole
+		if c.loan.roles {
+			role = lentRole{process: o.Process, rank: o.Rank, failure: o.Failure, booking: o.Booking}
+		}
 		switch {
 		case int(o.Part) != c.id.Part() || int(o.Settings) > len(c.loan.settings):
-		case len(o.Request) == 0:
+		case len(o.Request) == 0 && role.measured():
 			c.loan.outcomes.extend(o.Items)
 		default:
 			c.loan.outcomes.add(lentOutcome{
 				job: o.Job, command: o.Command, device: o.Device, domain: o.Domain, request: o.Request, items: o.Items, settings: int(o.Settings),
+				lentRole: role,
 			})
 		}
 	}
 }
 
-func (c *Cell) findLent(w *wish, request *[sha256.Size]byte) int {
+func (c *Cell) findLent(w *wish, request [sha256.Size]byte) int {
 	if c.loan.outcomes.left == 0 {
 		return -1
 	}
@@ -65,13 +83,55 @@ func (c *Cell) findLent(w *wish, request *[sha256.Size]byte) int {
 	return c.loan.outcomes.find(w, request)
 }
 
+// nextLent returns what a process is to get next, for a booking or for a command, and its index. It returns nil for nothing.
+func (c *Cell) nextLent(process uint64, booking bool) (*lentOutcome, int) {
+	if !c.loan.roles {
+		return nil, -1
+	}
+	at := c.loan.outcomes.head(lentKey{process: process, bookings: booking})
+	if at < 0 {
+		return nil, -1
+	}
+	return &c.loan.outcomes.all[at], at
+}
+
+// lentBooking takes what a booking got in the rerun, which may be no device. It returns nil if the loan does not know the booking.
+func (c *Cell) lentBooking(r *reservation) *lentOutcome {
+	o, at := c.nextLent(r.holder, true)
+	if o == nil || o.device != "" && !r.want.allows(o.device, o.domain) {
+		return nil
+	}
+	if c.spend(fuelVisit); o.device != "" {
+		c.loan.outcomes.windows.Set(r.handle, o.device)
+	}
+	return new(c.loan.outcomes.take(at))
+}
+
+// pinToLent makes one window of a joint booking, which has no stand-in, ask for the device that it had in the rerun.
+func (c *Cell) pinToLent(r *reservation, members []*reservation) {
+	o := c.lentBooking(r)
+	if o != nil && o.device != "" && !slices.ContainsFunc(members, func(m *reservation) bool { return m != r && m.want.device == o.device }) {
+		r.want.pin(o.device)
+	} else {
+		c.loan.outcomes.windows.Delete(r.handle)
+	}
+}
+
+func (w *wish) pin(device string) { w.device, w.domain, w.avoid = device, 0, nil }
+
 // standIn grants a drafted reservation without the grid, if the loan has a use for it.
 func (c *Cell) standIn(r *reservation) bool {
-	i := c.findLent(&r.want, nil)
-	if i < 0 {
+	o := c.lentBooking(r)
+	if o == nil {
+		i := c.findLent(&r.want, [sha256.Size]byte{})
+		if i < 0 || c.lendsNoMore(r.holder) {
+			return false
+		}
+		o = &c.loan.outcomes.all[i]
+	} else if o.device == "" {
 		return false
 	}
-	o, start := &c.loan.outcomes.all[i], max(c.now, r.want.at)
+	start := max(c.now, r.want.at)
 	r.state, r.window = granted, window{device: o.device, domain: o.domain, agent: lender, start: start, end: start + r.want.duration}
 	c.logReservation(reprisev1.ReservationEvent_KIND_STAND_IN, r, noReason, 0)
 	c.timers.set(r, r.window.end)
@@ -82,10 +142,8 @@ func (c *Cell) standIn(r *reservation) bool {
 // borrow reports whether a command is not to be sent now: because the loan answers it, or because its window is not real yet.
 func (c *Cell) borrow(r *reservation, cmd *command) bool {
 	if c.loan.outcomes.left > 0 {
-		c.spend(int64(len(cmd.json)) * fuelCrossingByte)
-		request := sha256.Sum256([]byte(cmd.json))
-		if i := c.findLent(&r.want, &request); i >= 0 {
-			c.lend(r, cmd, i)
+		if i := c.lentFor(r, cmd); i >= 0 {
+			c.lend(r, r.window.device, cmd, i)
 			return true
 		}
 	}
@@ -93,7 +151,7 @@ func (c *Cell) borrow(r *reservation, cmd *command) bool {
 		return false
 	}
 	// The program has been told the device, so no other will do.
-	if r.want.device, r.want.domain, r.want.avoid = r.window.device, 0, nil; r.want.at <= c.now {
+	if r.want.pin(r.window.device); r.want.at <= c.now {
 		r.want.at = 0
 	}
 	r.window, r.awaited = window{}, c.mayAdvance(r)
@@ -102,16 +160,72 @@ func (c *Cell) borrow(r *reservation, cmd *command) bool {
 	return true
 }
 
-func (c *Cell) lend(r *reservation, cmd *command, index int) {
+func (c *Cell) requestOf(cmd *command) [sha256.Size]byte {
+	c.spend(int64(len(cmd.json)) * fuelCrossingByte)
+	return sha256.Sum256([]byte(cmd.json))
+}
+
+// lentFor returns the index of the outcome that answers a command, or -1.
+func (c *Cell) lentFor(r *reservation, cmd *command) int {
+	request := c.requestOf(cmd)
+	if !c.rules.KeepsLentDevices() {
+		return c.findLent(&r.want, request)
+	}
+	if at := c.ownLent(cmd, r.window.device, request); at >= 0 || c.lendsNoMore(cmd.process) {
+		return at
+	}
+	return c.findLent(&wish{device: r.window.device}, request)
+}
+
+// ownLent returns the index of the next outcome of a command's process, if that answers it on the device, or else -1.
+func (c *Cell) ownLent(cmd *command, device string, request [sha256.Size]byte) int {
+	o, at := c.nextLent(cmd.process, false)
+	if o == nil || o.failure == NothingMoreLent || len(o.request) > 0 && (o.device != device || !bytes.Equal(o.request, request[:])) {
+		return -1
+	}
+	c.spend(fuelVisit)
+	return at
+}
+
+// lendsNoMore reports whether a process has had all that the loan has for it, and is to leave the rest to others.
+func (c *Cell) lendsNoMore(process uint64) bool {
+	o, _ := c.nextLent(process, false)
+	return o != nil && o.failure == NothingMoreLent
+}
+
+// lendLate reports whether the loan answers a command whose window is over. The job may have
+// had that window until later, since it had to wait for it, and the continuation did not.
+func (c *Cell) lendLate(handle uint64, cmd *command, refusal reprisev1.Reason) bool {
+	device, lent := c.loan.outcomes.windows.Get(handle)
+	if !lent || refusal != reprisev1.Reason_REASON_WINDOW_ENDED && refusal != reprisev1.Reason_REASON_RESERVATION_REVOKED {
+		return false
+	}
+	at := c.ownLent(cmd, device, c.requestOf(cmd))
+	if at < 0 {
+		return false
+	}
+	r := c.reservations.get(handle)
+	if r == nil {
+		r = &reservation{id: handle, handle: handle, holder: cmd.process}
+	}
+	r.commands = append(r.commands, cmd)
+	c.openCommands++
+	c.lend(r, device, cmd, at)
+	return true
+}
+
+func (c *Cell) lend(r *reservation, device string, cmd *command, index int) {
 	o := c.loan.outcomes.take(index)
 	borrowed := &reprisev1.Borrowed{
-		Process: cmd.process, Reservation: r.id, Command: cmd.id, FromJob: o.job, FromCommand: o.command, Device: o.device, Request: jsonPayload(cmd.json),
+		Process: cmd.process, Reservation: r.id, Command: cmd.id, FromJob: o.job, FromCommand: o.command, Device: cmp.Or(o.device, device),
+		Request: jsonPayload(cmd.json),
 	}
 	if o.settings > 0 {
 		borrowed.Settings = jsonPayload(c.loan.settings[o.settings-1])
 	}
 	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Borrowed{Borrowed: borrowed}})
-	c.loan.due = append(c.loan.due, dueResults{r, cmd, o.items, c.cause})
+	at := sort.Search(len(c.loan.due), func(i int) bool { return c.loan.due[i].rank > o.rank })
+	c.loan.due = slices.Insert(c.loan.due, at, dueResults{r, cmd, o.items, o.lentRole, c.cause})
 }
 
 func jsonPayload(text string) *reprisev1.Payload {
@@ -129,11 +243,16 @@ func (c *Cell) takeBorrowed() {
 		c.loan.due = c.loan.due[1:]
 		return
 	}
-	if err != nil {
-		item = model.Item{Flags: model.FlagError, Payload: []byte("the borrowed outcome is malformed")}
-	}
 	c.cause = due.cause
 	c.paceInput()
+	if err != nil && due.failure != noReason {
+		r.commands = slices.Delete(r.commands, index, index+1)
+		c.openCommands--
+		c.settle(cmd, c.failure(r.id, r.handle, cmd, due.failure))
+		return
+	} else if err != nil {
+		item = model.Item{Flags: model.FlagError, Payload: []byte("the borrowed outcome is malformed")}
+	}
 	due.items, item.Reservation, item.Tag = due.items[size:], r.id, int64(cmd.id)
 	m, format := c.resultMessage(lender, &item)
 	if m.command, m.handle, m.origin = cmd.id, r.handle, 0; item.Flags&(model.FlagLast|model.FlagError) != 0 {
@@ -147,14 +266,25 @@ func (c *Cell) takeBorrowed() {
 	c.arrive(pick(r.receivers, item.Key, holder), m, item.Payload, format, noReason)
 }
 
-// walkLoan covers what is left of a loan.
+// walkLoan covers what is left of a loan. One with roles goes behind an empty one, which is otherwise never saved.
 func (c *Cell) walkLoan(k *codec) {
-	list(k, &c.loan.settings, k.text)
-	c.loan.outcomes.walk(k, len(c.loan.settings))
-	if numbers(k, &c.loan.missing); c.loan.missing > 0 {
-		numbers(k, &c.loan.next)
-		numbers(k, &c.loan.print)
-		numbers(k, &c.loan.deadline)
+	l := &c.loan
+	if l.roles {
+		new(loan).walk(k)
+	}
+	if l.walk(k); k.loading() && l.outcomes.left == 0 && l.missing == 0 {
+		l.roles = true
+		l.walk(k)
+	}
+}
+
+func (l *loan) walk(k *codec) {
+	list(k, &l.settings, k.text)
+	l.outcomes.walk(k, len(l.settings), l.roles)
+	if numbers(k, &l.missing); l.missing > 0 {
+		numbers(k, &l.next)
+		numbers(k, &l.print)
+		numbers(k, &l.deadline)
 	}
 }
 

@@ -67,5 +67,6 @@ func (c *Cell) logReservation(kind reprisev1.ReservationEvent_Kind, r *reservati
 		Kind: kind, Job: uint64(c.id.Job()), Part: uint32(c.id.Part()), Id: r.id, Device: r.device(),
 		Start: int64(r.window.start), End: int64(r.window.end), Borrowed: r.window.borrowed, Reason: reason, Fault: fault,
 	}
+	c.noteBooking(r)
 	c.logPacked(record.AppendReservation(c.records, event))
 }

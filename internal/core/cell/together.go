@@ -30,6 +30,9 @@ func (c *Cell) partyOf(r *reservation) (members []*reservation) {
 func (c *Cell) askTogether(members []*reservation) {
 	together := new(journalpb.Together)
 	for _, r := range members {
+		if r.state == drafted {
+			c.pinToLent(r, members)
+		}
 		r.state = booking
 		together.Books = append(together.Books, r.book())
 	}

@@ -23,6 +23,8 @@ type window struct {
 	// twin says that the job made the same request, so the tape answers it.
 	twin       bool
 	lengthened bool
+	// standsFor is the recorded window whose device it has, or 0.
+	standsFor uint64
 }
 
 // calendar is the windows of one part of a rerun.
@@ -34,10 +36,17 @@ type calendar struct {
 	awaited map[uint64]*window
 	// soonest is at most the earliest end among those.
 	soonest model.Time
+	// holders has the latest window that stood for each recorded one. That is nil once it was given back.
+	holders map[uint64]*window
+	// vacant holds the recorded windows, in order, less some at the front that no booking can stand for any more.
+	vacant []*recordedWindow
 }
 
-func newCalendar() calendar {
-	return calendar{windows: map[uint64]*window{}, decided: map[uint64]bool{}, awaited: map[uint64]*window{}}
+func newCalendar(recorded []*recordedWindow) calendar {
+	return calendar{
+		windows: map[uint64]*window{}, decided: map[uint64]bool{}, awaited: map[uint64]*window{}, holders: map[uint64]*window{},
+		vacant: slices.SortedFunc(slices.Values(recorded), func(a, b *recordedWindow) int { return cmp.Compare(a.granted.Id, b.granted.Id) }),
+	}
 }
 
 func (p *part) twin(id uint64) bool { return p.windows[id] != nil && p.windows[id].twin }
@@ -46,15 +55,19 @@ func (p *part) twin(id uint64) bool { return p.windows[id] != nil && p.windows[i
 func (p *part) book(books []*journalpb.Book) {
 	twin := !slices.ContainsFunc(books, func(b *journalpb.Book) bool {
 		recorded := p.recorded.windows[b.Id]
-		return recorded == nil || !recorded.answered || p.decided[b.Id] || !proto.Equal(b, recorded.book)
+		return recorded == nil || p.decided[b.Id] || !proto.Equal(b, recorded.book)
+	}) && slices.ContainsFunc(books, func(b *journalpb.Book) bool {
+		// One answer may stand for a joint booking, and a job may not have waited for any.
+		return p.recorded.windows[b.Id].answered || p.recorded.windows[b.Id].askedIn == p.taped
 	})
 	var taken []string
 	for _, b := range books {
 		w := &window{book: b, twin: twin}
 		if p.windows[b.Id] = w; twin {
+			w.standsFor, p.holders[b.Id] = b.Id, w
 			continue
 		}
-		d, found := p.deviceFor(b, taken)
+		d, found := p.deviceFor(w, taken)
 		switch {
 		case p.recorded.runsFreely:
 			p.stop("reservation %d is not one that job %d asked for at that time, so a free-running device's results for it are not recorded", b.Id, p.id.Job())
@@ -74,10 +87,29 @@ func domainName(d reprisev1.Domain) string {
 	return "a quantum device"
 }
 
-// deviceFor prefers the device of the next recorded command.
-func (p *part) deviceFor(b *journalpb.Book, taken []string) (device, bool) {
+// spent reports whether no more bookings can stand for a recorded window.
+func (p *part) spent(r *recordedWindow) bool {
+	_, held := p.holders[r.granted.Id]
+	return !p.anyLeftIn(r.granted.Id) && (r.used || held)
+}
+
+// deviceFor chooses the first recorded window that no other stands for, or else the device of the next recorded command.
+func (p *part) deviceFor(w *window, taken []string) (device, bool) {
+	b := w.book
 	fits := func(d device) bool {
 		return d.name == b.Device || b.Device == "" && d.domain == b.Domain && !slices.Contains(b.Avoid, d.name) && !slices.Contains(taken, d.name)
+	}
+	for len(p.vacant) > 0 && p.spent(p.vacant[0]) {
+		p.vacant = p.vacant[1:]
+	}
+	for _, r := range p.vacant {
+		holder, d := p.holders[r.granted.Id], device{r.granted.Device, r.granted.Domain}
+		free := holder == nil || holder.granted != nil && model.Time(holder.granted.End) <= p.seal.Time
+		// A window that the job lost before it could use it says nothing of where a changed program is to run.
+		if free && fits(d) && !p.spent(r) && (r.used || r.revocation == nil) {
+			w.standsFor, p.holders[r.granted.Id] = r.granted.Id, w
+			return d, true
+		}
 	}
 	if c := p.firstLeft(func(c *command) bool { return fits(c.device) }); c != nil {
 		return c.device, true
@@ -94,6 +126,11 @@ func (p *part) applies(d *journalpb.Decision) bool {
 		foreign := func(id uint64) bool { return !p.twin(id) }
 		fault.Revoked, fault.Kept = slices.DeleteFunc(fault.Revoked, foreign), slices.DeleteFunc(fault.Kept, foreign)
 		return len(fault.Revoked) > 0
+	}
+	if s := d.GetSuccession(); s != nil {
+		for _, w := range p.windows {
+			succeed(w.granted, s)
+		}
 	}
 	id, ofWindow := windowOf(d)
 	if !ofWindow {
@@ -115,11 +152,25 @@ func (p *part) applies(d *journalpb.Decision) bool {
 
 func (p *part) release(set *journalpb.ReservationSet) {
 	for _, id := range set.Ids {
-		delete(p.awaited, id)
+		if delete(p.awaited, id); p.windows[id] != nil && p.holders[p.windows[id].standsFor] == p.windows[id] {
+			p.holders[p.windows[id].standsFor] = nil
+		}
 	}
 	if set.All {
 		clear(p.awaited)
 	}
+}
+
+// cutShort reports whether a window can end as that of a recorded command did. If by a fault, it tells of that.
+func (p *part) cutShort(w *window, c *command) bool {
+	recorded := p.recorded.windows[c.reservation].revocation
+	if recorded == nil || c.failure == reprisev1.Reason_REASON_WINDOW_ENDED {
+		return c.failure == reprisev1.Reason_REASON_WINDOW_ENDED
+	}
+	notice := proto.CloneOf(recorded)
+	notice.Revoked, notice.Kept = []uint64{w.book.Id}, nil
+	p.decisions = append(p.decisions, &journalpb.Decision{Kind: &journalpb.Decision_Fault{Fault: notice}})
+	return true
 }
 
 // lengthenWindows keeps open, once, each window that would end by that time with recorded commands still to come.
@@ -128,7 +179,7 @@ func (p *part) lengthenWindows(by model.Time) (lengthened bool) {
 		return false
 	}
 	p.soonest = math.MaxInt64
-	maps.DeleteFunc(p.awaited, func(id uint64, _ *window) bool { return p.leftIn[id] == 0 })
+	maps.DeleteFunc(p.awaited, func(id uint64, _ *window) bool { return !p.anyLeftIn(id) })
 	for _, id := range slices.Sorted(maps.Keys(p.awaited)) {
 		if w := p.awaited[id]; model.Time(w.granted.End) <= by {
 			moved := &journalpb.Moved{Id: id, Start: w.granted.Start, End: w.granted.End + int64(grace)}
@@ -156,7 +207,7 @@ func (p *part) wants(item *model.Item) bool {
 		return true
 	}
 	// A window that the job gave back closed early, which says nothing of the rerun's.
-	return !p.recorded.windows[id].released && !p.windows[id].lengthened && p.leftIn[id] == 0
+	return !p.recorded.windows[id].released && !p.windows[id].lengthened && !p.anyLeftIn(id)
 }
 
 // starved reports whether a window's free-running results were recorded for only a part of its time.

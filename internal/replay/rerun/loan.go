@@ -1,6 +1,7 @@
 package rerun
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"iter"
 	"slices"
@@ -18,14 +19,8 @@ const (
 	// instalmentBytes is little enough that an input behind one in its lane barely waits.
 	instalmentBytes = 512 << 10
 	// An outcome takes about that much besides its items: when it is sent, and in a cell.
-	sentOutcomeBytes, heldOutcomeBytes = 64, 256
+	sentOutcomeBytes, heldOutcomeBytes = 80, 384
 )
-
-// takenOutcome is a device's outcome that a rerun took.
-type takenOutcome struct {
-	cell model.CellID
-	*command
-}
 
 // Loan is the outcomes that a rerun took, for a job that is to continue from them.
 type Loan struct {
@@ -36,12 +31,17 @@ type Loan struct {
 	PartBytes int
 
 	// parts is nil if there are no instalments.
-	parts [][]takenOutcome
+	parts [][]*dealing
 }
 
 // Loan returns the outcomes that the program took.
 func (r Result) Loan() *Loan {
-	l := &Loan{Submitted: new(journalpb.Loan), Outcomes: len(r.taken)}
+	l := &Loan{Submitted: new(journalpb.Loan)}
+	for _, d := range r.taken {
+		if d.measured && !d.booking {
+			l.Outcomes++
+		}
+	}
 	for piece := range pieces(r.taken, submittedBytes) {
 		if len(l.Submitted.Outcomes) > 0 {
 			l.announce(r.taken)
@@ -52,7 +52,7 @@ func (r Result) Loan() *Loan {
 	return l
 }
 
-func (l *Loan) announce(taken []takenOutcome) {
+func (l *Loan) announce(taken []*dealing) {
 	for _, o := range taken {
 		for o.cell.Part() >= len(l.parts) {
 			l.parts = append(l.parts, nil)
@@ -102,20 +102,25 @@ func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.S
 }
 
 // pieces yields outcomes in loans of about a size, each of which adds to those before.
-func pieces(taken []takenOutcome, size int) iter.Seq[*journalpb.Loan] {
+func pieces(taken []*dealing, size int) iter.Seq[*journalpb.Loan] {
 	return func(yield func(*journalpb.Loan) bool) {
 		piece, room, numbers := new(journalpb.Loan), size, map[string]uint32{"": 0}
-		for _, c := range taken {
-			from, request := c.source(c.cell), sha256.Sum256([]byte(c.request))
+		for _, d := range taken {
 			o := &journalpb.Loan_Outcome{
-				Part: uint32(c.cell.Part()), Job: from.job, Command: from.command, Device: c.device.name, Domain: c.device.domain, Request: request[:],
+				Part: uint32(d.cell.Part()), Job: uint64(d.cell.Job()), Device: d.device.name, Domain: d.device.domain,
+				Process: d.process, Rank: d.rank, Failure: d.failure, Booking: d.booking,
+			}
+			c := cmp.Or(d.outcome, new(command))
+			if c.request != "" {
+				from, request := c.source(d.cell), sha256.Sum256([]byte(c.request))
+				o.Job, o.Command, o.Request = from.job, from.command, request[:]
 			}
 			if _, listed := numbers[c.settings]; !listed {
 				numbers[c.settings], room = uint32(len(numbers)), room-len(c.settings)
 				piece.Settings = append(piece.Settings, payload([]byte(c.settings), true).GetJson())
 			}
 			o.Settings = numbers[c.settings]
-			for items := slices.Concat(c.streamed, c.outcome); len(items) > 0; o = (&journalpb.Loan_Outcome{Part: o.Part}) {
+			for items := slices.Concat(c.streamed, c.outcome); len(items) > 0 || o.Job != 0; o = (&journalpb.Loan_Outcome{Part: o.Part}) {
 				if room <= 0 && len(piece.Outcomes) > 0 {
 					if !yield(piece) {
 						return

@@ -17,8 +17,10 @@ type matcher struct {
 	// left and byRequest hold the recorded commands in order. Used ones are dropped from the front.
 	left      []*command
 	byRequest map[string][]*command
-	// leftIn counts the unused commands of each recorded reservation.
-	leftIn map[uint64]int
+	// leftIn holds those of each recorded reservation likewise.
+	leftIn map[uint64][]*command
+	// borrowed holds the commands that the job's own loan answered. It does so in the rerun too.
+	borrowed map[origin]*command
 	// open holds the rerun's commands that have not ended, by id.
 	open map[uint64]*match
 	// latest is the recorded command that was last used in each of the rerun's reservations.
@@ -37,17 +39,21 @@ type match struct{ asked, recorded *command }
 
 func newMatcher(commands []*command) matcher {
 	m := matcher{
-		states: map[*command]*recordedState{}, left: commands, byRequest: map[string][]*command{},
-		leftIn: map[uint64]int{}, open: map[uint64]*match{}, latest: map[uint64]*command{},
+		states: map[*command]*recordedState{}, byRequest: map[string][]*command{}, borrowed: map[origin]*command{},
+		leftIn: map[uint64][]*command{}, open: map[uint64]*match{}, latest: map[uint64]*command{},
 	}
 	lastOf := map[uint64]*command{}
 	for _, c := range commands {
+		if c.borrowed != (origin{}) {
+			m.borrowed[c.borrowed] = c
+			continue
+		}
 		before := lastOf[c.process]
 		if m.states[c] = (&recordedState{before: before}); before != nil {
 			m.states[before].after = c
 		}
 		lastOf[c.process], m.byRequest[c.request] = c, append(m.byRequest[c.request], c)
-		m.leftIn[c.reservation]++
+		m.left, m.leftIn[c.reservation] = append(m.left, c), append(m.leftIn[c.reservation], c)
 	}
 	return m
 }
@@ -74,6 +80,17 @@ func (m *matcher) firstLeft(fits func(*command) bool) (found *command) {
 	return found
 }
 
+func (m *matcher) firstLeftIn(window uint64, fits func(*command) bool) (found *command) {
+	if len(m.leftIn[window]) > 0 {
+		m.leftIn[window], found = m.first(m.leftIn[window], fits)
+	}
+	return found
+}
+
+func (m *matcher) anyLeftIn(window uint64) bool { return m.firstLeftIn(window, anyCommand) != nil }
+
+func anyCommand(*command) bool { return true }
+
 // passes notes that the tape has reached a result of a recorded command, and reports whether the rerun waits for it there.
 func (m *matcher) passes(c *command) bool {
 	s := m.states[c]
@@ -90,17 +107,20 @@ func (p *part) command(out *meshpb.Output) {
 		slot: slot{out.Reservation, out.Number}, id: uint64(out.Tag), request: out.Payload.GetJson(),
 		device: device{w.granted.Device, w.granted.Domain},
 	}
-	fits := func(c *command) bool {
-		return p.isNext(c) && c.request == asked.request && c.device.domain == asked.device.domain &&
-			(c.device == asked.device || w.book.Device == "" && !slices.Contains(w.book.Avoid, c.device.name))
-	}
+	same := func(c *command) bool { return c != nil && c.request == asked.request && c.device == asked.device }
+	fits := func(c *command) bool { return p.isNext(c) && same(c) }
 	c := p.recorded.bySlot[asked.slot]
 	twin := w.twin && c != nil && fits(c)
-	if !twin {
+	if !twin { // Equal commands of other windows may be those of other processes.
+		c = p.firstLeftIn(w.standsFor, anyCommand)
+	}
+	if !twin && !fits(c) {
 		p.byRequest[asked.request], c = p.first(p.byRequest[asked.request], fits)
 	}
 	if c == nil {
-		if other := p.counterpart(asked, w); other != nil {
+		if other := p.counterpart(asked, w); other != nil && other.request == asked.request && other.device != asked.device {
+			p.stopAt(asked, other, "is for "+asked.device.name+", and the recorded one ran on "+other.device.name)
+		} else if other != nil {
 			p.stopAt(asked, other, "differs from the recorded one")
 		} else {
 			p.stopAt(asked, nil, "has no recorded outcome")
@@ -110,27 +130,48 @@ func (p *part) command(out *meshpb.Output) {
 	s := p.states[c]
 	if s.onTape = twin && !s.missed && (c.endedAt == 0 || p.seal.Time <= c.endedAt); !s.onTape {
 		// What cut the command short does not happen here, so the job's own next try stands for it.
-		for c.outcome == nil && !abandoned(c.failure) && p.states[c].after != nil && p.states[c].after.request == c.request {
+		for c.outcome == nil && !abandoned(c.failure) && same(p.states[c].after) {
 			p.use(c)
 			c = p.states[c].after
 		}
-		if c.outcome == nil && c.streamed == nil && !abandoned(c.failure) {
+		// But if it went on elsewhere, the program must lose its window as the job did.
+		cut := c.outcome == nil && p.states[c].after != nil && p.cutShort(w, c)
+		if c.outcome == nil && c.streamed == nil && !abandoned(c.failure) && !cut {
 			p.stopAt(asked, c, "has no recorded outcome")
 			return
 		}
-		p.answer(asked, c, model.NodeID(w.granted.Agent))
+		p.answer(asked, w, slices.Concat(c.streamed, c.outcome))
+		if cut && c.failure == reprisev1.Reason_REASON_WINDOW_ENDED {
+			p.answer(asked, w, (&model.Item{Flags: model.FlagClosed}).Append(nil))
+		}
 	}
 	p.use(c)
 	p.open[asked.id], p.latest[asked.reservation] = &match{asked, c}, c
-	// A failure that was the last word of its process is what a continuation is there to try again.
-	if c.outcome != nil && (p.states[c].after != nil || !c.failed()) {
-		p.result.taken = append(p.result.taken, takenOutcome{p.id, c})
+	p.dealt.answered(asked.id, asked.reservation, c)
+}
+
+// borrow notes a command that the job's own loan has answered.
+func (p *part) borrow(b *reprisev1.Borrowed) {
+	c := p.recorded.borrowed(b)
+	recorded := p.borrowed[c.borrowed]
+	// Under semantics 2 a loan could answer for another device. Only what the job itself was told may be told again.
+	if window := p.dealt.byWindow[b.Reservation].device; window.name != b.Device && (recorded == nil || recorded.slot != c.slot || recorded.id != c.id) {
+		asked := *c
+		asked.device = window
+		p.mislead()
+		p.stopAt(&asked, c, "is for "+window.name+", and the recorded one ran on "+b.Device)
+		return
+	}
+	if recorded != nil {
+		p.result.CommandsMatched++
+	}
+	if b.FromCommand != 0 {
+		p.dealt.answered(c.id, c.reservation, c)
 	}
 }
 
 func (p *part) use(c *command) {
 	p.states[c].used = true
-	p.leftIn[c.reservation]--
 	p.result.CommandsMatched++
 }
 
@@ -142,13 +183,13 @@ func (p *part) counterpart(asked *command, w *window) *command {
 	if latest := p.states[p.latest[asked.reservation]]; latest != nil && p.isNext(latest.after) {
 		return latest.after
 	}
-	return p.firstLeft(func(*command) bool { return true })
+	return p.firstLeft(anyCommand)
 }
 
-// answer gives a command all the results of a recorded one, at once.
-func (p *part) answer(asked, recorded *command, agent model.NodeID) {
-	in := model.Input{Kind: model.KindResults, Cell: p.id, Source: model.SourceOf(agent, 0)}
-	for item := range model.Items(slices.Concat(recorded.streamed, recorded.outcome)) {
+// answer gives a command recorded results, at once.
+func (p *part) answer(asked *command, w *window, items []byte) {
+	in := model.Input{Kind: model.KindResults, Cell: p.id, Source: model.SourceOf(model.NodeID(w.granted.Agent), 0)}
+	for item := range model.Items(items) {
 		item.Reservation, item.Command, item.Tag = asked.reservation, asked.number, int64(asked.id)
 		in.Body = item.Append(in.Body)
 	}

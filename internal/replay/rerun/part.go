@@ -1,11 +1,9 @@
 package rerun
 
 import (
-	"bytes"
-	"slices"
+	"cmp"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -23,16 +21,14 @@ type part struct {
 
 	calendar
 	matcher
-
-	called map[call]bool
-	// early holds the answers that the tape gave before their calls were made.
-	early map[call]model.Input
+	mail
+	dealt dealings
 }
 
 func newPart(w *world, recorded *recordedPart, start *journalpb.Start) *part {
 	return &part{
-		world: w, id: recorded.id, recorded: recorded, start: start, calendar: newCalendar(), matcher: newMatcher(recorded.commands),
-		called: map[call]bool{}, early: map[call]model.Input{},
+		world: w, id: recorded.id, recorded: recorded, start: start, calendar: newCalendar(recorded.granted), matcher: newMatcher(recorded.commands),
+		mail: newMail(), dealt: newDealings(),
 	}
 }
 
@@ -42,12 +38,19 @@ func (p *part) takeDecisions(body []byte) {
 		switch kind := d.Kind.(type) {
 		case *journalpb.Decision_Start:
 			kind.Start = p.start
-		case *journalpb.Decision_Stop, *journalpb.Decision_Drained:
+		case *journalpb.Decision_Stop:
 			continue // the rerun ends when its own program does
+		case *journalpb.Decision_Drained:
+			p.drainsLater = false
+			continue
 		case *journalpb.Decision_Finish:
-			if p.id.Part() == 0 {
-				p.finishAt = p.seal.Time
+			if !p.caughtUp() {
+				p.finishAt = cmp.Or(p.finishAt, p.seal.Time)
+				continue
 			}
+		case *journalpb.Decision_LinkDown:
+			p.ended = append(p.ended, endedService{model.JobID(kind.LinkDown), p.taped})
+			p.tellEnds()
 			continue
 		default:
 			if !p.applies(d) {
@@ -60,8 +63,7 @@ func (p *part) takeDecisions(body []byte) {
 
 // takeInput passes on what the rerun has asked for of a recorded input, and all that comes unasked.
 func (p *part) takeInput(in model.Input) {
-	recorded := in.Body
-	switch sender := model.CellID(in.Source).Job(); {
+	switch recorded := in.Body; {
 	case in.Kind == model.KindResults:
 		in.Body = nil
 		for item := range model.Items(recorded) {
@@ -69,38 +71,16 @@ func (p *part) takeInput(in model.Input) {
 				in.Body = item.Append(in.Body)
 			}
 		}
-	case in.Kind == model.KindCrossing && sender != p.id.Job():
-		in.Body = nil
-		for letter := range cell.Letters(recorded) {
-			if asked := (call{sender, letter.Call}); letter.Kind == reprisev1.MessageKind_MESSAGE_KIND_ANSWER && !p.called[asked] {
-				p.early[asked] = model.Input{Kind: in.Kind, Cell: in.Cell, Source: in.Source, Body: letter.Packed}
-			} else {
-				in.Body = append(in.Body, letter.Packed...)
-			}
-		}
+	case in.Kind == model.KindCrossing && model.CellID(in.Source).Job() == p.id.Job():
+		p.takePosted(&in)
+		return
+	case in.Kind == model.KindCrossing:
+		in.Body = p.wantedLetters(&in)
 	case in.Kind != model.KindClient:
 		return
 	}
 	if len(in.Body) > 0 {
 		p.arrivals = append(p.arrivals, in)
-	}
-}
-
-// call checks the calls in a crossing to another job. Answers to the job's own callers go nowhere.
-func (p *part) call(in *model.Input) {
-	for letter := range cell.Letters(in.Body) {
-		asked := call{in.Cell.Job(), letter.Call}
-		if letter.Kind != reprisev1.MessageKind_MESSAGE_KIND_CALL {
-			continue
-		} else if !bytes.Equal(letter.Packed, p.recorded.calls[asked]) {
-			link := slices.IndexFunc(p.start.Links, func(l *journalpb.Link) bool { return l.Job == uint64(asked.service) })
-			p.stop("call %d to %q is not one that job %d made", asked.number, p.start.Links[link].Name, p.id.Job())
-			return
-		}
-		p.called[asked] = true
-		if answer, given := p.early[asked]; given {
-			p.arrivals = append(p.arrivals, answer)
-		}
 	}
 }
 
@@ -130,17 +110,27 @@ func (p *part) end(state string, result *reprisev1.Payload, failure string) {
 	}
 }
 
-// checkRecord stops a rerun whose program has been told something about a device that the record does not bear out.
+// mislead takes back how the rerun has ended, if it has, since that came after a false answer.
+func (p *part) mislead() {
+	p.misled, p.result.State, p.result.Asked, p.result.Recorded = true, "", nil, nil
+}
+
+// checkRecord stops a rerun whose program has been told something about a device or a service that the record does not bear out.
 func (p *part) checkRecord(r *reprisev1.Record) {
-	mislead := func() { p.misled, p.result.State, p.result.Asked, p.result.Recorded = true, "", nil, nil }
+	if p.checkAnswer(r); r.GetBorrowed() != nil {
+		p.borrow(r.GetBorrowed())
+	}
 	if e := r.GetReservation(); e.GetKind() == reprisev1.ReservationEvent_KIND_ENDED && p.starved(e.Id) {
-		mislead()
+		p.mislead()
 		p.stop("reservation %d is held for longer than job %d held it, so the rest of its results are not recorded", e.Id, p.id.Job())
 	}
 	d := r.GetDelivery()
 	if m := p.open[d.GetCommand()]; m != nil && fromCell(d.Error) && !abandoned(d.Error) && d.Error != m.recorded.failure {
-		mislead()
+		p.mislead()
 		p.stopAt(m.asked, m.recorded, "has no recorded outcome")
+	}
+	if d.GetCommand() != 0 && !p.misled {
+		p.dealt.delivered(d)
 	}
 	delete(p.open, d.GetCommand())
 	delete(p.open, r.GetRejection().GetCommand())

@@ -89,9 +89,15 @@ func (r *Recording) Commands(yield func(*reprisev1.Command) bool) {
 
 // epoch is one epoch of the job's tapes.
 type epoch struct {
-	seal   model.Seal
-	inputs []model.Input
+	seal model.Seal
+	// wake is the earliest timer that the job had before it, or 0. If that is due, no epoch came in between.
+	wake model.Time
+	// inputs has a list for each part that had any.
+	inputs [][]model.Input
 }
+
+// sooner returns the earlier of two times, of which 0 is none.
+func sooner(a, b model.Time) model.Time { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // epochs joins the tapes of the parts.
 func (r *Recording) epochs() (joined []epoch) {
@@ -103,6 +109,7 @@ func (r *Recording) epochs() (joined []epoch) {
 	for _, e := range all {
 		if last := len(joined) - 1; last >= 0 && joined[last].seal.Epoch == e.seal.Epoch {
 			joined[last].inputs = append(slices.Clip(joined[last].inputs), e.inputs...)
+			joined[last].wake = sooner(joined[last].wake, e.wake)
 		} else {
 			joined = append(joined, e)
 		}

@@ -89,9 +89,9 @@ func TestFaultsAndEndedWindowsRecur(t *testing.T) {
 		}
 		l.wantSame(job, retrying)
 
-		// With one long window nothing cuts a command short, so the retries answer.
-		got := l.rerun(job, l.changed(retrying, "0.1", "60"))
-		if samples, _, _ := strings.Cut(job.Result.GetJson(), "]"); got.Result.GetJson() != samples+"],[]]" {
+		// A long window does not end, so the retries answer. It is still revoked, since the job went on with another device.
+		got := l.rerun(job, l.changed(l.changed(retrying, "0.1", "60"), "now()", "w.device"))
+		if samples, _, _ := strings.Cut(job.Result.GetJson(), "]"); got.Result.GetJson() != samples+`],[["revoked","p/0"]]]` {
 			t.Errorf("got %v, want the samples of %s", got.Rerun, job.Result)
 		}
 	})

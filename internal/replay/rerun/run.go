@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -31,8 +32,6 @@ const (
 
 const (
 	epochLength = model.Time(10 * time.Millisecond)
-	// longestEpoch is more than the time between two seals. A timer of the recorded job had its marker within it.
-	longestEpoch = model.Time(time.Second)
 	// grace is how long a window, or the order to finish, waits for a program that is behind the record.
 	grace = model.Time(time.Hour)
 	// These bound what a program does after the record has ended. The fuel is about ten minutes of work.
@@ -46,14 +45,12 @@ type Program struct {
 	Filename, Source string
 	// ArgsJSON is the argument of main, or empty for the job's own.
 	ArgsJSON string
-	// Rules, if set, replace those under which the job ran.
-	Rules *rules.Set
 }
 
 // Result is the outcome of Run.
 type Result struct {
 	*reprisev1.Rerun
-	taken []takenOutcome
+	taken []*dealing
 }
 
 // world plays the grid, the devices and the clients for the parts of a rerun.
@@ -63,6 +60,12 @@ type world struct {
 	result Result
 
 	seal model.Seal
+	// taped is the recorded epoch that the present one repeats, or 0.
+	taped model.Epoch
+	// sentAt holds when the job sent each of its commands, in order.
+	sentAt []model.Time
+	// drainsLater says that the tape has yet to say that all parts are idle.
+	drainsLater bool
 	// rules, if set, are those of every epoch.
 	rules *rules.Set
 	// arrivals are made by the rerun itself, and go before the tape's next input.
@@ -78,37 +81,45 @@ type world struct {
 // that does not compile gives a *vm.CompileError; one that fails or is stopped gives a Result.
 func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 	epochs := r.epochs()
-	code, hash, err := r.compile(&program)
+	code, hash, later, err := r.compile(program)
 	if err != nil {
 		return Result{}, err
 	}
-	w := &world{rules: program.Rules, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
+	w := &world{rules: later, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
 	w.set = shard.New(new(cell.Programs), w)
 	w.set.SkipCheckpoints()
 	for _, recorded := range r.parts {
 		start := proto.CloneOf(recorded.start)
 		start.Spec = cmp.Or(start.Spec, new(reprisev1.JobSpec))
-		start.Program, start.ProgramHash, start.Loan, start.Spec.ArgsJson = code, hash, nil, cmp.Or(program.ArgsJSON, start.Spec.ArgsJson)
+		start.Program, start.ProgramHash, start.Spec.ArgsJson = code, hash, cmp.Or(program.ArgsJSON, start.Spec.ArgsJson)
 		w.parts = append(w.parts, newPart(w, recorded, start))
-		w.result.CommandsRecorded += uint32(len(recorded.commands))
+		w.drainsLater = w.drainsLater || recorded.drains
+		for _, c := range recorded.commands {
+			w.sentAt = append(w.sentAt, c.sentAt)
+		}
 	}
+	slices.Sort(w.sentAt)
+	w.result.CommandsRecorded = uint32(len(w.sentAt))
 	err = w.play(ctx, epochs)
+	for _, p := range w.parts {
+		for _, d := range p.dealt.lendable(w.result.State == Succeeded) {
+			d.cell, w.result.taken = p.id, append(w.result.taken, d)
+		}
+	}
 	return w.result, err
 }
 
-// compile keeps to the job's own rules, unless the program needs a later language.
-func (r *Recording) compile(program *Program) (code *journalpb.Program, hash []byte, err error) {
-	if program.Rules == nil {
-		own, err := rules.For(r.parts[0].start.Semantics)
-		if err != nil {
-			return nil, nil, err
-		}
-		if code, hash, err = cell.CompileUnder(own, program.Filename, []byte(program.Source)); err == nil {
-			return code, hash, nil
-		}
-		program.Rules = new(rules.Latest())
+// compile keeps to the job's own rules, unless the program needs a later language. It then returns the rules of that.
+func (r *Recording) compile(program Program) (code *journalpb.Program, hash []byte, later *rules.Set, err error) {
+	own, err := rules.For(r.parts[0].start.Semantics)
+	if err != nil {
+		return nil, nil, nil, err
 	}
-	return cell.CompileUnder(*program.Rules, program.Filename, []byte(program.Source))
+	if code, hash, err = cell.CompileUnder(own, program.Filename, []byte(program.Source)); err != nil {
+		later = new(rules.Latest())
+		code, hash, err = cell.CompileUnder(*later, program.Filename, []byte(program.Source))
+	}
+	return code, hash, later, err
 }
 
 func (w *world) done() bool { return w.result.State != "" }
@@ -122,11 +133,15 @@ func (w *world) stop(format string, args ...any) {
 
 func (w *world) play(ctx context.Context, epochs []epoch) (err error) {
 	for len(epochs) > 0 && !w.done() && err == nil {
-		if due := w.due(); due != 0 && due+longestEpoch < epochs[0].seal.Time {
+		// The cluster may have paused, so an epoch is invented only for a time before the job's own next timer.
+		if due, next := w.due(), epochs[0]; due != 0 && due+epochLength <= next.seal.Time && (next.wake == 0 || due < next.wake) {
 			err = w.advance(ctx, w.emptyEpoch(due))
 		} else {
 			err, epochs = w.advance(ctx, epochs[0]), epochs[1:]
 		}
+	}
+	if w.drainsLater = false; !w.done() && err == nil {
+		err = w.deliverHeld(ctx)
 	}
 	for extra, fuel := 0, w.set.Fuel(); !w.done() && err == nil; extra++ {
 		if due := w.due(); due != 0 && extra < maxExtraEpochs && w.set.Fuel()-fuel < maxExtraFuel {
@@ -142,20 +157,38 @@ func (w *world) play(ctx context.Context, epochs []epoch) (err error) {
 	return err
 }
 
+// deliverHeld runs an epoch for the crossings that were still under way when the job ended.
+func (w *world) deliverHeld(ctx context.Context) error {
+	e := w.emptyEpoch(w.seal.Time + epochLength)
+	for _, p := range w.parts {
+		for _, from := range slices.Sorted(maps.Keys(p.held)) {
+			e.inputs = append(e.inputs, []model.Input{{Kind: model.KindCrossing, Cell: p.id, Source: uint64(from)}})
+		}
+	}
+	if len(e.inputs) == 0 {
+		return nil
+	}
+	return w.advance(ctx, e)
+}
+
+// emptyEpoch returns one that the job did not have. It has no number.
 func (w *world) emptyEpoch(at model.Time) epoch {
 	e := epoch{seal: w.seal}
-	e.seal.Time = at
+	e.seal.Epoch, e.seal.Time = 0, at
 	return e
 }
 
-// caughtUp reports whether the program has asked for all that the job did.
-func (w *world) caughtUp() bool { return w.result.CommandsMatched == w.result.CommandsRecorded }
+// caughtUp reports whether the program has sent as many commands as the job had before the order to finish.
+func (w *world) caughtUp() bool {
+	sent, _ := slices.BinarySearch(w.sentAt, cmp.Or(w.finishAt, w.seal.Time))
+	return int(w.result.CommandsMatched) >= sent
+}
 
 // due returns when the rerun next has something of its own to do, or 0.
 func (w *world) due() model.Time {
 	due := w.set.Wake()
 	if w.finishAt != 0 {
-		due = min(cmp.Or(due, w.finishAt+grace), w.finishAt+grace)
+		due = sooner(due, w.finishAt+grace)
 	}
 	if w.finishAt != 0 && w.caughtUp() || slices.ContainsFunc(w.parts, func(p *part) bool { return len(p.decisions) > 0 }) {
 		due = w.seal.Time
@@ -182,14 +215,20 @@ func (w *world) advance(ctx context.Context, e epoch) error {
 
 func (w *world) step(ctx context.Context, e epoch) error {
 	w.seal = model.Seal{Epoch: w.seal.Epoch + 1, Time: max(e.seal.Time, w.seal.Time+1), Lanes: e.seal.Lanes, Semantics: e.seal.Semantics}
-	if w.rules != nil {
+	if w.taped = e.seal.Epoch; w.rules != nil {
 		w.seal.Semantics = w.rules.Version()
 	}
 	w.arrivals = append(w.arrivals, w.seal.Input(model.KindMarker))
-	for i := range e.inputs {
-		if in := &e.inputs[i]; in.Kind == model.KindDecision {
-			w.parts[in.Cell.Part()].takeDecisions(in.Body)
+	drainsLater := w.drainsLater
+	for _, inputs := range e.inputs {
+		for _, in := range inputs {
+			if in.Kind == model.KindDecision {
+				w.parts[in.Cell.Part()].takeDecisions(in.Body)
+			}
 		}
+	}
+	if drainsLater {
+		w.drainIfIdle()
 	}
 	if w.finishAt != 0 && (w.caughtUp() || w.seal.Time >= w.finishAt+grace) {
 		w.finishAt = 0
@@ -201,20 +240,38 @@ func (w *world) step(ctx context.Context, e epoch) error {
 			w.arrivals, p.decisions = append(w.arrivals, model.Input{Kind: model.KindDecision, Cell: p.id, Epoch: w.seal.Epoch, Body: body}), nil
 		}
 	}
-	err := w.settle(ctx)
-	for i := 0; i < len(e.inputs) && err == nil && !w.done(); i++ {
-		w.parts[e.inputs[i].Cell.Part()].takeInput(e.inputs[i])
-		err = w.settle(ctx)
-	}
-	if err != nil {
+	if err := w.takeInputs(ctx, slices.Clone(e.inputs)); err != nil {
 		return err
 	}
 	w.arrivals = nil
-	if !slices.ContainsFunc(w.parts, func(p *part) bool { return !p.idle }) {
-		w.tellAll(&journalpb.Decision{Kind: &journalpb.Decision_Drained{Drained: true}})
+	w.drainIfIdle()
+	for _, p := range w.parts {
+		p.tellEnds()
 	}
 	w.set.End()
 	return w.runCells(ctx)
+}
+
+// takeInputs gives each part its inputs of an epoch in order. One that another part has yet to send lets the others go first.
+func (w *world) takeInputs(ctx context.Context, left [][]model.Input) error {
+	err := w.settle(ctx)
+	for stuck := false; len(left) > 0 && err == nil && !w.done(); {
+		moved := false
+		for i := range left {
+			for p := w.parts[left[i][0].Cell.Part()]; len(left[i]) > 0 && err == nil && !w.done() && (stuck || !p.awaitsSender(&left[i][0])); {
+				p.takeInput(left[i][0])
+				left[i], moved, stuck, err = left[i][1:], true, false, w.settle(ctx)
+			}
+		}
+		left, stuck = slices.DeleteFunc(left, func(inputs []model.Input) bool { return len(inputs) == 0 }), !moved
+	}
+	return err
+}
+
+func (w *world) drainIfIdle() {
+	if !w.drainsLater && !slices.ContainsFunc(w.parts, func(p *part) bool { return !p.idle || len(p.held) > 0 }) {
+		w.tellAll(&journalpb.Decision{Kind: &journalpb.Decision_Drained{Drained: true}})
+	}
 }
 
 func (w *world) tellAll(d *journalpb.Decision) {
@@ -252,7 +309,7 @@ func (w *world) Crossing(in *model.Input, _ bool) {
 			from.request(request)
 		}
 	case in.Cell.Job() == from.id.Job():
-		w.arrivals, w.parts[in.Cell.Part()].idle = append(w.arrivals, *in), false
+		w.parts[in.Cell.Part()].post(from, in)
 	default:
 		from.call(in)
 	}

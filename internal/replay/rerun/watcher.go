@@ -3,6 +3,7 @@ package rerun
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,7 +20,8 @@ type recordedPart struct {
 	recording *Recording
 	id        model.CellID
 	start     *journalpb.Start
-	now       model.Time
+	epoch     model.Epoch
+	now, wake model.Time
 	tape      []epoch
 
 	commands []*command
@@ -36,30 +38,33 @@ type recordedPart struct {
 	devices []device
 	// runsFreely says that a device gave it results without commands.
 	runsFreely bool
-	calls      map[call][]byte
+	// granted lists the windows that it had, in order.
+	granted []*recordedWindow
+	// drains says that the grid told it that every part was idle.
+	drains bool
+
+	recordedMail
 }
 
 // recordedWindow is one request for a window.
 type recordedWindow struct {
 	book     *journalpb.Book
+	askedIn  model.Epoch
 	granted  *journalpb.Granted
 	answered bool
+	// revocation is the notice of the fault that took it away, if one did.
+	revocation *journalpb.FaultNotice
+	used       bool
 	// released says that the job gave it back before its end, and ended that it ran its time.
 	released, ended bool
 	runsFreely      bool
 	settings        string
 }
 
-// call names one call to a service.
-type call struct {
-	service model.JobID
-	number  uint64
-}
-
 func newRecordedPart(r *Recording, id model.CellID) *recordedPart {
 	return &recordedPart{
 		recording: r, id: id, bySlot: map[slot]*command{}, byID: map[uint64]*command{}, unsent: map[uint64]*command{},
-		lent: map[origin]*journalpb.Loan_Outcome{}, windows: map[uint64]*recordedWindow{}, calls: map[call][]byte{},
+		lent: map[origin]*journalpb.Loan_Outcome{}, windows: map[uint64]*recordedWindow{}, recordedMail: newRecordedMail(),
 	}
 }
 
@@ -82,12 +87,13 @@ func decode[M any, P interface {
 	return new(M)
 }
 
+func (p *recordedPart) Waking(at model.Time) { p.wake = at }
+
 func (p *recordedPart) Input(in *model.Input) {
 	if in.Kind == model.KindClient && in.Source == cell.LoanSource {
 		for item := range model.Items(in.Body) {
 			p.noteLoan(decode[journalpb.Loan](item.Payload))
 		}
-		return
 	}
 	keepsTape := !p.recording.CommandsOnly && p.recording.keeps(len(in.Body))
 	kept := *in
@@ -97,8 +103,8 @@ func (p *recordedPart) Input(in *model.Input) {
 	switch in.Kind {
 	case model.KindMarker:
 		seal, _ := in.Seal() // the replay fails on a marker that cannot be read
-		if p.now = seal.Time; keepsTape {
-			p.tape = append(p.tape, epoch{seal: seal})
+		if p.epoch, p.now = seal.Epoch, seal.Time; keepsTape {
+			p.tape = append(p.tape, epoch{seal: seal, wake: p.wake})
 		}
 		return
 	case model.KindDecision:
@@ -109,10 +115,17 @@ func (p *recordedPart) Input(in *model.Input) {
 		for item, packed := range packedItems(kept.Body) {
 			p.noteResult(model.SourceNode(in.Source), item, packed)
 		}
+	case model.KindCrossing:
+		if keepsTape {
+			p.noteAnswers(&kept)
+		}
 	}
 	if keepsTape && len(p.tape) > 0 {
 		e := &p.tape[len(p.tape)-1]
-		e.inputs = append(e.inputs, kept)
+		if e.inputs == nil {
+			e.inputs = make([][]model.Input, 1)
+		}
+		e.inputs[0] = append(e.inputs[0], kept)
 	}
 }
 
@@ -125,8 +138,24 @@ func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 		entry(p.windows, id).answered = true
 	}
 	if g := d.GetGranted(); g != nil {
-		p.windows[g.Id].granted = g
+		p.windows[g.Id].granted, p.granted = g, append(p.granted, p.windows[g.Id])
 		p.noteDevice(device{g.Device, g.Domain})
+	}
+	for _, id := range d.GetFault().GetRevoked() {
+		entry(p.windows, id).revocation = d.GetFault()
+	}
+	if s := d.GetSuccession(); s != nil {
+		for _, w := range p.granted {
+			succeed(w.granted, s)
+		}
+	}
+	p.drains = p.drains || d.GetDrained()
+}
+
+// succeed gives a window, which may be nil, to the new agent of its provider.
+func succeed(window *journalpb.Granted, s *journalpb.Succession) {
+	if strings.HasPrefix(window.GetDevice(), s.Provider+"/") {
+		window.Agent = s.Agent
 	}
 }
 
@@ -134,6 +163,8 @@ func (p *recordedPart) noteLoan(l *journalpb.Loan) {
 	for _, o := range l.GetOutcomes() {
 		switch {
 		case int(o.Part) != p.id.Part() || !p.recording.keeps(len(o.Items)):
+		case o.Booking && o.Device != "":
+			p.noteDevice(device{o.Device, o.Domain})
 		case len(o.Request) > 0:
 			p.lent[origin{o.Job, o.Command}], p.lastLent = o, o
 			p.noteDevice(device{o.Device, o.Domain})
@@ -151,7 +182,7 @@ func (p *recordedPart) noteDevice(d device) {
 
 // windowOf returns the one request that a decision is about.
 func windowOf(d *journalpb.Decision) (id uint64, ok bool) {
-	id = cmp.Or(d.GetGranted().GetId(), d.GetRefused().GetId(), d.GetWaiting().GetId(), d.GetMoved().GetId(), d.GetOffer(), d.GetReturned())
+	id = cmp.Or(d.GetGranted().GetId(), d.GetRefused().GetId(), d.GetWaiting().GetId(), d.GetMoved().GetId(), d.GetOffer(), d.GetReturned(), d.GetMissed())
 	return id, id != 0
 }
 
@@ -188,21 +219,22 @@ func (p *recordedPart) Output(out *meshpb.Output) {
 }
 
 func (p *recordedPart) Crossing(in *model.Input, _ bool) {
-	if p.recording.CommandsOnly || in.Cell.Job() == p.id.Job() || !p.recording.keeps(len(in.Body)) {
-		return
-	}
-	if in.Cell == model.Grid {
+	switch {
+	case p.recording.CommandsOnly:
+	case in.Cell.Job() == p.id.Job():
+		if p.recording.keeps(0) {
+			p.posted[postingOf(in, p.epoch)] = true
+		}
+	case !p.recording.keeps(len(in.Body)):
+	case in.Cell == model.Grid:
 		for _, request := range decode[journalpb.Requests](in.Body).Requests {
 			for _, book := range booksOf(request) {
-				entry(p.windows, book.Id).book = book
+				w := entry(p.windows, book.Id)
+				w.book, w.askedIn = book, p.epoch
 			}
 		}
-		return
-	}
-	for letter := range cell.Letters(in.Body) {
-		if letter.Kind == reprisev1.MessageKind_MESSAGE_KIND_CALL {
-			p.calls[call{in.Cell.Job(), letter.Call}] = letter.Packed
-		}
+	default:
+		p.noteCalls(in, p.epoch)
 	}
 }
 
@@ -214,19 +246,23 @@ func booksOf(r *journalpb.Request) []*journalpb.Book {
 }
 
 func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
-	if len(p.windows) == 0 && p.lastLent == nil {
+	defer clear(p.fresh)
+	if len(p.windows) == 0 && p.start.GetLoan() == nil && len(p.start.GetLinks()) == 0 {
 		return
 	}
 	for packed := range record.All(records) {
-		if kind := packed.Kind(); kind == record.KindTelemetry || kind == record.KindDelivery && len(p.byID) == 0 {
+		if kind := packed.Kind(); kind == record.KindTelemetry || kind == record.KindDelivery && len(p.byID) == 0 && len(p.start.GetLinks()) == 0 {
 			continue
 		}
 		r, _ := packed.Decode() // the cell has just written it
 		switch d, j := r.GetDelivery(), r.GetRejection(); {
 		case r.GetSent().GetReservation() != 0:
-			p.add(p.unsent[uint64(r.GetSent().Tag)])
+			if c := p.unsent[uint64(r.GetSent().Tag)]; c != nil {
+				p.windows[c.reservation].used = true
+				p.add(c)
+			}
 		case r.GetBorrowed() != nil:
-			p.noteBorrowed(r.GetBorrowed())
+			p.add(p.borrowed(r.GetBorrowed()))
 		case r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_RELEASED:
 			entry(p.windows, r.GetReservation().Id).released = true
 		case r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_ENDED:
@@ -235,18 +271,19 @@ func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
 			p.settle(d.Command, d.Process, d.Error, fromCell(d.Error))
 		case j.GetCommand() != 0:
 			p.settle(j.Command, j.Process, j.Reason, false)
+		default:
+			p.noteFateOfAnswer(r)
 		}
 	}
 	clear(p.unsent)
 }
 
 func (p *recordedPart) add(c *command) {
-	if c != nil {
-		p.commands, p.byID[c.id] = append(p.commands, c), c
-	}
+	p.commands, p.byID[c.id] = append(p.commands, c), c
 }
 
-func (p *recordedPart) noteBorrowed(b *reprisev1.Borrowed) {
+// borrowed returns the command that a record tells of.
+func (p *recordedPart) borrowed(b *reprisev1.Borrowed) *command {
 	from := origin{b.FromJob, b.FromCommand}
 	c := &command{
 		slot: slot{reservation: b.Reservation}, id: b.Command, process: b.Process, device: device{b.Device, p.lent[from].GetDomain()},
@@ -255,8 +292,7 @@ func (p *recordedPart) noteBorrowed(b *reprisev1.Borrowed) {
 	for item, packed := range packedItems(p.lent[from].GetItems()) {
 		c.take(item, packed, p.now)
 	}
-	delete(p.lent, from)
-	p.add(c)
+	return c
 }
 
 // settle notes the record that ends a command. An outcome that the device gave stands unless the cell overruled it.

@@ -13,24 +13,37 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
 
-// lookAfter without a pushed reply, the job's log is read too. That finds one whose push was lost, and the job's end.
-const lookAfter = 250 * time.Millisecond
+const (
+	// lookAfter without a pushed reply, the job's log is read too. That finds one whose push was lost, and the job's end.
+	lookAfter = 250 * time.Millisecond
+	// parallelLogs of one call are read at once, out of the few that its caller may have open.
+	parallelLogs = 16
+)
 
 // saveAndAnswer saves messages, and waits for the reply to each question.
 func (g *Gateway) saveAndAnswer(ctx context.Context, req *reprisev1.SendRequest, inputs pieces, questions []uplink.Question) (*reprisev1.SendResponse, error) {
 	if inForce, err := rules.For(g.uplink.Topology().Semantics); err != nil || !inForce.RepliesToOwnAddresses() {
 		return nil, refuse(connect.CodeFailedPrecondition, "wait_ms needs semantics 2; ask an operator to finish the upgrade, or use Replies")
 	}
-	awaited := g.uplink.Await(questions)
+	awaited := g.uplink.Await(questions, exchangeOf(ctx), uplink.PushedOrLogged)
 	saved, err := g.save(ctx, inputs)
+	if err == nil && saved.Repeated {
+		// A job may reply again and again, and only its log says which reply was the first.
+		_, _ = awaited.Close()
+		awaited = g.uplink.Await(questions, exchangeOf(ctx), uplink.Logged)
+	}
 	if err == nil {
 		err = g.awaitReplies(ctx, req, questions, awaited.Done, saved)
 	}
-	response := &reprisev1.SendResponse{Epoch: uint64(saved.Last), Replies: awaited.Close()}
-	return response, err
+	replies, overflow := awaited.Close()
+	if errors.Is(overflow, uplink.ErrTooMuch) {
+		overflow = connect.NewError(connect.CodeFailedPrecondition, overflow)
+	}
+	return &reprisev1.SendResponse{Epoch: uint64(saved.Last), Replies: replies}, cmp.Or(err, overflow)
 }
 
 func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, done <-chan struct{}, saved uplink.Saved) error {
@@ -59,16 +72,22 @@ func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, 
 	looker.Go(func() { ended <- g.findReplies(looking, questions, from) })
 	defer looker.Wait()
 	defer stop()
+	var unreadable error
 	for failure := error(nil); ; {
 		select {
 		case <-done:
 			return nil
 		case <-looking.Done():
 			failure = refuse(connect.CodeDeadlineExceeded, "the messages are saved, but no reply came within %v; repeat the request to go on waiting", wait)
+			if unreadable != nil {
+				failure = refuse(connect.CodeDeadlineExceeded, "the messages are saved, but no reply came within %v, and the log cannot be read: %v", wait, unreadable)
+			}
 		case err := <-ended:
 			// Pushes go on although the log cannot be read.
 			if errors.Is(err, errUnanswered) {
 				failure = connect.NewError(connect.CodeFailedPrecondition, err)
+			} else if looking.Err() == nil {
+				unreadable = err
 			}
 		}
 		select {
@@ -94,8 +113,17 @@ func (g *Gateway) findReplies(ctx context.Context, questions []uplink.Question, 
 		open[q.Job][q] = true
 	}
 	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(parallelLogs)
 	for id, unanswered := range open {
-		readers.Go(func() error { return g.findRepliesOf(ctx, id, unanswered, from) })
+		readers.Go(func() error {
+			for ; ctx.Err() == nil; history.Sleep(ctx, busyHint) {
+				err := g.findRepliesOf(ctx, id, unanswered, from)
+				if code := connect.CodeOf(public(ctx, err)); errors.Is(err, errUnanswered) || code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
 	}
 	return readers.Wait()
 }

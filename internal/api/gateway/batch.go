@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
@@ -34,9 +35,15 @@ func (b batches) ChangeJobs(ctx context.Context, r *connect.Request[reprisev1.Ch
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan *reprisev1.JobCallResult, len(calls))
+	results, account := make(chan *reprisev1.JobCallResult, len(calls)), exchangeOf(ctx)
 	for i, call := range calls {
-		go func() { results <- resultOf(i)(b.callAs(ctx, call, r.Msg.Sources)) }()
+		go func() {
+			job, err := b.callAs(ctx, call, r.Msg.Sources)
+			if size := resultCharge(job); size > 0 && err == nil {
+				err = account.Hold(size)
+			}
+			results <- resultOf(i)(job, err)
+		}()
 	}
 	heartbeat := time.NewTicker(batchHeartbeat)
 	defer heartbeat.Stop()
@@ -57,12 +64,25 @@ func (b batches) ChangeJobs(ctx context.Context, r *connect.Request[reprisev1.Ch
 		}
 		left -= len(ready)
 		if err := inBatches(ready, func(some []*reprisev1.JobCallResult, _ bool) error {
-			return stream.Send(&reprisev1.ChangeJobsResponse{Results: some})
+			err := stream.Send(&reprisev1.ChangeJobsResponse{Results: some})
+			for _, result := range some {
+				account.Release(resultCharge(result.Job))
+			}
+			clear(some)
+			return err
 		}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// resultCharge returns what a result is charged while it waits its turn.
+func resultCharge(job *reprisev1.Job) int {
+	if size := proto.Size(job); size >= smallAnswer {
+		return size
+	}
+	return 0
 }
 
 func resultOf(call int) func(*reprisev1.Job, error) *reprisev1.JobCallResult {
@@ -90,8 +110,12 @@ func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []
 		if call.User != "" {
 			header[access.UserHeader] = []string{call.User}
 		}
+		// The call ends with its batch, but must not take the revocation of the batch's token for its own.
+		own, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
 		var done func()
-		if ctx, done, err = g.tokens.Identify(ctx, header, false); err != nil {
+		if ctx, done, err = g.tokens.Identify(own, header, false); err != nil {
 			return nil, err
 		}
 		defer done()

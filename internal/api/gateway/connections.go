@@ -145,8 +145,11 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, conn.(*tls.Conn).NetConn())
 }
 
-// claim counts a request's connection against a caller, or with nil against nobody. If that fails, it has answered.
+// claim counts a request's connection against a caller, or with nil admits it and counts it against nobody. If that fails, it has answered.
 func claim(w http.ResponseWriter, r *http.Request, caller *access.Caller) bool {
+	if caller == nil {
+		exchangeOf(r.Context()).admit(access.Caller{})
+	}
 	c, counted := r.Context().Value(connectionKey{}).(*connection)
 	if !counted || c.claimed.Load() {
 		return true

@@ -1,8 +1,12 @@
 package gateway
 
 import (
+	"cmp"
+	"container/list"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -20,6 +24,7 @@ type load int
 const (
 	openRequests load = iota
 	requestBytes
+	answerBytes
 	openLogs
 	openReplays
 	openWatches
@@ -31,14 +36,37 @@ const (
 var ceilings = [loads]struct {
 	what             string
 	researcher, node int
+	// price is about how many bytes of memory one takes.
+	price int
 }{
-	openRequests:    {"open requests", 16_384, 65_536},
-	requestBytes:    {"bytes of open requests", 128 << 20, 512 << 20},
-	openLogs:        {"open log streams", 128, 1024},
-	openReplays:     {"open replays", 16, 256},
-	openWatches:     {"open watches of jobs", 64, 8192},
-	openConnections: {"connections", 1024, 16_384},
+	openRequests:    {"open requests", 16_384, 65_536, 16 << 10},
+	requestBytes:    {"bytes of open requests", 128 << 20, 512 << 20, 2},
+	answerBytes:     {"bytes of answers that have yet to be read", 128 << 20, 1 << 30, 1},
+	openLogs:        {"open log streams", 128, 1024, 0},
+	openReplays:     {"open replays", 16, 256, 0},
+	openWatches:     {"open watches of jobs", 64, 8192, 0},
+	openConnections: {"connections", 1024, 16_384, 48 << 10},
 }
+
+// holdings has an amount of each load.
+type holdings [loads]int
+
+func (h *holdings) price() (bytes int) {
+	for l, n := range h {
+		bytes += n * ceilings[l].price
+	}
+	return bytes
+}
+
+func shareOfLoad(caller access.Caller, l load) int {
+	if caller.Operator {
+		return 2 * ceilings[l].researcher
+	}
+	return ceilings[l].researcher
+}
+
+// roomOf returns what all callers together may hold on a node with that much memory. The rest is for garbage and for the journal.
+func roomOf(memory int64) int { return int(cmp.Or(memory, 1<<30) * 2 / 5) }
 
 // A flow is something that researchers spend over time.
 type flow int
@@ -65,31 +93,41 @@ var rates = [flows]struct {
 // door refuses overload before it reaches the journal, and only to those who cause it.
 type door struct {
 	mu    sync.Mutex
-	total [loads]int
+	total holdings
+	// room bounds the price of the total, and one caller may take half.
+	room int
 	// held has only the callers with something open.
-	held       map[access.Caller]*[loads]int
+	held       map[access.Caller]*holdings
 	allowances *uplink.Recent[string, *allowance]
 	order      *streamOrder
+	// strangers are the requests that have not been admitted, oldest first, and holders those that hold answers.
+	strangers  list.List
+	holders    map[*exchange]bool
+	relievedAt time.Time
 }
 
 // allowance is what one researcher may still spend, and how soon it may enter the lanes.
 type allowance struct {
-	buckets      [flows]*rate.Limiter
-	pace, starts *rate.Limiter
+	buckets             [flows]*rate.Limiter
+	pace, starts, early *rate.Limiter
 	// refusedUntil is when the last request of messages that was refused could be sent again.
 	refusedUntil time.Time
 	share        *share
+	lookUps      *waryTurns
 }
 
 func newDoor() *door {
-	return &door{held: map[access.Caller]*[loads]int{}, allowances: uplink.NewRecent[string, *allowance](1 << 14), order: newStreamOrder()}
+	return &door{
+		room: math.MaxInt, held: map[access.Caller]*holdings{}, holders: map[*exchange]bool{},
+		allowances: uplink.NewRecent[string, *allowance](1 << 14), order: newStreamOrder(),
+	}
 }
 
 // allowanceOf needs the lock.
 func (d *door) allowanceOf(caller access.Caller) *allowance {
 	a, ok := d.allowances.Get(caller.User)
 	if !ok {
-		a = &allowance{pace: newPace(), starts: newStartPace(), share: newShare()}
+		a = &allowance{pace: newPace(), starts: newStartPace(), early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns()}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
 		}
@@ -102,20 +140,28 @@ func (d *door) allowanceOf(caller access.Caller) *allowance {
 func (d *door) hold(caller access.Caller, l load, n int) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.holdLocked(caller, l, n)
+}
+
+func (d *door) holdLocked(caller access.Caller, l load, n int) error {
 	held, ceiling := d.held[caller], ceilings[l]
 	if held == nil {
-		held = new([loads]int)
+		held = new(holdings)
 	}
-	share := ceiling.researcher
-	if caller.Operator {
-		share *= 2
-	}
+	share := shareOfLoad(caller, l)
 	if held[l]+n > share {
 		return overloaded(busyHint, fmt.Errorf("%s is at the limit of %d %s", caller.User, share, ceiling.what))
 	}
 	// The last quarter is kept for light users, so that a few heavy ones cannot shut them out.
 	if total := d.total[l] + n; total > ceiling.node || total > ceiling.node*3/4 && held[l]+n > share/16 {
 		return overloaded(busyHint, fmt.Errorf("this node has too many %s", ceiling.what))
+	}
+	own, all := held.price()+n*ceiling.price, d.total.price()+n*ceiling.price
+	if own > d.room/2 {
+		return overloaded(busyHint, fmt.Errorf("the open requests and unread answers of %s hold all that one caller may at this node, %d MiB", caller.User, d.room/2>>20))
+	} else if all > d.room || all > d.room/4*3 && own > d.room/16 {
+		d.relieve(caller)
+		return overloaded(busyHint, errors.New("this node has no room for more open requests and unread answers"))
 	}
 	held[l] += n
 	d.total[l] += n
@@ -126,9 +172,13 @@ func (d *door) hold(caller access.Caller, l load, n int) error {
 func (d *door) release(caller access.Caller, l load, n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.releaseLocked(caller, l, n)
+}
+
+func (d *door) releaseLocked(caller access.Caller, l load, n int) {
 	if held := d.held[caller]; held != nil {
 		d.total[l] -= n
-		if held[l] -= n; *held == [loads]int{} {
+		if held[l] -= n; *held == (holdings{}) {
 			delete(d.held, caller)
 		}
 	}
@@ -197,7 +247,10 @@ func (d *door) guard(next http.Handler) http.Handler {
 		body := &countedBody{ReadCloser: r.Body, door: d, caller: caller}
 		defer func() { d.release(caller, requestBytes, body.held) }()
 		r.Body = body
+		exchange := exchangeOf(r.Context())
+		exchange.admit(caller)
 		next.ServeHTTP(w, r)
+		exchange.drain()
 	})
 }
 

@@ -3,15 +3,27 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
+	"sync"
 	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
-// recallFor bounds the search for a session that its lane may have forgotten. Past it, the messages are refused.
-const recallFor = 2 * time.Second
+const (
+	// recallFor bounds the search for a session that its lane may have forgotten. Past it, the messages are refused.
+	recallFor = 2 * time.Second
+	// A search of up to shortSearch epochs fails only if its node is in trouble, so another is worth trying.
+	shortSearch     = 10_000
+	parallelRecalls = 16
+)
 
 // saveRecalling waits for a piece to be saved. If a lane cannot tell whether some of its messages are repeats, the journal is asked.
 func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inputs map[model.LaneID][]byte) (uplink.Saved, error) {
@@ -36,6 +48,72 @@ func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inpu
 		}
 		saved, err = g.uplink.Offer(inputs).Wait(ctx)
 	}
+}
+
+// mayHaveForgotten returns a test of whether a lane may have dropped the sessions of a job, horizon and all. It does so once the job has ended.
+func (g *Gateway) mayHaveForgotten() func(*outline) bool {
+	const surelyKept = ledger.RetryPeriod / 2
+	epoch, sealed := g.uplink.Jobs.Seal()
+	now := g.uplink.Jobs.Now()
+	outOfTouch := now.Sub(time.Unix(0, int64(sealed))) > surelyKept
+	return func(job *outline) bool {
+		return job.ended && epoch == 0 || epoch != 0 && (job.ended || outOfTouch) && now.Sub(job.submitted) > surelyKept
+	}
+}
+
+// recallEnded takes out the messages to such jobs that the journal has. Their lanes would save them again, and they would be rejected.
+func (g *Gateway) recallEnded(ctx context.Context, all pieces, jobs map[uint64]*outline) error {
+	ended, forgotten := map[model.JobID]bool{}, g.mayHaveForgotten()
+	for id, job := range jobs {
+		if forgotten(job) {
+			ended[model.JobID(id)] = true
+		}
+	}
+	if len(ended) == 0 {
+		return nil
+	}
+	now, err := g.query(ctx, &journalpb.Query{})
+	if err != nil {
+		return err
+	}
+	// The lane knows the sessions of the latest epochs, which its history may not have yet.
+	through, giveUp := model.Epoch(max(now.Epoch, 2)-2), time.Now().Add(recallFor)
+	for i := range all {
+		p := &all[i]
+		var mu sync.Mutex
+		searches, ctx := errgroup.WithContext(ctx)
+		searches.SetLimit(parallelRecalls)
+		searched := map[model.CellID]bool{}
+		for lane, messages := range maps.Clone(p.inputs) {
+			for in := range model.Inputs(messages) {
+				if !ended[in.Cell.Job()] || in.Epoch > through || searched[in.Cell] {
+					continue
+				}
+				searched[in.Cell] = true
+				doubt, short := &producer.ForgottenError{Cell: in.Cell, Through: through}, in.Epoch+shortSearch > through
+				searches.Go(func() error {
+					last, err := g.recall(ctx, giveUp, doubt, messages)
+					if err != nil && short {
+						return refuse(connect.CodeUnavailable, "job %d has ended, and its history does not say whether it has this message already: %v", doubt.Cell.Job(), err)
+					} else if err != nil {
+						return doubt
+					} else if last > 0 {
+						mu.Lock()
+						defer mu.Unlock()
+						p.found = uplink.Saved{First: through, Last: through, Repeated: true}
+						if p.inputs[lane] = withoutRepeats(p.inputs[lane], doubt, last); len(p.inputs[lane]) == 0 {
+							delete(p.inputs, lane)
+						}
+					}
+					return nil
+				})
+			}
+		}
+		if err := searches.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 var errPastDoubt = errors.New("the lane remembers all that is later")

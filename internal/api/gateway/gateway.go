@@ -47,6 +47,8 @@ type Config struct {
 	Removed func(model.NodeID) bool
 	// LargestPart, if set, is the most memory in bytes that the workers can give one part of a job.
 	LargestPart int64
+	// Memory is the node's budget in bytes, of which callers may hold a part. It defaults to the least, 1 GiB.
+	Memory int64
 	// ReplayRoom, if set, is the check of replay.WithRoom.
 	ReplayRoom func(allocating int64) error
 	// Log defaults to slog.Default.
@@ -71,6 +73,9 @@ type Gateway struct {
 	effects  effects
 	saving   savingControls
 	lookUps  *lookUps
+	replies  *replyStreams
+	// begun is the latest epoch that a lane or the grid is known to have begun.
+	begun highest
 
 	largestPartMiB uint32
 	records        *recordReaders
@@ -85,18 +90,18 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, stuck: config.Stuck, signer: config.SigningKey,
 		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
-		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(),
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(), replies: newReplyStreams(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
 	}
-	g.lookUps = g.newLookUps()
+	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
 	g.tokens = access.NewTokens(config.Bootstrap, g.tokenLoader())
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)
 
 	options := append(codecs(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{g.explain}, shares{g.door}),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
@@ -110,7 +115,7 @@ func Start(config Config) *Gateway {
 	g.mux.Handle("/", web.Page())
 
 	g.server = &http.Server{
-		Handler: g.mux, BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: withConnection,
+		Handler: g.door.receive(g.mux), BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: withConnection,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 64 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1,
@@ -177,7 +182,7 @@ func (g *Gateway) Close() error {
 
 func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
 	query.Viewer = access.CallerOf(ctx).Viewer()
-	return g.uplink.Query(ctx, query)
+	return g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
 }
 
 // respond wraps an answer, unless there is an error.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
@@ -11,8 +12,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// knownJobs remembers what is needed to route to a job and to allow access. None of it
-// can go stale: a job's lanes never change, and sharing only grows.
+const liveJobs = 1 << 16
+
+// knownJobs remembers what is needed to route to a job and to allow access. Only whether
+// it has ended can go stale: a job's lanes never change, and sharing only grows.
 type knownJobs struct {
 	mu sync.Mutex
 	// Few ended jobs are kept, or they would go on filling the node's memory for hours.
@@ -21,27 +24,31 @@ type knownJobs struct {
 
 // outline is a job without its arguments and result, which can be large.
 type outline struct {
-	owner        string
-	sharedWith   []string
-	parts, lanes int
-	start        model.Epoch
-	refused      bool
+	owner          string
+	sharedWith     []string
+	parts, lanes   int
+	start          model.Epoch
+	submitted      time.Time
+	refused, ended bool
 }
 
 func newKnownJobs() *knownJobs {
-	return &knownJobs{live: uplink.NewRecent[uint64, *outline](1 << 16), ended: uplink.NewRecent[uint64, *outline](1 << 12)}
+	return &knownJobs{live: uplink.NewRecent[uint64, *outline](liveJobs), ended: uplink.NewRecent[uint64, *outline](1 << 12)}
 }
 
 func (k *knownJobs) note(job *reprisev1.Job) *outline {
 	o := &outline{
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
 		start: model.Epoch(job.StartEpoch), refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
+		submitted: job.SubmittedAt.AsTime(), ended: final(job),
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if job.State >= reprisev1.JobState_JOB_STATE_SUCCEEDED {
+	if o.ended {
 		k.live.Delete(job.Id)
 		k.ended.Put(job.Id, o)
+	} else if later, ended := k.ended.Get(job.Id); ended {
+		o.ended = later.ended
 	} else {
 		k.live.Put(job.Id, o)
 	}
@@ -65,7 +72,12 @@ func (k *knownJobs) get(caller access.Caller, id uint64) *outline {
 // follow learns of jobs submitted at other nodes, so that a client that fails over finds them known.
 func (k *knownJobs) follow(ctx context.Context, feed *uplink.Feed) {
 	for epoch := uint64(0); ; {
-		updates, _, more := feed.After(epoch)
+		updates, whole, more := feed.After(epoch)
+		if !whole { // Any of them may have ended.
+			k.mu.Lock()
+			k.live = uplink.NewRecent[uint64, *outline](liveJobs)
+			k.mu.Unlock()
+		}
 		for _, update := range updates {
 			epoch = update.Epoch
 			for _, job := range update.Jobs {

@@ -17,13 +17,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 const (
-	// epochSlack is how far beyond the feed an after_epoch may lie without being checked.
-	// A lane holds a message until that epoch, so it must not be invented.
-	epochSlack = 100
+	// packedOverhead is about what a message takes besides its payload.
+	packedOverhead = 64
 	// parallelLookups bounds the questions that one request puts to the grid at once.
 	parallelLookups = 64
 	// lookupPatience is how long the messages to known jobs wait for those.
@@ -53,20 +51,16 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	if err := g.door.spend(access.CallerOf(ctx), messages, len(req.Messages), size); err != nil {
 		return nil, err
 	}
-	if req.AfterEpoch > g.uplink.Jobs.Epoch()+epochSlack {
-		now, err := g.query(ctx, &journalpb.Query{})
-		if err != nil {
-			return nil, err
-		} else if req.AfterEpoch > now.Epoch+1 {
-			return nil, futureEpoch(req.AfterEpoch, now.Epoch)
-		}
+	if err := g.awaitEpoch(ctx, req.AfterEpoch, size+len(req.Messages)*packedOverhead); err != nil {
+		return nil, err
 	}
 	jobs, unknown := g.knownOutlines(ctx, req.Messages)
 	if len(unknown) > 0 {
 		var ahead *time.Timer
 		if len(jobs) > 0 && req.WaitMs == 0 {
 			// A look-up can be slow, and the other jobs' messages do not wait for it. They are repeats afterwards.
-			known := maps.Clone(jobs)
+			known, forgotten := maps.Clone(jobs), g.mayHaveForgotten()
+			maps.DeleteFunc(known, func(_ uint64, job *outline) bool { return forgotten(job) })
 			ahead = time.AfterFunc(lookupPatience, func() {
 				if inputs, _, err := pack(req, source, known); err == nil {
 					_, _ = g.save(ctx, inputs) // The whole request's outcome is the one that counts.
@@ -82,6 +76,9 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 		}
 	}
 	inputs, questions, err := pack(req, source, jobs)
+	if err == nil {
+		err = g.recallEnded(ctx, inputs, jobs)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -177,29 +174,4 @@ func itemOf(m *reprisev1.ClientMessage, job *outline) (model.Item, error) {
 		err = checkJSON("the payload", m.Payload.GetJson())
 	}
 	return item, err
-}
-
-// Replies streams what jobs reply to a session.
-func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.RepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
-	address, err := sessionAddress(ctx, r.Msg.Session)
-	if err != nil {
-		return err
-	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	listener := g.uplink.Listen(ctx, address)
-	err = stream.Send(&reprisev1.RepliesResponse{Address: address})
-	for err == nil {
-		if err = g.await(ctx, listener.Ready); err != nil {
-			break
-		}
-		var replies []*reprisev1.Reply
-		if replies, err = listener.Take(); err != nil {
-			break
-		}
-		err = inBatches(replies, func(batch []*reprisev1.Reply, _ bool) error {
-			return stream.Send(&reprisev1.RepliesResponse{Replies: batch})
-		})
-	}
-	return err
 }

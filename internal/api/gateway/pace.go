@@ -28,6 +28,8 @@ type piece struct {
 	inputs map[model.LaneID][]byte
 	spans  spans
 	weight int
+	// found covers the messages that were taken out, as the journal has them.
+	found uplink.Saved
 }
 
 type pieces []piece
@@ -45,6 +47,12 @@ func (p *pieces) add(in *model.Input) {
 // save saves one piece after another.
 func (g *Gateway) save(ctx context.Context, all pieces) (saved uplink.Saved, err error) {
 	for _, p := range all {
+		if p.found.Repeated {
+			saved.Add(p.found)
+		}
+		if len(p.inputs) == 0 {
+			continue
+		}
 		if err := g.door.awaitTurn(ctx, access.CallerOf(ctx), p.weight); err != nil {
 			return saved, err
 		}
@@ -56,6 +64,7 @@ func (g *Gateway) save(ctx context.Context, all pieces) (saved uplink.Saved, err
 			return saved, err
 		}
 		saved.Add(more)
+		g.begun.raise(uint64(more.Last))
 	}
 	return saved, nil
 }

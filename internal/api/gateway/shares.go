@@ -30,8 +30,8 @@ const (
 	busyResponse = 64 << 10
 	// Other calls have lightTurns. Until its answer is weighed, any may turn out to be large.
 	lightTurns = 32
-	// So each call takes waryTurns of them, unless the latest answer was smaller than busyResponse, and came within waryAfter.
-	waryTurns, waryAfter = lightTurns / 2, 500 * time.Millisecond
+	// So each call takes waryWeight of them, unless the latest answer was smaller than busyResponse, and came within waryAfter.
+	waryWeight, waryAfter = lightTurns / 2, 500 * time.Millisecond
 	// openControls of one researcher are the most that the control lane takes in an epoch.
 	openControls = 1024
 )
@@ -60,16 +60,48 @@ var costs = map[string]cost{
 type share struct {
 	pace *rate.Limiter
 	// Only the call that holds the gate waits for the pace. The rest would otherwise book it far ahead at their least weight.
-	gate, queue, light, heavy, controls, replays *semaphore.Weighted
-	// smallAt is when the latest light call was answered, or nil if that answer was large.
+	gate, heavy, controls, replays *semaphore.Weighted
+	light                          *waryTurns
+}
+
+// waryTurns are many while answers are small, and otherwise few.
+type waryTurns struct {
+	*semaphore.Weighted
+	queue *semaphore.Weighted
+	// smallAt is when the latest call was answered, or nil if that answer was large.
 	smallAt atomic.Pointer[time.Time]
+}
+
+func newWaryTurns() *waryTurns {
+	return &waryTurns{Weighted: semaphore.NewWeighted(lightTurns), queue: semaphore.NewWeighted(1)}
+}
+
+// acquire decides how many turns a call takes only once it is first in the queue.
+func (w *waryTurns) acquire(ctx context.Context) (taken int64, _ error) {
+	if err := w.queue.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer w.queue.Release(1)
+	taken = waryWeight
+	if at := w.smallAt.Load(); at != nil && time.Since(*at) < waryAfter {
+		taken = 1
+	}
+	return taken, w.Acquire(ctx, taken)
+}
+
+func (w *waryTurns) weighed(size int) {
+	if size < busyResponse {
+		w.smallAt.Store(new(time.Now()))
+	} else {
+		w.smallAt.Store(nil)
+	}
 }
 
 func newShare() *share {
 	return &share{
 		pace: rate.NewLimiter(readWeightPerSecond, readBurst),
-		gate: semaphore.NewWeighted(1), queue: semaphore.NewWeighted(1),
-		light: semaphore.NewWeighted(lightTurns), heavy: semaphore.NewWeighted(min(max(2, spareCores()), 4)),
+		gate: semaphore.NewWeighted(1), light: newWaryTurns(),
+		heavy:    semaphore.NewWeighted(min(max(2, spareCores()), 4)),
 		controls: semaphore.NewWeighted(openControls), replays: semaphore.NewWeighted(max(1, spareCores()/2)),
 	}
 }
@@ -99,20 +131,11 @@ func (s *share) takeTurn(ctx context.Context, turns *semaphore.Weighted, lease t
 	return turn{release, time.AfterFunc(lease, release)}, err
 }
 
-// acquire decides how many turns a light call takes only once it is first in the queue.
 func (s *share) acquire(ctx context.Context, turns *semaphore.Weighted) (taken int64, _ error) {
-	if turns != s.light {
-		return 1, turns.Acquire(ctx, 1)
+	if turns == s.light.Weighted {
+		return s.light.acquire(ctx)
 	}
-	if err := s.queue.Acquire(ctx, 1); err != nil {
-		return 0, err
-	}
-	defer s.queue.Release(1)
-	taken = waryTurns
-	if at := s.smallAt.Load(); at != nil && time.Since(*at) < waryAfter {
-		taken = 1
-	}
-	return taken, turns.Acquire(ctx, taken)
+	return 1, turns.Acquire(ctx, 1)
 }
 
 func (t turn) end() {
@@ -179,7 +202,7 @@ func (i shares) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 // read makes a call that is paced or heavy.
 func (s *share) read(ctx context.Context, cost cost, req connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
-	turns, weight := s.light, 1
+	turns, weight := s.light.Weighted, 1
 	if cost == heavy {
 		turns, weight = s.heavy, listWeight
 	}
@@ -196,10 +219,8 @@ func (s *share) read(ctx context.Context, cost cost, req connect.AnyRequest, nex
 	t.lease.Stop()
 	// That holds even if its caller has left, as one does who has had it from another node.
 	size := proto.Size(response.Any().(proto.Message))
-	if cost != heavy && size < busyResponse {
-		s.smallAt.Store(new(time.Now()))
-	} else if cost != heavy {
-		s.smallAt.Store(nil)
+	if cost != heavy {
+		s.light.weighed(size)
 	}
 	return response, awaitWeight(context.WithoutCancel(ctx), s.pace, weight*size)
 }

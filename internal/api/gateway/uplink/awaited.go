@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -19,14 +20,31 @@ type Question struct {
 
 // Awaited collects the first reply to each of some questions of one session.
 type Awaited struct {
-	// Done is closed once all have their replies.
+	// Done is closed once all have their replies, or there is no room for them.
 	Done chan struct{}
 
 	all       *awaiting
 	questions []Question
 	replies   []*reprisev1.Reply
 	missing   int
+	origin    Origin
+	account   Account
+	// bytes of replies have come, of which held are charged. err says why no more are kept.
+	bytes, held int
+	err         error
 }
+
+// Origin says which replies count.
+type Origin bool
+
+// A call takes replies that are pushed or read from the log, or only the latter.
+const (
+	PushedOrLogged Origin = false
+	Logged         Origin = true
+)
+
+// ErrTooMuch is the error of a call whose replies are too large together.
+var ErrTooMuch = fmt.Errorf("the messages are saved, but their replies pass %d MiB; repeat them in smaller requests, or read the job's log", listenerBytes>>20)
 
 type awaitedAt struct {
 	*Awaited
@@ -46,9 +64,12 @@ type mailbox struct{ open, idleRenewals int }
 type newMailbox uint64
 
 // Await starts to listen, and comes before the Offer. A reply can still be missed. Close must follow.
-func (u *Uplink) Await(questions []Question) *Awaited {
+func (u *Uplink) Await(questions []Question, account Account, origin Origin) *Awaited {
 	all, address := &u.awaiting, model.Mailbox(questions[0].Address)
-	a := &Awaited{Done: make(chan struct{}), all: all, questions: questions, replies: make([]*reprisev1.Reply, len(questions)), missing: len(questions)}
+	a := &Awaited{
+		Done: make(chan struct{}), all: all, questions: questions, replies: make([]*reprisev1.Reply, len(questions)), missing: len(questions),
+		origin: origin, account: account,
+	}
 	all.mu.Lock()
 	if all.questions == nil {
 		all.questions, all.mailboxes = map[Question][]awaitedAt{}, map[uint64]*mailbox{}
@@ -70,7 +91,7 @@ func (u *Uplink) Await(questions []Question) *Awaited {
 }
 
 // Close stops listening, and returns the replies in the order of their questions. One that has not come is nil.
-func (a *Awaited) Close() []*reprisev1.Reply {
+func (a *Awaited) Close() ([]*reprisev1.Reply, error) {
 	a.all.mu.Lock()
 	defer a.all.mu.Unlock()
 	a.all.mailboxes[model.Mailbox(a.questions[0].Address)].open--
@@ -80,22 +101,42 @@ func (a *Awaited) Close() []*reprisev1.Reply {
 			delete(a.all.questions, q)
 		}
 	}
-	return a.replies
+	a.account.Release(a.held)
+	return a.replies, a.err
 }
 
-// Replied passes a reply to those who wait for it.
-func (u *Uplink) Replied(q Question, reply *reprisev1.Reply) { u.awaiting.replied(q, reply) }
+// Replied passes a reply from the log to those who wait for it.
+func (u *Uplink) Replied(q Question, reply *reprisev1.Reply) { u.awaiting.replied(q, reply, Logged) }
 
-func (all *awaiting) replied(q Question, reply *reprisev1.Reply) {
+func (all *awaiting) replied(q Question, reply *reprisev1.Reply, origin Origin) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, at := range all.questions[q] {
-		at.replies[at.index] = reply
-		if at.missing--; at.missing == 0 {
-			close(at.Done)
+	others := slices.DeleteFunc(all.questions[q], func(at awaitedAt) bool {
+		counts := origin == Logged || at.origin == PushedOrLogged
+		if counts && at.err == nil {
+			at.put(at.index, reply)
+		}
+		return counts
+	})
+	if all.questions[q] = others; len(others) == 0 {
+		delete(all.questions, q)
+	}
+}
+
+func (a *Awaited) put(index int, reply *reprisev1.Reply) {
+	if a.bytes += sizeOf(reply); a.bytes > listenerBytes {
+		a.err = ErrTooMuch
+	} else if a.bytes > a.held+chargeStep {
+		if a.err = a.account.Hold(a.bytes - a.held); a.err == nil {
+			a.held = a.bytes
 		}
 	}
-	delete(all.questions, q)
+	if a.replies[index], a.missing = reply, a.missing-1; a.err != nil {
+		a.replies = nil
+	}
+	if a.missing == 0 || a.err != nil {
+		close(a.Done)
+	}
 }
 
 // renew appends the mailboxes that are still worth listening for.

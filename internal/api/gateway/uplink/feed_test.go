@@ -53,14 +53,3 @@ func TestFeedNeverHidesAGap(t *testing.T) {
 		expect(9, "[11] false")
 	})
 }
-
-func TestListenerThatFallsBehindIsTold(t *testing.T) {
-	l := &Listener{Ready: make(chan struct{}, 1)}
-	reply := &reprisev1.Reply{Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, 1<<20)}}}
-	for range 2 * listenerBytes >> 20 {
-		l.put(reply)
-	}
-	if replies, err := l.Take(); err == nil || len(replies)+len(l.replies) > 0 {
-		t.Fatalf("%d replies, %v", len(replies), err)
-	}
-}

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -21,6 +22,8 @@ const (
 	// listenerBytes bounds the replies that wait for one client.
 	listenerBytes = 32 << 20
 	replyOverhead = 128
+	// Replies are charged for once they pass what is held by chargeStep.
+	chargeStep = 4 << 10
 	// relayPatience is how long a relay that is down can delay a new listener.
 	relayPatience = 200 * time.Millisecond
 )
@@ -31,6 +34,16 @@ var ErrOverflow = errors.New("replies came faster than they were read, and some 
 // ErrLost is the error of a listener that may have missed replies.
 var ErrLost = errors.New("some replies may not have reached this node; listen again, and read those from the job's logs")
 
+// Account bounds the memory that replies hold until they are read. It is safe for concurrent use.
+type Account interface {
+	Hold(bytes int) error
+	Release(bytes int)
+}
+
+func sizeOf(reply *reprisev1.Reply) int {
+	return replyOverhead + len(reply.Payload.GetRaw()) + len(reply.Payload.GetJson())
+}
+
 // Listener receives what cells send to one address.
 type Listener struct {
 	// Ready has a value whenever Take has something new.
@@ -38,6 +51,7 @@ type Listener struct {
 
 	ctx     context.Context
 	address uint64
+	account Account
 	// unconfirmed belongs to the actor, which closes confirmed when it empties.
 	unconfirmed map[model.NodeID]bool
 	confirmed   chan struct{}
@@ -48,13 +62,17 @@ type Listener struct {
 
 	mu      sync.Mutex
 	replies []*reprisev1.Reply
-	bytes   int
+	// They hold bytes, of which held are charged.
+	bytes, held int
+	// Every reply through that epoch has been put.
+	through model.Epoch
 	err     error
 }
 
 // Listen returns once the relays forward an address's replies, which they do until ctx ends.
-func (u *Uplink) Listen(ctx context.Context, address uint64) *Listener {
-	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, confirmed: make(chan struct{})}
+func (u *Uplink) Listen(ctx context.Context, address uint64, account Account) *Listener {
+	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, account: account, confirmed: make(chan struct{})}
+	context.AfterFunc(ctx, func() { l.fail(ctx.Err()) }) // Its reader may be stuck in a write.
 	u.node.Post(u.self, l)
 	select {
 	case <-l.confirmed:
@@ -65,33 +83,72 @@ func (u *Uplink) Listen(ctx context.Context, address uint64) *Listener {
 	return l
 }
 
-// Take returns the replies that have come since the last call.
-func (l *Listener) Take() ([]*reprisev1.Reply, error) {
+// Verified says how far epochs are verified.
+func (u *Uplink) Verified(through model.Epoch) { u.verified.Store(uint64(through)) }
+
+// Take returns the next replies, until they pass so many bytes, and an epoch through which it has now returned all.
+func (l *Listener) Take(bytes int) (taken []*reprisev1.Reply, through model.Epoch, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
-		return nil, l.err
+		return nil, 0, l.err
 	}
-	taken := l.replies
-	l.replies, l.bytes = nil, 0
-	return taken, nil
+	n, size := 0, 0
+	for ; n < len(l.replies) && size < bytes; n++ {
+		size += sizeOf(l.replies[n])
+	}
+	if l.bytes -= size; l.held > l.bytes {
+		l.account.Release(l.held - l.bytes)
+		l.held = l.bytes
+	}
+	if n == len(l.replies) {
+		taken, l.replies = l.replies, nil
+		return taken, l.through, nil
+	}
+	taken = slices.Clone(l.replies[:n])
+	clear(l.replies[:n])
+	l.replies = l.replies[n:]
+	l.wake()
+	// A reader that never catches up must hear of progress too.
+	through = l.through
+	for _, later := range l.replies {
+		through = min(through, model.Epoch(later.Epoch)-1)
+	}
+	return taken, through, nil
 }
 
 func (l *Listener) put(reply *reprisev1.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes += replyOverhead + len(reply.Payload.GetRaw()) + len(reply.Payload.GetJson()); l.bytes > listenerBytes {
-		l.replies, l.err = nil, ErrOverflow
-	} else {
-		l.replies = append(l.replies, reply)
+	if l.err != nil {
+		return
+	}
+	l.replies, l.bytes = append(l.replies, reply), l.bytes+sizeOf(reply)
+	if l.bytes > l.held+chargeStep {
+		if l.bytes > listenerBytes || l.account.Hold(l.bytes-l.held) != nil {
+			l.failLocked(ErrOverflow)
+			return
+		}
+		l.held = l.bytes
 	}
 	l.wake()
 }
 
-func (l *Listener) lose() {
+func (l *Listener) reach(through model.Epoch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.err = ErrLost
+	l.through = through
+}
+
+func (l *Listener) fail(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failLocked(err)
+}
+
+func (l *Listener) failLocked(err error) {
+	l.account.Release(l.held)
+	l.replies, l.bytes, l.held, l.err = nil, 0, 0, cmp.Or(l.err, err)
 	l.wake()
 }
 
@@ -127,7 +184,7 @@ func (r *listening) add(l *Listener) {
 	r.listeners[l.address], r.unannounced = append(r.listeners[l.address], l), append(r.unannounced, l.address)
 }
 
-func (r *listening) renew() {
+func (r *listening) renew(verified model.Epoch) {
 	for address, listeners := range r.listeners {
 		r.listeners[address] = slices.DeleteFunc(listeners, func(l *Listener) bool { return l.ctx.Err() != nil })
 		if len(r.listeners[address]) == 0 {
@@ -139,6 +196,14 @@ func (r *listening) renew() {
 		r.relays = replies.Relays{} // They will forget this node, and nobody misses what they drop.
 	} else {
 		r.tellLoss(r.relays.Renew(r.env, r.router.Topology(), addresses))
+	}
+	// Copies answer for the replies of later epochs, and have let go of these.
+	if verified > replies.Margin && r.relays.Sure(r.env.Uptime()) {
+		for _, listeners := range r.listeners {
+			for _, l := range listeners {
+				l.reach(verified - replies.Margin)
+			}
+		}
 	}
 }
 
@@ -158,7 +223,7 @@ func (r *listening) confirm(relay model.NodeID, msg *meshpb.Listening) {
 				continue
 			}
 			if l.promised.Load() && slices.Contains(msg.Missed, address) {
-				l.lose()
+				l.fail(ErrLost)
 			}
 			if delete(l.unconfirmed, relay); len(l.unconfirmed) == 0 {
 				close(l.confirmed)
@@ -172,7 +237,7 @@ func (r *listening) tellLoss(lost bool) {
 		for _, listeners := range r.listeners {
 			for _, l := range listeners {
 				if l.opened <= r.relays.LostBefore {
-					l.lose()
+					l.fail(ErrLost)
 				}
 			}
 		}
@@ -185,7 +250,7 @@ func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
 	for _, out := range outputs {
 		if model.IsOwnAddress(out.Address) {
 			reply := replyOf(out)
-			r.awaiting.replied(Question{reply.Job, out.Address}, reply)
+			r.awaiting.replied(Question{reply.Job, out.Address}, reply, PushedOrLogged)
 			continue
 		}
 		listeners := r.listeners[out.Address]

@@ -31,6 +31,7 @@ type Uplink struct {
 	answered atomic.Int64
 	began    time.Time
 	awaiting awaiting
+	verified atomic.Uint64
 
 	departures departures
 }
@@ -127,6 +128,6 @@ func (c *carrier) Flush() {
 func (c *carrier) renew() {
 	c.watchJobs()
 	c.router.Refresh()
-	c.replies.renew()
+	c.replies.renew(model.Epoch(c.uplink.verified.Load()))
 	c.env.After(renewEvery, renew{})
 }

@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/api/access"
+)
+
+const (
+	// With maxStrangers requests that the door has not admitted, each new one ends the oldest.
+	maxStrangers = 1024
+	// strangerPatience is how long such a request has to read its answer.
+	strangerPatience = 30 * time.Second
+	// A caller that has not taken writeStep bytes within stalledAfter has stopped reading.
+	writeStep, stalledAfter = 256 << 10, 2 * time.Second
+	// A request that is ended may be stuck behind its connection, which is closed after evictionGrace.
+	evictionGrace = time.Second
+)
+
+var errEvicted = errors.New("the answer was not read, and the node needs its room")
+
+// exchange is one request, from its first byte until the last of its answer has left.
+type exchange struct {
+	http.ResponseWriter
+	door    *door
+	request *http.Request
+	cancel  context.CancelCauseFunc
+	// writingSince is when the write that is under way began, if one is.
+	writingSince atomic.Pointer[time.Time]
+	// admitted and answering belong to the handler.
+	admitted, answering bool
+
+	// These need the door's lock. place is among the strangers, and bytes of answers are held for the caller.
+	place  *list.Element
+	caller access.Caller
+	bytes  int
+	gone   bool
+
+	// mu keeps an eviction from the writer once the request is over.
+	mu            sync.Mutex
+	over, evicted bool
+}
+
+type exchangeKey struct{}
+
+// exchangeOf returns nil for a call that did not come through the door.
+func exchangeOf(ctx context.Context) *exchange {
+	e, _ := ctx.Value(exchangeKey{}).(*exchange)
+	return e
+}
+
+// receive counts every request of the API port, with a token or without.
+func (d *door) receive(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		e := &exchange{ResponseWriter: w, door: d}
+		ctx, cancel := context.WithCancelCause(context.WithValue(r.Context(), exchangeKey{}, e))
+		e.request, e.cancel = r, cancel
+		defer e.end()
+		var oldest *exchange
+		d.mu.Lock()
+		if e.place = d.strangers.PushBack(e); d.strangers.Len() > maxStrangers {
+			oldest = d.strangers.Front().Value.(*exchange)
+			oldest.leaveStrangers()
+		}
+		d.mu.Unlock()
+		if oldest != nil {
+			oldest.evict()
+		}
+		next.ServeHTTP(e, r.WithContext(ctx))
+		if !e.admitted {
+			e.drain()
+		}
+	})
+}
+
+// drain sends what is buffered. The server would otherwise wait for that once the request no longer counts.
+func (e *exchange) drain() {
+	// HTTP/1.1 has one request to a connection, and those are bounded.
+	if e != nil && e.request.ProtoMajor > 1 {
+		e.Flush()
+	}
+}
+
+func (e *exchange) leaveStrangers() {
+	if e.place != nil {
+		e.door.strangers.Remove(e.place)
+		e.place = nil
+	}
+}
+
+// admit says whose request it is.
+func (e *exchange) admit(caller access.Caller) {
+	if e != nil {
+		e.door.mu.Lock()
+		defer e.door.mu.Unlock()
+		e.leaveStrangers()
+		e.caller, e.admitted = caller, true
+	}
+}
+
+func (e *exchange) end() {
+	e.mu.Lock()
+	e.over = true
+	e.mu.Unlock()
+	e.cancel(nil)
+	d := e.door
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e.leaveStrangers()
+	d.releaseLocked(e.caller, answerBytes, e.bytes)
+	e.bytes, e.gone = 0, true
+	delete(d.holders, e)
+}
+
+// evict ends the request, even within a write.
+func (e *exchange) evict() {
+	e.cancel(errEvicted)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.over || e.evicted {
+		return
+	}
+	e.evicted = true
+	c, _ := e.request.Context().Value(connectionKey{}).(*connection)
+	if c != nil && !c.claimed.Load() {
+		_ = c.Close() // Nobody with a token has used it.
+		return
+	}
+	_ = http.NewResponseController(e.ResponseWriter).SetWriteDeadline(time.Unix(1, 0)) // If that fails, so has the connection.
+	time.AfterFunc(evictionGrace, func() {
+		if c != nil && e.writingSince.Load() != nil {
+			_ = c.Close()
+		}
+	})
+}
+
+func (e *exchange) stalled() bool {
+	since := e.writingSince.Load()
+	return since != nil && time.Since(*since) > stalledAfter
+}
+
+func (e *exchange) beginWrite() {
+	now := time.Now()
+	if !e.answering && !e.admitted {
+		_ = http.NewResponseController(e.ResponseWriter).SetWriteDeadline(now.Add(strangerPatience)) // as in evict
+		if e.request.ProtoMajor > 1 {
+			_ = e.request.Body.Close() // It drops what the server has buffered.
+		}
+	}
+	e.answering = true
+	e.writingSince.Store(&now)
+}
+
+func (e *exchange) Write(p []byte) (written int, err error) {
+	defer e.writingSince.Store(nil)
+	for step := range slices.Chunk(p, writeStep) {
+		e.beginWrite()
+		n, err := e.ResponseWriter.Write(step)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// Flush implements http.Flusher.
+func (e *exchange) Flush() {
+	defer e.writingSince.Store(nil)
+	e.beginWrite()
+	_ = http.NewResponseController(e.ResponseWriter).Flush() // The next write fails too.
+}
+
+// Unwrap is for http.ResponseController.
+func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/ahead"
+)
+
+func TestARetryReturnsTheFirstOfManyReplies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	job := submit(t, c.operator, "def main(args):\n    origin = recv().origin\n    for step in range(1000000):\n        reply(origin, step)\n        sleep(0)\n")
+	request := &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job.Id, Seq: 1, WantReply: true}}, WaitMs: 60_000}
+	api := c.client(c.token, c.endpoints[0])
+	must(client.CallSlow(t.Context(), api, time.Minute, client.API.Send, request))
+	// For a while no log can be read, and later replies are pushed.
+	caller, door := access.Caller{User: call(t, api, client.API.WhoAmI, &reprisev1.WhoAmIRequest{}).User, Operator: true}, c.gateways[0].door
+	all := shareOfLoad(caller, openLogs)
+	eventually(t, "every log to be taken", func() bool { return door.hold(caller, openLogs, all) == nil })
+	time.AfterFunc(time.Second, func() { door.release(caller, openLogs, all) })
+	if got := must(client.CallSlow(t.Context(), api, time.Minute, client.API.Send, request)).Replies[0].Payload.GetJson(); got != "0" {
+		t.Errorf("the retry returns reply %s", got)
+	}
+}
+
+func TestARetryToMoreJobsThanLogsCanBeOpenReturnsTheirReplies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	ada, door := c.client(c.token, c.endpoints[0]).As("ada"), c.gateways[0].door
+	request := &reprisev1.SendRequest{Session: "s", WaitMs: 20_000}
+	for range 2 * parallelLogs {
+		request.Messages = append(request.Messages, &reprisev1.ClientMessage{Job: submit(t, ada, echoProgram).Id, Seq: 1, WantReply: true})
+	}
+	caller := access.Caller{User: "ada"}
+	if err := door.hold(caller, openLogs, shareOfLoad(caller, openLogs)-3); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if _, err := whenAvailable(t, func() (any, error) { return ada.API().Send(t.Context(), connect.NewRequest(request)) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// longAgo is a history with a first message of a session, which the lane does not know of.
+type longAgo struct {
+	ahead.Saved
+	session uint64
+}
+
+func (h longAgo) Tape(_ context.Context, cell model.CellID, _, _ model.Epoch, yield func([]byte) error) error {
+	return yield((&model.Input{Kind: model.KindClient, Cell: cell, Source: h.session, Seq: 1}).Append(nil))
+}
+
+func TestALateRetryToAnEndedJobIsNotSavedAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g, api := c.gateways[0], c.client(c.token, c.endpoints[0])
+	job := must(api.Wait(t.Context(), submit(t, api, "def main(args):\n    return 1\n").Id))
+	stream := must(api.API().Replies(t.Context(), connect.NewRequest(&reprisev1.RepliesRequest{Session: "s"})))
+	stream.Receive()
+	session, cell := stream.Msg().Address, model.CellOf(model.JobID(job.Id), 0, int(job.Lanes))
+	stream.Close()
+	eventually(t, "the job's end to be past", func() bool { return g.uplink.Jobs.Epoch() > job.EndEpoch+3 })
+	job.SubmittedAt.Seconds -= 3600
+	g.known.note(job)
+	g.history = longAgo{g.history, session}
+	for seq, want := range []bool{false, true} {
+		call(t, api, client.API.Send, &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job.Id, Seq: uint64(seq + 1)}}})
+		saved, err := whenAvailable(t, func() (bool, error) {
+			saved, err := g.hasWritten(t.Context(), session, cell, 1)
+			return saved, public(t.Context(), err)
+		})
+		if saved != want || err != nil {
+			t.Errorf("message %d is saved: %v, %v", seq+1, saved, err)
+		}
+	}
+}
+
+func TestLargeEarlyMessagesWaitAtTheGateway(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g := c.gateways[0]
+	ctx, done, err := g.tokens.Identify(t.Context(), map[string][]string{"Authorization": {"Bearer " + c.token}}, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer done()
+	after := g.uplink.Jobs.Epoch() + epochSlack
+	if err := g.awaitEpoch(ctx, after, 100); err != nil {
+		t.Errorf("a small message: %v", err)
+	}
+	if err := g.awaitEpoch(ctx, after, model.MaxPayload); err == nil && g.begun.Load() < after {
+		t.Errorf("a large message for epoch %d goes to its lane in epoch %d", after, g.begun.Load())
+	}
+}
+
+func TestOnesRevocationFailsNoOtherCallOfABatch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g := c.gateways[0]
+	ada, adas := c.researcher("ada")
+	_, bobs := c.researcher("bob")
+	request := new(reprisev1.ChangeJobsRequest)
+	for i := range 10 {
+		submission := &reprisev1.SubmitRequest{RequestId: fmt.Sprint(i), Source: echoProgram}
+		request.Calls = append(request.Calls, &reprisev1.JobCall{Kind: &reprisev1.JobCall_Submit{Submit: submission}, Authorization: "Bearer " + bobs.Token})
+	}
+	if err := g.programs.compilers.Acquire(t.Context(), spareCores()); err != nil {
+		t.Fatal(err)
+	}
+	defer g.programs.compilers.Release(spareCores())
+	codes := make(chan connect.Code, len(request.Calls))
+	go func() {
+		defer close(codes)
+		stream, err := reprisev1connect.NewBatchServiceClient(ada.HTTP(), c.endpoints[0]).ChangeJobs(t.Context(), connect.NewRequest(request))
+		for err == nil && stream.Receive() {
+			for _, result := range stream.Msg().Results {
+				codes <- connect.Code(result.Code)
+			}
+		}
+	}()
+	eventually(t, "the calls to wait for a compiler", func() bool {
+		g.door.mu.Lock()
+		defer g.door.mu.Unlock()
+		held := g.door.held[access.Caller{User: "bob"}]
+		return held != nil && held[openRequests] == len(request.Calls)
+	})
+	call(t, c.operator, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: adas.Info.Id})
+	for code := range codes {
+		if code != connect.CodeUnavailable {
+			t.Errorf("bob's call gets %v", code)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+)
+
+// verifiedEvery paces the question how far epochs are verified, while replies flow.
+const verifiedEvery = 2 * time.Second
+
+// replyStreams is what the streams of replies share.
+type replyStreams struct {
+	// askAt is when to ask again how far epochs are verified.
+	askAt atomic.Pointer[time.Time]
+
+	mu sync.Mutex
+	// written holds sessions, with jobs of others that they are known to have written to.
+	written *uplink.Recent[uplink.Question, bool]
+}
+
+func newReplyStreams() *replyStreams {
+	return &replyStreams{written: uplink.NewRecent[uplink.Question, bool](1 << 16)}
+}
+
+// Replies streams what jobs reply to a session.
+func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.RepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
+	address, err := sessionAddress(ctx, r.Msg.Session)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	listener := g.uplink.Listen(ctx, address, exchangeOf(ctx))
+	if err := stream.Send(&reprisev1.RepliesResponse{Address: address}); err != nil {
+		return err
+	}
+	for {
+		if err := g.await(ctx, listener.Ready); err != nil {
+			return err
+		}
+		replies, through, err := listener.Take(responseBytes)
+		if err == nil {
+			replies, err = g.solicited(ctx, address, replies)
+		}
+		if err == nil && len(replies) > 0 {
+			g.learnVerified(ctx)
+			err = stream.Send(&reprisev1.RepliesResponse{Replies: replies, ThroughEpoch: uint64(through)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (g *Gateway) learnVerified(ctx context.Context) {
+	at := g.replies.askAt.Load()
+	if at != nil && time.Now().Before(*at) || !g.replies.askAt.CompareAndSwap(at, new(time.Now().Add(verifiedEvery))) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, verifiedEvery)
+		defer cancel()
+		if head, err := g.history.Await(ctx, 0); err == nil { // Without it, clients only remember more.
+			g.uplink.Verified(head.Chained)
+		}
+	}()
+}
+
+// solicited drops the replies of others' jobs that a session has never written to. A program may name any address, and share itself with anyone.
+func (g *Gateway) solicited(ctx context.Context, address uint64, replies []*reprisev1.Reply) ([]*reprisev1.Reply, error) {
+	caller, allowed := access.CallerOf(ctx), map[uint64]*bool{}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(parallelLookups)
+	for _, reply := range replies {
+		if allowed[reply.Job] != nil {
+			continue
+		}
+		may, pair := new(bool), uplink.Question{Job: reply.Job, Address: address}
+		allowed[reply.Job] = may
+		g.replies.mu.Lock()
+		*may, _ = g.replies.written.Get(pair)
+		g.replies.mu.Unlock()
+		if job := g.known.get(caller, reply.Job); *may || job != nil && job.owner == caller.User {
+			*may = true
+			continue
+		}
+		checks.Go(func() (err error) {
+			if *may, err = g.mayReply(ctx, reply, address); *may {
+				g.replies.mu.Lock()
+				defer g.replies.mu.Unlock()
+				g.replies.written.Put(pair, true)
+			}
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(replies, func(reply *reprisev1.Reply) bool { return !*allowed[reply.Job] }), nil
+}
+
+func (g *Gateway) mayReply(ctx context.Context, reply *reprisev1.Reply, session uint64) (bool, error) {
+	job, err := g.outline(ctx, reply.Job)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if inForce, err := rules.For(g.uplink.Topology().Semantics); job.owner == access.CallerOf(ctx).User || err == nil && !inForce.KeepsStreams() {
+		return true, nil
+	}
+	// The part that replies is most likely the one that was asked.
+	for i := range job.parts {
+		cell := model.CellOf(model.JobID(reply.Job), (int(reply.Part)+i)%job.parts, job.lanes)
+		if written, err := g.hasWritten(ctx, session, cell, job.start); written || err != nil {
+			return written, err
+		}
+	}
+	return false, nil
+}
+
+// hasWritten offers a message that is numbered as its own predecessor. A lane never saves that: it is a repeat, or it follows a gap.
+func (g *Gateway) hasWritten(ctx context.Context, session uint64, cell model.CellID, since model.Epoch) (bool, error) {
+	probe := (&model.Input{Kind: model.KindClient, Cell: cell, Source: session, Seq: 1, Prev: 1, Epoch: since}).Append(nil)
+	_, err := g.uplink.Offer(map[model.LaneID][]byte{cell.Lane(): probe}).Wait(ctx)
+	if doubt, forgotten := errors.AsType[*producer.ForgottenError](err); forgotten {
+		last, err := g.recall(ctx, time.Now().Add(recallFor), doubt, probe)
+		return last > 0 || err != nil, nil // To drop it in doubt would be a silent loss.
+	} else if errors.Is(err, producer.ErrGap) {
+		return false, nil
+	}
+	return err == nil, err
+}

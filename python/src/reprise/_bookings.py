@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 from functools import cached_property
 from typing import TYPE_CHECKING
 
+from ._fork import PerProcess
 from ._wire import Json, Seconds, in_utc, seconds_of
 from .errors import DeviceError, JobEnded
 from .session import Session
@@ -25,11 +26,14 @@ def booking_rules(at: datetime | None, expire: Seconds) -> Json:
     return {"renew": False, "at": at and in_utc(at).timestamp(), "expire": seconds_of(expire), _MARK: True}
 
 
-class OwnBookings:
+class OwnBookings(PerProcess):
     def __init__(self, client: "Client") -> None:
         self._client = client
-        self._lock = threading.Lock()
         self._sessions: dict[tuple[int, int], Session] = {}
+        super().__init__()
+
+    def _enter_process(self) -> None:
+        self._lock = threading.Lock()
 
     @cached_property
     def _user(self) -> str:
@@ -44,8 +48,9 @@ class OwnBookings:
         for job in reversed(jobs):
             spec = job.get("spec", {})
             if _MARK in spec.get("argsJson", "") and project in (None, spec.get("project")):
-                key = self._key(int(job["id"]), json.loads(spec["argsJson"]), device, seconds)
-                if key is not None and _takes_commands(session := self._session(int(job["id"]), key)):
+                args = json.loads(spec["argsJson"])
+                key = self._key(int(job["id"]), args, device, seconds)
+                if key is not None and _takes_commands(session := self._session(int(job["id"]), args, key)):
                     return session
         return None
 
@@ -69,10 +74,10 @@ class OwnBookings:
                 return names.index("quantum")
         return None
 
-    def _session(self, job: int, key: int) -> Session:
+    def _session(self, job: int, args: Json, key: int) -> Session:
         with self._lock:
             if (job, key) not in self._sessions:
-                self._sessions[job, key] = Session(self._client._transport, self._client.job(job), False, key)
+                self._sessions[job, key] = Session(self._client._transport, self._client.job(job), args, key)
             return self._sessions[job, key]
 
 

@@ -8,15 +8,17 @@ import logging
 import random
 import ssl
 import struct
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 
 import httpx
 
-from ._wire import Json
+from ._fork import PerProcess
+from ._wire import Deadline, Json
 from .config import Config
-from .errors import ApiError, ConfigError, NotFound, Unavailable
+from .errors import ApiError, ConfigError, NotFound, RepriseError, Unavailable
 
 _FRAME_HEADER = struct.Struct(">BI")
 _END_OF_STREAM = 2
@@ -24,6 +26,8 @@ _TRANSIENT_CODES = frozenset({"unavailable", "aborted", "deadline_exceeded", "ca
 # A healthy node answers in milliseconds, so a silent one is soon left. The wait doubles with each
 # round of silence, so that a slow cluster still gets to finish.
 _FIRST_PATIENCE_S = 2.0
+# A call gets this long even if its caller has no time left, so that a timeout of 0 still looks once.
+_LEAST_TIME_S = 1.0
 _MIN_PAUSE_S, _MAX_PAUSE_S = 0.005, 0.25
 # A reading of the cluster's time is of use for this long. The slack keeps a message from waiting for a lane behind it.
 _READING_LIFE_S, _EPOCH_SLACK = 60, 500
@@ -44,8 +48,8 @@ class NoRoom(Transient):
 RETRYABLE = (Transient, httpx.TransportError)
 
 
-class Transport:
-    """The connections of one client. It is safe for concurrent use."""
+class Transport(PerProcess):
+    """The connections of one client. It is safe for concurrent use, and a forked child opens its own."""
 
     def __init__(self, config: Config, user: str | None, retry_for_s: float) -> None:
         try:
@@ -56,25 +60,50 @@ class Transport:
         headers = {b"Authorization": f"Bearer {config.token}".encode(), b"Accept-Encoding": b"identity"}
         if user is not None:
             headers[b"Reprise-User"] = user.encode()
-        # Each open stream holds a connection, so the pool has no limit of its own.
-        self._http = httpx.Client(verify=tls, headers=headers, limits=httpx.Limits(max_keepalive_connections=32))
+        self._tls, self._headers = tls, headers
+        self.closed = False
         self.endpoints = config.endpoints
         self.retry_for_s = retry_for_s
         self.preferred = 0
         self.reached = False
         self._topology_version = 0
         self._now, self._heard_at = (0, ""), 0.0
+        super().__init__()
 
-    def close(self) -> None:
-        self._http.close()
+    def _enter_process(self) -> None:
+        self._opening = threading.Lock()
+        self._pool: httpx.Client | None = None
 
     @property
-    def closed(self) -> bool:
-        return self._http.is_closed
+    def _http(self) -> httpx.Client:
+        with self._opening:
+            if self.closed:
+                raise RepriseError("the client is closed; connect again")
+            if self._pool is None:
+                # Each open stream holds a connection, so the pool has no limit of its own.
+                limits = httpx.Limits(max_keepalive_connections=32)
+                self._pool = httpx.Client(verify=self._tls, headers=self._headers, limits=limits)
+            return self._pool
 
-    def call(self, method: str, request: Json, takes_s: float = 0, headers: Mapping[str, str] | None = None) -> Json:
-        """Makes a unary call, for which a healthy node may need ``takes_s`` seconds."""
-        body, attempts = _encode(request), Attempts(self, takes_s)
+    def close(self) -> None:
+        with self._opening:
+            self.closed = True
+        if self._pool is not None:
+            self._pool.close()
+
+    def call(
+        self,
+        method: str,
+        request: Json,
+        takes_s: float = 0,
+        headers: Mapping[str, str] | None = None,
+        deadline: Deadline | None = None,
+    ) -> Json:
+        """Makes a unary call, for which a healthy node may need ``takes_s`` seconds.
+
+        It raises TimeoutError in place of trying again after the ``deadline``.
+        """
+        body, attempts = _encode(request), Attempts(self, takes_s, deadline)
         while True:
             try:
                 with self._post(
@@ -91,12 +120,19 @@ class Transport:
             self.call("WhoAmI", {})
         return self._now
 
-    def stream(self, method: str, request: Callable[[], Json], takes_s: float, resumes: bool = True) -> Iterator[Json]:
+    def stream(
+        self,
+        method: str,
+        request: Callable[[], Json],
+        takes_s: float,
+        resumes: bool = True,
+        deadline: Deadline | None = None,
+    ) -> Iterator[Json]:
         """Yields a stream's responses. Whenever it breaks, ``request`` says where to go on.
 
         A stream that starts over, or resumes where it did before, earns only a few more attempts by what it sends.
         """
-        attempts, restarts = Attempts(self, takes_s), 0
+        attempts, restarts = Attempts(self, takes_s, deadline), 0
         asked: Json | None = None
         while True:
             began, before, asked = False, asked, request()
@@ -104,9 +140,13 @@ class Transport:
                 restarts = 0
             try:
                 with self.open_stream(method, asked, attempts) as response:
+                    pool = self._pool
                     for message in read_frames(response):
                         began = True
                         yield message
+                        if self._pool is not pool:
+                            attempts.progressed()
+                            raise Transient("the stream is the parent process's")
                         if restarts <= len(self.endpoints):
                             attempts.progressed()
                 return
@@ -148,8 +188,9 @@ class Transport:
 class Attempts:
     """Chooses the node and the pace for each attempt of one call, and ends them in time."""
 
-    def __init__(self, transport: Transport, takes_s: float) -> None:
+    def __init__(self, transport: Transport, takes_s: float, deadline: Deadline | None = None) -> None:
         self._transport = transport
+        self._deadline = Deadline(None) if deadline is None else deadline.at_least(_LEAST_TIME_S)
         self._takes_s = takes_s
         self._node = transport.preferred
         self._told = False
@@ -168,6 +209,7 @@ class Attempts:
     def timeout(self) -> httpx.Timeout:
         patience = _FIRST_PATIENCE_S * 2 ** (self._silences // len(self._transport.endpoints))
         left = max(self._give_up_at - time.monotonic(), _MAX_PAUSE_S)
+        patience = max(self._deadline.remaining(patience), _LEAST_TIME_S)
         return httpx.Timeout(min(patience, left), read=min(patience + self._takes_s, left))
 
     def failed(self, error: Exception) -> None:
@@ -193,6 +235,8 @@ class Attempts:
             advice = "`reprise cluster` shows what is unhealthy"
             raise Unavailable("unavailable", f"gave up after {transport.retry_for_s:g} s ({cause}); {advice}") from None
         self._node = transport.preferred = (self._node + 1) % nodes
+        if self._deadline.passed:
+            raise TimeoutError(f"the cluster has not answered in time ({cause})") from None
         time.sleep(pause)
 
     def _pause(self, error: Exception) -> float:

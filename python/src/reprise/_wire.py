@@ -78,6 +78,11 @@ class Deadline:
     def remaining(self, at_most: float) -> float:
         return max(0.0, min(at_most, self._end - time.monotonic()))
 
+    def at_least(self, seconds: float) -> "Deadline":
+        """Returns this deadline, or if that is later, one that many seconds from now."""
+        later = Deadline(seconds)
+        return later if later._end > self._end else self
+
     @property
     def passed(self) -> bool:
         return time.monotonic() >= self._end

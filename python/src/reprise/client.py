@@ -1,5 +1,6 @@
 """The entry point: a client of one cluster."""
 
+import json
 import os
 import re
 import secrets
@@ -26,6 +27,9 @@ from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
+_DEFAULT_MEMORY_MIB = 256
+# Of a session's memory, queued commands may take this much. The rest is for results.
+_QUEUE_SHARE = 3 / 8
 _PAGE = 1000
 _LARGEST_PAGE = 10_000
 
@@ -172,8 +176,9 @@ class Client:
         if isinstance(devices, str) or not devices:
             raise ValueError("book_together takes a list of devices, such as ['alpha/q0', 'analog']")
         rules = booking_rules(at, expire)
-        job = self._submit_session(seconds, rules | {"together": [self._target(name) for name in devices]}, options)
-        sessions = Together(Session(self._transport, job, reattached=False, key=key) for key in range(len(devices)))
+        rules["together"] = [self._target(name) for name in devices]
+        job, args = self._submit_session(seconds, rules, options)
+        sessions = Together(Session(self._transport, job, args, key) for key in range(len(devices)))
         with ExitStack() as on_failure:
             on_failure.enter_context(sessions)
             sessions[0].hold()
@@ -181,21 +186,28 @@ class Client:
         return sessions
 
     def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
-        job = self._submit_session(seconds, {**self._target(device), **rules}, options)
-        return Session(self._transport, job, reattached=False)
+        job, args = self._submit_session(seconds, {**self._target(device), **rules}, options)
+        return Session(self._transport, job, args, 0)
 
     def _target(self, device: str) -> dict[str, str]:
         return {"device": device, "domain": device if device in ("quantum", "analog") else self.device(device).domain}
 
-    def _submit_session(self, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Job:
+    def _submit_session(self, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> tuple[Job, Json]:
         if seconds_of(seconds) == 0:
             raise ValueError("a window needs more than 0 seconds")
         source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
-        return self._submit(_SESSION_PROGRAM, source, {"seconds": seconds_of(seconds), **rules}, None, options)
+        room = int(((options.get("memory_mib") or _DEFAULT_MEMORY_MIB) << 20) * _QUEUE_SHARE)
+        args = {"seconds": seconds_of(seconds), "room": room, **rules}
+        return self._submit(_SESSION_PROGRAM, source, args, None, options), args
 
-    def attach(self, id: int) -> Session:
-        """Finds a session again, to go on with it or to read its batches."""
-        return Session(self._transport, self.job(id), reattached=True)
+    def attach(self, id: int, position: int | None = None) -> Session:
+        """Finds a session again, to go on with it or to read its batches.
+
+        Devices that were booked together share an id. To run on one, give its ``position`` in their list.
+        """
+        job = self._transport.call("GetJob", {"job": id})["job"]
+        args = json.loads(job.get("spec", {}).get("argsJson") or "{}")
+        return Session(self._transport, Job(self._transport, Status._parse(job)), args, position, reattached=True)
 
     def batch(self, id: str) -> Batch:
         """Finds a batch again, finished or not."""

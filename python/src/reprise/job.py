@@ -6,10 +6,11 @@ from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 from ._replays import REPLAY_QUEUE_S, Replays
+from ._sender import Sender
 from ._transport import Transport
 from ._wire import Deadline, Json, Seconds
 from .errors import JobFailed, RepriseError
-from .messages import Connection, Sender
+from .messages import Connection
 from .records import DERIVING_S, LogReader, Record, records_of
 from .views import Replay, State, Status
 
@@ -36,12 +37,15 @@ class Job(Replays):
         """Reads the job's present state."""
         return self._update("GetJob")
 
+    def _status_by(self, deadline: Deadline) -> Status:
+        return self._update("GetJob", deadline=deadline)
+
     def wait(self, timeout: Seconds | None = None) -> Status:
         """Waits for a final state. A TimeoutError leaves the job running."""
         deadline = Deadline(timeout)
         while not self._status.state.final:
             wait_s = deadline.remaining(_POLL_S)
-            status = self._update("GetJob", {"waitMs": round(wait_s * 1000)}, wait_s)
+            status = self._update("GetJob", {"waitMs": round(wait_s * 1000)}, wait_s, deadline)
             if deadline.passed and not status.state.final:
                 waiting = f", and waits for {status.waiting_for}" if status.waiting_for else ""
                 raise TimeoutError(f"job {self.id} is still {status.state}{waiting}")
@@ -72,7 +76,7 @@ class Job(Replays):
 
     def connect(self, part: int = 0) -> Connection:
         """Opens a two-way connection to one part."""
-        return Connection(self._transport, self.id, part, self.status)
+        return Connection(self._transport, self.id, part, self._status_by)
 
     def records(self, *kinds: str, follow: bool = False) -> Iterator[Record]:
         """Yields the job's records so far, of these kinds or all. With ``follow``, goes on until it ends."""
@@ -110,7 +114,9 @@ class Job(Replays):
             raise JobFailed(status)
         return Job(self._transport, status)
 
-    def _update(self, method: str, request: Json | None = None, takes_s: float = 0) -> Status:
-        response = self._transport.call(method, {"job": self.id} | (request or {}), takes_s)
+    def _update(
+        self, method: str, request: Json | None = None, takes_s: float = 0, deadline: Deadline | None = None
+    ) -> Status:
+        response = self._transport.call(method, {"job": self.id} | (request or {}), takes_s, None, deadline)
         self._status = status = Status._parse(response["job"])
         return status

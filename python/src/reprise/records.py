@@ -8,7 +8,7 @@ from functools import cache
 from typing import Any
 
 from ._transport import Transport
-from ._wire import Json, decode_payload
+from ._wire import Deadline, Json, decode_payload
 
 # A node that derives records again may be silent for this long.
 DERIVING_S = 3.0
@@ -47,7 +47,13 @@ class LogReader:
         self.through_epoch = 0
         """Everything up to and including this epoch has been read."""
 
-    def blocks(self, through_epoch: int = 0, follow: bool = False) -> Iterator[Json]:
+    def blocks(
+        self,
+        through_epoch: int = 0,
+        follow: bool = False,
+        deadline: Deadline | None = None,
+        takes_s: float = DERIVING_S,
+    ) -> Iterator[Json]:
         """Reads on to an epoch; with 0, to the latest verified one, or with ``follow``, to the job's end."""
         # A stream can break inside an epoch, but resumes only at an epoch's start. `read` counts the
         # records yielded from the epoch `start`, and `repeats` those that a new stream has yet to repeat.
@@ -60,7 +66,7 @@ class LogReader:
 
         if 0 < through_epoch < start:
             return
-        for response in self._transport.stream("Logs", request, DERIVING_S):
+        for response in self._transport.stream("Logs", request, takes_s, deadline=deadline):
             for block in response.get("blocks", ()):
                 if int(block["epoch"]) > start:
                     start, read, repeats = int(block["epoch"]), 0, 0

@@ -1,19 +1,22 @@
 """Sessions: jobs that hold device time and run a client's commands. The job itself is session.star."""
 
+import os
 import secrets
-import threading
+import time
+from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any, Self
 
+from ._channel import Channel, Posted
 from ._transport import Transport
-from ._wire import Deadline, Json, Seconds, encode_json
-from .errors import DeviceError, JobEnded, RepriseError
+from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
+from .errors import ApiError, DeviceError, JobEnded, RepriseError, Unavailable
 from .job import Job
-from .messages import Connection, Reply
 
 Program = str | Mapping[str, Any]
 """OpenQASM text for a quantum device, or a dict for an analog one."""
@@ -21,8 +24,14 @@ Program = str | Mapping[str, Any]
 MAX_SHOTS = 1_000_000
 _MESSAGE_BYTES = 512 << 10
 _MAX_BATCH_BYTES = 64 << 20
-# Threads that wait on one session take turns of this length to read its replies.
-_TURN_S = 0.05
+# The rest of a message is for what goes around a command, or around its label in a reply.
+_MAX_COMMAND_BYTES = MAX_PAYLOAD_BYTES - (64 << 10)
+# As REQUEST_BYTES in session.star.
+_REQUEST_BYTES = 1024
+# Until the session takes a message, it lies in a mailbox at up to ten times its size.
+_MAX_UNTAKEN_MESSAGES = 4
+# A batch waits for room in the session while more comes free at least this often.
+_ROOM_PATIENCE_S, _ROOM_POLL_S = 5.0, 0.5
 
 
 @dataclass(frozen=True)
@@ -47,7 +56,10 @@ class Window:
 
 @dataclass(frozen=True)
 class Outcome:
-    """What became of one command. ``shots`` has each shot in the device's order, if they were streamed."""
+    """What became of one command. ``shots`` has each shot in the device's order, if they were streamed.
+
+    ``noisy`` says that the device distrusts some of it, and ``noisy_shots`` gives the positions of such shots.
+    """
 
     value: Any
     error: str | None
@@ -55,6 +67,7 @@ class Outcome:
     noisy: bool
     label: Any
     shots: list[Any] = field(repr=False)
+    noisy_shots: list[int] = field(default_factory=list, repr=False)
 
     @property
     def ok(self) -> bool:
@@ -70,42 +83,61 @@ class Outcome:
 
 
 class _Answers:
-    """The replies to one request."""
+    """The replies to one request. Adding the latest again changes nothing, wherever its first try was interrupted."""
 
     def __init__(self, total: int | None = None) -> None:
         self.total = total
         self.outcomes: dict[int, Outcome] = {}
         self.hold: Json | None = None
+        self.posted: Posted | None = None
+        """The request, if the job may yet reject it."""
         self._shots: dict[int, list[Any]] = {}
-        self._parts: dict[int, list[Json]] = {}
+        self._noisy: dict[int, list[int]] = {}
+        self._parts: dict[int, dict[int, Json]] = {}
 
     @property
     def complete(self) -> bool:
         return self.hold is not None or len(self.outcomes) == self.total
 
-    def add(self, body: Json) -> None:
-        if "index" not in body:
+    def add(self, number: int, body: Json) -> None:
+        if (index := body.get("index")) is None:
             self.hold = body
         elif "shots" in body:
             # A command that moves to another device starts from shot 0.
-            self._parts.pop(body["index"], None)
-            self._shots.setdefault(body["index"], [])[body["from"] :] = body["shots"]
+            self._parts.pop(index, None)
+            self._shots.setdefault(index, [])[body["from"] :] = body["shots"]
+            noisy = self._noisy.setdefault(index, [])
+            noisy[bisect_left(noisy, body["from"]) :] = body.get("noisy", ())
         elif "part" in body:
-            self._parts.setdefault(body["index"], []).append(body["part"])
-        else:
-            shots = self._shots.pop(body["index"], [])
+            self._parts.setdefault(index, {})[number] = body["part"]
+        elif index not in self.outcomes:
+            shots = self._shots.get(index, [])
             self.total = body["total"]
-            self.outcomes[body["index"]] = Outcome(
-                value=_whole(body.get("value"), self._parts.pop(body["index"], []), shots),
+            self.outcomes[index] = Outcome(
+                value=_whole(body.get("value"), self._parts.get(index, {}).values(), shots),
                 error=body["error"],
                 device=body.get("device"),
                 noisy=body.get("noisy", False),
                 label=body["label"],
                 shots=shots,
+                noisy_shots=self._noisy.get(index, []),
             )
+            for ahead in self._shots, self._noisy, self._parts:
+                ahead.pop(index, None)
 
 
-def _whole(value: Any, parts: list[Json], shots: list[Any]) -> Any:
+_Receipts = dict[int, dict[int, Json]]
+"""For each batch that is being submitted, by its tag, what the session said to each message, by its first command."""
+
+
+def _note_receipt(receipts: _Receipts, reply: Json) -> None:
+    """Receipts need no order, so a pushed one counts at once, even while the log is behind."""
+    if (of_batch := receipts.get(-int(reply.get("tag", 0)))) is not None:
+        receipt = decode_payload(reply["payload"])
+        of_batch[receipt["first"]] = receipt
+
+
+def _whole(value: Any, parts: Iterable[Json], shots: list[Any]) -> Any:
     """Puts back into a value what came ahead of it."""
     ahead: Json = {}
     if shots and isinstance(shots[0], str):
@@ -139,19 +171,21 @@ class Batch:
 
     def done(self) -> bool:
         """Says whether every command has its outcome, without waiting. Raises JobEnded if some never will."""
-        with suppress(TimeoutError):
-            self.session._await(self._answers, 0)
-        return self._answers.complete
+        return self.session._await(self._answers, Deadline(0))
 
     def result(self, timeout: Seconds | None = None) -> list[Outcome]:
         """Waits for every outcome, and returns them in order. A failed command is an outcome too."""
-        self.session._await(self._answers, timeout)
+        return self._result(Deadline(timeout))
+
+    def _result(self, deadline: Deadline) -> list[Outcome]:
+        if not self.session._await(self._answers, deadline):
+            raise self.session._still_busy(self._answers)
         return list(self.so_far().values())
 
     def cancel(self) -> None:
         """Gives each unfinished command the error ``cancelled``. The session and its other batches go on."""
         if not self.done():
-            self.session._connection.send({"cancel": True}, key=self.session._key, tag=self._tag)
+            self.session._tell({"cancel": True}, self._tag)
 
     def so_far(self) -> dict[int, Outcome]:
         """The outcomes that there are now, by position. It works on a cancelled session too."""
@@ -161,20 +195,27 @@ class Batch:
 
 
 class Session:
-    """Holds device time across many calls. It is safe for concurrent use.
+    """Holds device time across many calls. It is safe for concurrent use, by threads and by forked processes.
 
     Leaving its ``with`` block closes it; leaving by an exception other than a timeout also abandons
     unfinished commands.
     """
 
-    def __init__(self, transport: Transport, job: Job, reattached: bool, key: int = 0) -> None:
+    def __init__(self, transport: Transport, job: Job, args: Json, key: int | None, reattached: bool = False) -> None:
+        """Without a ``key`` it stands for all of the devices that the job has booked together."""
+        devices = range(len(args.get("together", [args])))
+        if key is not None and key not in devices:
+            raise ValueError(f"session {job.id} has no position {key}; its devices have 0 to {devices[-1]}")
         self._transport = transport
-        self._key = key
+        self._args = args
+        self._keys = devices if key is None else [key]
         self._reattached = reattached
-        self._reading = threading.Lock()
         self._open: dict[int, _Answers] = {}
-        self._connection = Connection(transport, job.id, 0, job.status, everyones=True)
+        self._receipts: _Receipts = {}
+        peek = partial(_note_receipt, self._receipts)
+        self._channel = Channel(transport, job.id, 0, job._status_by, may_rest=True, peek=peek)
         self._closed = False
+        self._entered_in = os.getpid()
         self.job = job
         self.id = job.id
 
@@ -182,9 +223,12 @@ class Session:
         return f"<Session {self.id}>"
 
     def __enter__(self) -> Self:
+        self._entered_in = os.getpid()
         return self
 
     def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        if self._entered_in != os.getpid():  # A forked child is leaving its parent's block.
+            return
         if failure is None:
             self.close()
             self.job.wait()
@@ -198,8 +242,11 @@ class Session:
 
     def hold(self, timeout: Seconds | None = None) -> Window:
         """Returns the session's window, booking one if it has none. The window may not have opened yet."""
-        answers = self._request([{"hold": True}], None)[1]
-        self._await(answers, timeout)
+        deadline, key, tag = Deadline(timeout), self._key(), _new_tag()
+        answers = self._open[tag] = _Answers()
+        answers.posted = self._channel.send([{"hold": True}], key, tag)
+        if not self._await(answers, deadline):
+            raise self._still_busy(answers)
         assert answers.hold is not None
         if "error" in answers.hold:
             raise DeviceError(f"session {self.id} could not book", answers.hold["error"])
@@ -217,26 +264,83 @@ class Session:
         timeout: Seconds | None = None,
     ) -> Outcome:
         """Runs one program and waits. Raises DeviceError if it fails."""
-        (outcome,) = self.submit([Command(program, inputs or {})], shots=shots, stream=stream).result(timeout)
+        deadline = Deadline(timeout)
+        batch = self._submit([Command(program, inputs or {})], shots, {"stream": stream}, deadline)
+        (outcome,) = batch._result(deadline)
         if outcome.error is not None:
             raise DeviceError("the command failed", outcome.error)
         return outcome
 
     def submit(self, commands: Iterable[Command | Program], *, shots: int = 1024, stream: bool = False) -> Batch:
-        """Queues commands, and returns once they are saved. They run even if this process ends."""
+        """Queues commands, and returns once the session has taken them. They run even if this process ends.
+
+        If its queue is full, this waits while that drains, and otherwise raises ApiError.
+        """
         return self._submit(commands, shots, {"stream": stream})
 
-    def _submit(self, commands: Iterable[Command | Program], shots: int, rules: Json) -> Batch:
+    def _submit(
+        self, commands: Iterable[Command | Program], shots: int, rules: Json, deadline: Deadline | None = None
+    ) -> Batch:
         if isinstance(commands, str | Mapping):
             raise TypeError("submit takes a list of programs; use run for one")
         encoded = [_encode(each if isinstance(each, Command) else Command(each), shots) for each in commands]
         if not encoded:
             raise ValueError("there is nothing to run; give at least one program")
-        return Batch(self, *self._request(list(_messages(encoded, rules)), len(encoded)))
+        messages, deadline = _messages(encoded, rules), deadline or Deadline(None)
+        most_free, patience = -1, Deadline(None)
+        while True:
+            key, tag = self._key(), _new_tag()
+            answers = self._open[tag] = _Answers(len(encoded))
+            try:
+                free = self._offer(messages, key, tag, deadline)
+            except BaseException:
+                self._open.pop(tag, None)
+                raise
+            finally:
+                self._receipts.pop(tag, None)
+            if free is None:
+                return Batch(self, tag, answers)
+            del self._open[tag]
+            if free > most_free:
+                most_free, patience = free, Deadline(_ROOM_PATIENCE_S)
+            if patience.passed or deadline.passed or messages[0]["later"] > self._args["room"]:
+                raise self._full(free)
+            time.sleep(deadline.remaining(_ROOM_POLL_S))
+
+    def _offer(self, messages: list[Json], key: int, tag: int, deadline: Deadline) -> int | None:
+        """Returns None if the session has taken the batch, or else how many bytes it has room for."""
+        if "room" not in self._args:  # A session of an earlier release gives no receipts.
+            self._open[tag].posted = self._channel.send(messages, key, tag)
+            return None
+        receipts = self._receipts[tag] = {}
+
+        def refusal(group: list[Json]) -> Json | None:
+            posted, wanted = self._channel.send(group, key, tag), {message["first"] for message in group}
+            if not self._channel.wait(lambda: wanted.issubset(receipts) or None, self._file, deadline, posted):
+                raise self._still_busy(None)
+            refused = next((receipts[first] for first in wanted if "refused" in receipts[first]), None)
+            if refused and refused["refused"] == "closed":
+                raise self._is_closed()
+            return refused
+
+        # The first message asks for room for all, so that a batch is taken whole or not at all.
+        if refused := refusal(messages[:1]):
+            return int(refused["free"])
+        try:
+            for start in range(1, len(messages), _MAX_UNTAKEN_MESSAGES):
+                if refused := refusal(messages[start : start + _MAX_UNTAKEN_MESSAGES]):
+                    raise self._full(refused["free"])
+        except ApiError as error:
+            if not isinstance(error, Unavailable):
+                self._tell({"cancel": True}, tag)
+            raise
+        return None
 
     def batches(self) -> list[Batch]:
         """Reads from the job's log every batch that has an outcome so far, oldest first."""
-        reader = self if self._reattached else Session(self._transport, self.job, reattached=True)
+        reader = self
+        if not self._reattached or "together" in self._args:  # The log does not say whose a batch is.
+            reader = Session(self._transport, self.job, self._args, None, reattached=True)
         replies = (record.fields for record in self.job.records("sent") if "payload" in record.fields)
         tags = dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"])
         return [Batch(reader, tag, reader._answers(tag)) for tag in tags]
@@ -244,59 +348,69 @@ class Session:
     def close(self) -> None:
         """Ends the session once its queued commands have run, without waiting. Their outcomes stay readable."""
         if not self._closed:
-            self._connection.send({"close": True}, key=self._key)
+            self._tell({"close": True})
             self._closed = True
             self._hang_up_if_done()
 
     def cancel(self) -> None:
         """Ends the session now. Commands without an outcome never get one."""
         self._closed = True
-        self._connection.close()
+        self._channel.close()
         self.job.cancel()
 
-    def _request(self, messages: Sequence[Json], total: int | None) -> tuple[int, _Answers]:
+    def _key(self) -> int:
+        """Which of the job's sessions a new request is for."""
         if self._closed:
-            raise RepriseError(f"session {self.id} is closed; open another")
-        # Tags are random, since a client that reattaches cannot know those of requests under way.
-        tag = 1 + secrets.randbits(48)
-        answers = self._open[tag] = _Answers(total)
-        self._connection.send_all(messages, key=self._key, tag=tag)
-        return tag, answers
+            raise self._is_closed()
+        if len(self._keys) > 1:
+            raise ValueError(f"job {self.id} booked devices together; say which, by attach({self.id}, position)")
+        return self._keys[0]
+
+    def _tell(self, request: Json, tag: int = 0) -> None:
+        for key in self._keys:
+            self._channel.tell(request, key, tag)
+
+    def _is_closed(self) -> RepriseError:
+        return RepriseError(f"session {self.id} is closed; open another")
+
+    def _full(self, free: int) -> ApiError:
+        room = f"session {self.id} has room for {max(free, 0):,} more bytes of commands, of {self._args['room']:,}"
+        advice = "submit this batch when earlier ones have run, or open the session with more memory_mib"
+        return ApiError("resource_exhausted", f"{room}; {advice}")
+
+    def _still_busy(self, answers: _Answers | None) -> TimeoutError:
+        cause = None
+        with suppress(TimeoutError):
+            cause = self.job._status_by(Deadline(0)).waiting_for
+        progress = f" after {len(answers.outcomes)} of {answers.total} commands" if answers and answers.total else ""
+        return TimeoutError(f"session {self.id} is still busy{progress}" + (f"; it waits for {cause}" if cause else ""))
 
     def _answers(self, tag: int) -> _Answers:
         return self._open.setdefault(tag, _Answers())
 
-    def _await(self, answers: _Answers, timeout: Seconds | None) -> None:
-        deadline = Deadline(timeout)
-        while not answers.complete:
-            try:
-                with self._reading:
-                    if not answers.complete:
-                        self._file(self._connection.receive(deadline.remaining(_TURN_S)))
-            except TimeoutError:
-                if deadline.passed:
-                    raise TimeoutError(self._describe_wait(answers) if timeout else "") from None
-            except JobEnded:
-                self._connection.close()
-                raise
+    def _await(self, answers: _Answers, deadline: Deadline) -> bool:
+        """Says whether the answers were complete in time."""
+        self._channel.wait(lambda: answers.complete or None, self._file, deadline, answers.posted)
         self._hang_up_if_done()
+        return answers.complete
 
-    def _describe_wait(self, answers: _Answers) -> str:
-        cause = self.job.status().waiting_for
-        progress = f" after {len(answers.outcomes)} of {answers.total} commands" if answers.total else ""
-        return f"session {self.id} is still busy{progress}" + (f"; it waits for {cause}" if cause else "")
-
-    def _file(self, reply: Reply) -> None:
+    def _file(self, reply: Json, _epoch: int) -> None:
+        if (tag := int(reply.get("tag", 0))) < 0:
+            _note_receipt(self._receipts, reply)
         # A client that reattached may yet be asked for any batch, so it keeps them all.
-        answers = self._answers(reply.tag) if self._reattached else self._open.get(reply.tag)
-        if answers is not None:
-            answers.add(reply.value)
+        elif answers := self._answers(tag) if self._reattached else self._open.get(tag):
+            answers.add(int(reply["number"]), decode_payload(reply.get("payload")))
             if answers.complete and not self._reattached:
-                del self._open[reply.tag]
+                self._open.pop(tag, None)
 
     def _hang_up_if_done(self) -> None:
         if self._closed and all(answers.complete for answers in self._open.copy().values()):
-            self._connection.close()
+            self._channel.close()
+
+
+def _new_tag() -> int:
+    """Tags are random, since a client that reattaches or forks cannot know those of requests under way."""
+    return 1 + secrets.randbits(48)
 
 
 def _encode(command: Command, default_shots: int) -> Json:
@@ -315,14 +429,25 @@ def _encode(command: Command, default_shots: int) -> Json:
     }
 
 
-def _messages(commands: list[Json], rules: Json) -> Iterator[Json]:
-    sizes = [len(encode_json(command)) for command in commands]
+def _messages(commands: list[Json], rules: Json) -> list[Json]:
+    sizes = [len(encode_json(command).encode()) for command in commands]
     if sum(sizes) > _MAX_BATCH_BYTES:
         raise ValueError(f"a batch of {sum(sizes)} bytes is over the limit of {_MAX_BATCH_BYTES}; split it")
+    if max(sizes) > _MAX_COMMAND_BYTES:
+        raise ValueError(f"a command of {max(sizes)} bytes is over the limit of {_MAX_COMMAND_BYTES}")
+    messages: list[Json] = []
+    later = 0
+    for first, end in reversed(list(_spans(sizes))):
+        messages.append({"commands": commands[first:end], "first": first, "total": len(sizes), "later": later, **rules})
+        later += _REQUEST_BYTES + sum(sizes[first:end]) + end - first
+    return messages[::-1]
+
+
+def _spans(sizes: list[int]) -> Iterator[tuple[int, int]]:
     first = size = 0
     for end, next_size in enumerate([*sizes, _MESSAGE_BYTES + 1]):
         if end > first and size + next_size > _MESSAGE_BYTES:
-            yield {"commands": commands[first:end], "first": first, "total": len(commands), **rules}
+            yield first, end
             first, size = end, 0
         size += next_size
 
@@ -334,9 +459,13 @@ class Together(tuple[Session, ...]):
     """
 
     def __enter__(self) -> Self:
+        for session in self:
+            session.__enter__()
         return self
 
     def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        if self[0]._entered_in != os.getpid():
+            return
         for session in self[1:]:
             if failure is None:
                 session.close()
@@ -344,5 +473,5 @@ class Together(tuple[Session, ...]):
                 session.__exit__(failure)
             else:
                 session._closed = True
-                session._connection.close()
+                session._channel.close()
         self[0].__exit__(failure)

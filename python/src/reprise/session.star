@@ -5,13 +5,19 @@
 #   {"hold": true}                                     {"window": {...}} or {"error": ...}
 #   {"commands": [...], "first", "total", "stream"}    for each command: {"index", "total", "label",
 #                                                        "device", "noisy", "value" or "error"};
-#                                                        before it, if streamed: {"index", "from", "shots"}
+#                                                        before it, if streamed: {"index", "from", "shots", "noisy"}
 #                                                        or if split or large: {"index", "part"}
 #   {"cancel": true}, under a batch's tag              the error "cancelled", for each command that is left
 #   {"close": true}                                    none
 #
+# Commands with "later", the bytes of their batch that are still to come, get a receipt at once, under the negated tag:
+# {"first"} if they are taken, and with "refused" if they are not. Room for the later ones is kept.
+#
 # Commands with "then", a number of seconds, go on in windows of that length if they outlast a booking.
 # Devices that were booked together have a session each. A request's key says which it is for.
+#
+# The main process is the door. It never waits for anything but messages, so the mailbox does not fill while
+# a session waits for a device. It alone decides that a session is over, so none ends with commands that were taken.
 
 ATTEMPTS = 3
 IN_FLIGHT = 256
@@ -21,11 +27,16 @@ STREAMED_IN_FLIGHT = 65536
 SHOTS_REPLY_BYTES = 500000
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
+MAX_ERROR_BYTES = 10000
+
+# A queued request takes this much besides its commands.
+REQUEST_BYTES = 1024
+
+# Room is kept this long for a batch's next message.
+PROMISE_LIFE = 60.0
 
 # A window moves by a second or more. A result that seems less early shows only that an epoch has one time.
 LEAST_MOVE = 0.1
-
-REQUESTS = ("client", "message")
 
 # These errors say that the window is gone, and nothing about the command.
 WINDOW_LOST = ("revoked", "window_ended", "window_missed", "outcome_unknown")
@@ -80,7 +91,7 @@ def adopt(state, window):
         state["lost"] = window.error
         log("refused", error = window.error)
         return window.error
-    state.update(window = window, start = window.start, end = window.end)
+    state.update(window = window, start = window.start, end = window.end, used = False)
     log("booked", **describe(window))
     return None
 
@@ -103,18 +114,27 @@ def note_open(state):
         state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog):
-    return {"window": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "active": now()}
+    return {"window": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
 
 def tasks_of(request):
     """A task has "done" of its command's shots, and asks for at "most" so many at once."""
     return [
-        dict(index = request.value["first"] + i, command = c, attempts = 0, most = c["shots"], done = 0, device = None, noisy = False, shots = [], size = 0)
-        for i, c in enumerate(request.value["commands"])
+        dict(index = request.value["first"] + i, command = c, attempts = 0, most = c["shots"], done = 0, device = None, noisy = False, shots = [], distrusted = [], size = 0)
+        for i, c in enumerate(json.decode(request.value["commands"]))
     ]
+
+def size_of(request):
+    return REQUEST_BYTES + len(request["commands"])
+
+def retire(request):
+    """Tells the door that every command of a request has been answered."""
+    send(request.sender, {"retired": size_of(request.value)})
 
 def answer(request, task, value = None, error = None):
     flush_shots(request, task)
     body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], device = task["device"], noisy = task["noisy"], value = value, error = error)
+    if error and len(error) > MAX_ERROR_BYTES:
+        body["error"] = "".join(error.codepoints()[:MAX_ERROR_BYTES // 4])
     if len(json.encode(body)) > MAX_REPLY_BYTES:
         body.update(value = None, error = "limit: the result is too large; take fewer shots")
     reply(request.origin, body, tag = request.tag)
@@ -128,26 +148,34 @@ def send_parts(request, task, value, always):
         parts = 1 + len(json.encode(whole)) // PART_BYTES
         if parts == 1 and not always:
             continue
-        entries = list(whole.items()) if type(whole) == "dict" else whole
+        entries = list(whole)
         step = 1 + len(entries) // parts
         for i in range(0, len(entries), step):
             some = entries[i:i + step]
-            reply(request.origin, {"index": task["index"], "part": {key: dict(some) if type(whole) == "dict" else some}}, tag = request.tag)
+            reply(request.origin, {"index": task["index"], "part": {key: {bits: whole[bits] for bits in some} if type(whole) == "dict" else some}}, tag = request.tag)
         value = {name: each for name, each in value.items() if name != key}
     return value
 
 def flush_shots(request, task):
     if task["shots"]:
-        reply(request.origin, {"index": task["index"], "from": task["done"] - len(task["shots"]), "shots": task["shots"]}, tag = request.tag)
-        task.update(shots = [], size = 0)
+        reply(request.origin, {"index": task["index"], "from": task["done"] - len(task["shots"]), "shots": task["shots"], "noisy": task["distrusted"]}, tag = request.tag)
+        task.update(shots = [], distrusted = [], size = 0)
 
-def take_shot(request, task, shot):
-    if "bits" in shot:
+def take_shot(request, task, m):
+    shot = m.value
+    if m.noisy:
+        task["noisy"] = True
+        task["distrusted"].append(task["done"])
+        task["size"] += 8
+    if type(shot.get("bits")) == "string":
         task["shots"].append(shot["bits"])
         task["size"] += 3 + len(shot["bits"])
-    else:
+    elif type(shot.get("phases")) == "list":
         task["shots"].append(shot["phases"])
         task["size"] += 25 * len(shot["phases"])
+    else:  # a provider's own kind of shot
+        task["shots"].append(shot)
+        task["size"] += len(json.encode(shot))
     task["done"] += 1
     if task["size"] >= SHOTS_REPLY_BYTES:
         flush_shots(request, task)
@@ -157,7 +185,7 @@ def start_piece(request, task, window):
     command, stream = task["command"], request.value["stream"]
     if task["done"] and task["device"] != window.device:  # one result never mixes two devices
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
-        task.update(done = 0, noisy = False, shots = [], size = 0)
+        task.update(done = 0, noisy = False, shots = [], distrusted = [], size = 0)
     asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
     task.update(device = window.device, asked = asked, before = task["done"])
     return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False)
@@ -173,7 +201,7 @@ def split(args, request, task, error):
     log("split", tag = request.tag, index = task["index"], shots = task["most"])
     return True
 
-def take_outcome(args, request, task, m, error, began):
+def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
     wanted, value = task["command"]["shots"], m.value
     task["noisy"] = task["noisy"] or m.noisy
@@ -189,7 +217,7 @@ def take_outcome(args, request, task, m, error, began):
         task["done"] -= 1
     if task["done"] > task["before"]:
         task["attempts"] = 0
-    elif began:
+    elif counts:
         task["attempts"] += 1
     if not error:
         if task["before"] < task["done"] and task["done"] < wanted:
@@ -206,7 +234,7 @@ def take_outcome(args, request, task, m, error, began):
     return False
 
 def is_commands(m):
-    return m.kind in REQUESTS and type(m.value) == "dict" and "commands" in m.value
+    return m.kind == "message" and "commands" in m.value
 
 def cancel_queued(state, tag):
     queued = list(state["backlog"])
@@ -215,6 +243,8 @@ def cancel_queued(state, tag):
         if is_commands(m) and m.tag == tag:
             for task in tasks_of(m):
                 answer(m, task, error = "cancelled")
+            retire(m)
+            sleep(0)  # replies take memory until their step ends
         else:
             state["backlog"].append(m)
 
@@ -231,9 +261,9 @@ def run_round(state, args, request, tasks):
     is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
     while running:
         m = recv()
-        if m.kind in REQUESTS and m.value == {"hold": True} and not lost:
+        if m.kind == "message" and m.value == {"hold": True} and not lost:
             answer_hold(state, m, None)  # the commands may wait for days
-        elif m.kind in REQUESTS and m.value == {"cancel": True}:
+        elif m.kind == "message" and m.value == {"cancel": True}:
             cancel_queued(state, m.tag)
             if m.tag == request.tag:
                 for task in again + list(running.values()) + later:
@@ -245,17 +275,19 @@ def run_round(state, args, request, tasks):
         elif m.command not in running:
             continue
         elif not m.last:
-            take_shot(request, running[m.command], m.value)
+            take_shot(request, running[m.command], m)
         else:
             task = running.pop(m.command)
             if m.error not in WINDOW_LOST:
                 note_open(state)
+                state["used"] = True
             error = "device_timeout" if m.kind == "timeout" else m.error
             if is_remnant and error and "its window" in error:
                 error = "window_ended"
 
-            # The commands behind the one that met the window's end never began.
-            if take_outcome(args, request, task, m, error, began = not (lost and error in WINDOW_LOST)):
+            # The commands behind the one that met the window's end never began, and that one is not to blame if others had its time.
+            spared = (lost and error in WINDOW_LOST) or (state["used"] and error == "window_ended")
+            if take_outcome(args, request, task, m, error, counts = not spared):
                 again.append(task)
             if error in WINDOW_LOST:
                 lost = error
@@ -283,9 +315,10 @@ def run_batch(state, args, request):
             let_go(after, renewing, "idle")
     for task in tasks:
         answer(request, task, error = error)
+    retire(request)
 
 def next_message(state, args):
-    """Waits for a message, and applies the rules for a silent client. None ends the session."""
+    """Waits for a message, and applies the rules for a silent client. None says that it has expired."""
     if state["backlog"]:
         return state["backlog"].pop(0)
     if state["window"] or state["revoked"]:
@@ -298,26 +331,23 @@ def next_message(state, args):
         state["active"] = now()
     return recv(timeout = max(state["active"] + args["expire"] - now(), 0.0))
 
-def serve(args, window):
+def serve(args, window, door):
     state = new_state([])
     if window:
         adopt(state, window)
     while True:
         m = next_message(state, args)
         if m == None:
-            return "expired"
+            send(door, {"expired": True})
+            m = recv()
         if m.kind == "finish":
             return "finished"
         if m.kind == "fault" and state["window"] and state["window"].id in m.value.revoked:
             let_go(state, args, "revoked")
-        if m.kind not in REQUESTS:
+        if m.kind != "message":
             continue
-        if type(m.value) != "dict":
-            reply(m.origin, {"error": "not a request of a session"}, tag = m.tag)
-        elif "close" in m.value:
-            if not any([is_commands(queued) for queued in state["backlog"]]):
-                return "closed"
-            state["backlog"].append(m)  # another client's came after it
+        if "close" in m.value:
+            return m.value["close"]
         elif "cancel" in m.value:
             cancel_queued(state, m.tag)
         elif "commands" in m.value:
@@ -329,13 +359,65 @@ def serve(args, window):
 def book_together(args):
     return book([each["device"] for each in args["together"]], args["seconds"], at = args["at"])
 
-def pass_on(pids):
-    """Gives the sessions the requests that came before they listened."""
-    while True:
-        m = recv(kind = "client", timeout = 0)
-        if m == None:
-            return
-        send(pids[m.key % len(pids)], m.value, tag = m.tag, origin = m.origin)
+def end_if_idle(queue, rule):
+    if not queue["requests"] and not queue["over"]:
+        queue["over"] = True
+        send(queue["pid"], {"close": rule})
+
+def refuse(m, why, free):
+    if "later" in m.value:
+        reply(m.origin, {"first": m.value["first"], "refused": why, "free": free}, tag = -m.tag)
+        return
+    for i, command in enumerate(m.value["commands"]):
+        reply(m.origin, dict(index = m.value["first"] + i, total = m.value["total"], label = command["label"], error = "limit: the session is " + why), tag = m.tag)
+
+def admit(room, queue, m):
+    """Queues commands as text, which takes a fraction of their memory, unless there is no room."""
+    request = dict(m.value, commands = json.encode(m.value["commands"]))
+    size, later = size_of(request), request.get("later", 0)
+    room["kept"] = {tag: kept for tag, kept in room["kept"].items() if kept[1] > now()}
+    expected = room["kept"].pop(m.tag, None)
+    free = room["free"] - sum([kept[0] for kept in room["kept"].values()])
+
+    # The client's text is not quite this program's, so what it said would come may be a little more.
+    if size + later > free + (room["slack"] if expected else 0):
+        refuse(m, "full", free)
+        return
+    if later:
+        room["kept"][m.tag] = (later, now() + PROMISE_LIFE)
+    room["free"] -= size
+    queue["requests"] += 1
+    send(queue["pid"], request, tag = m.tag, origin = m.origin)
+    if "later" in request:
+        reply(m.origin, {"first": request["first"]}, tag = -m.tag)
+
+def take_request(room, queues, m):
+    queue = queues[m.key % len(queues)]
+    if type(m.value) != "dict":
+        reply(m.origin, {"error": "not a request of a session"}, tag = m.tag)
+    elif all([each["over"] for each in queues]):
+        pass  # the client hears that the job has ended
+    elif "close" in m.value:
+        queue["closing"] = True
+        end_if_idle(queue, "closed")
+    elif queue["over"]:
+        if "commands" in m.value:
+            refuse(m, "closed", 0)
+        elif "cancel" not in m.value:
+            reply(m.origin, {"error": "closed"}, tag = m.tag)
+    elif "commands" in m.value:
+        admit(room, queue, m)
+    else:
+        if "cancel" in m.value:
+            room["kept"].pop(m.tag, None)
+        send(queue["pid"], m.value, tag = m.tag, origin = m.origin)
+
+def take_news(room, queue, news):
+    if "retired" in news:
+        room["free"] += news["retired"]
+        queue["requests"] -= 1
+    if queue["closing"] or "expired" in news:
+        end_if_idle(queue, "closed" if queue["closing"] else "expired")
 
 def main(args):
     sessions = [(args, None)]
@@ -344,10 +426,17 @@ def main(args):
         spawn(book_together, args, watch = True)
         windows = recv(kind = "exit").value
         sessions = [(dict(args, at = w.start, **each), w) for each, w in zip(args["together"], windows)]
-    pids = [spawn(serve, own, window, domain = own["domain"], name = "session", watch = True) for own, window in sessions]
-    listen(pids)
-    pass_on(pids)
-    for _ in pids:
-        rule = recv(kind = "exit").value
+    pids = [spawn(serve, own, window, me(), domain = own["domain"], name = "session", watch = True) for own, window in sessions]
+    queues = [dict(pid = each, requests = 0, closing = False, over = False) for each in pids]
+    room, left = {"free": args["room"], "slack": args["room"] // 8, "kept": {}}, len(pids)
+    while left:
+        m = recv()
+        if m.kind == "client":
+            take_request(room, queues, m)
+        elif m.kind == "message":
+            take_news(room, queues[pids.index(m.sender)], m.value)
+        elif m.kind == "exit":
+            queues[pids.index(m.sender)]["over"] = True
+            rule, left = m.value, left - 1
     log("ended", rule = rule)
     return {"rule": rule}

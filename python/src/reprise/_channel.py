@@ -1,0 +1,255 @@
+"""The way to one part of a job and back, which connections and sessions share."""
+
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import TypeVar
+
+from ._fork import PerProcess
+from ._listener import Listener, Pushes
+from ._sender import Sender
+from ._transport import Transport
+from ._wire import Deadline, Json, enum_name
+from .errors import ApiError, JobEnded, Unavailable
+from .records import LogReader
+from .views import Status
+
+T = TypeVar("T")
+Keep = Callable[[Json, int], None]
+"""Stores a reply of an epoch. After KeyboardInterrupt it may be given the last one again."""
+
+# A lost push looks like a slow job, so a receiver that hears nothing looks in the log, ever more rarely.
+_FIRST_LOOK_S, _LAST_LOOK_S = 0.25, 2.0
+# Threads take turns of this length to read. One that waits for its turn sees this often if it still needs one.
+_TURN_S, _RECHECK_S = 0.05, 0.005
+# A stream costs a thread and a socket, and a process may have thousands of sessions whose results it has yet to read.
+_MAX_IDLE_LISTENERS, _IDLE_S = 16, 0.2
+_dispensable: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
+
+
+class _Looks:
+    """Says when to look in the log."""
+
+    def __init__(self) -> None:
+        self._silence_s, self.due_at = _FIRST_LOOK_S, 0.0
+
+    def soon(self) -> None:
+        self._silence_s, self.due_at = _FIRST_LOOK_S, time.monotonic() + _FIRST_LOOK_S
+
+    def later(self) -> None:
+        self._silence_s = min(2 * self._silence_s, _LAST_LOOK_S)
+        self.due_at = time.monotonic() + self._silence_s
+
+    @property
+    def due(self) -> bool:
+        return time.monotonic() >= self.due_at
+
+
+class Posted:
+    """Messages that are saved. Their job may still reject them, which only its log tells."""
+
+    def __init__(self, transport: Transport, job: int, address: str, tag: int, since_epoch: int) -> None:
+        self._log = LogReader(transport, job, ["rejection"])
+        self._log.through_epoch = max(since_epoch - 1, 0)
+        self._looks = _Looks()
+        self._looks.soon()
+        self._job, self._tag, self.address = job, tag, address
+
+    def check(self, deadline: Deadline) -> None:
+        """Raises ApiError if one was rejected. That the job has ended is for JobEnded to say."""
+        if not self._looks.due:
+            return
+        for block in self._log.blocks(deadline=deadline):
+            for rejection in (record["rejection"] for record in block["records"]):
+                reason = enum_name(rejection.get("reason"), "REASON_")
+                named = rejection.get("kind"), rejection.get("sender"), int(rejection.get("tag", 0))
+                if named == ("MESSAGE_KIND_CLIENT", self.address, self._tag) and reason != "job_ended":
+                    code, why = _REJECTIONS.get(reason, ("failed_precondition", "its records say more"))
+                    raise ApiError(code, f"job {self._job} rejected the message as {reason}; {why}")
+        self._looks.later()
+
+
+_REJECTIONS: dict[str | None, tuple[str, str]] = {
+    "malformed": ("invalid_argument", "values may be nested 200 deep, and whole numbers have 64 bits"),
+    "mailbox_full": ("resource_exhausted", "send it again once the job has taken those that wait"),
+}
+
+
+class Channel(PerProcess):
+    """Sends to one part, and hands over all of that part's replies in order, whoever they are for.
+
+    Replies are pushed, which is quick but can lose some. A part numbers all its replies, so a pushed
+    one is taken only if it is the next. Gaps and silences are filled from the job's log.
+
+    KeyboardInterrupt can come at any line, so a reply is first stored, and only then counted as taken.
+    """
+
+    def __init__(
+        self,
+        transport: Transport,
+        job: int,
+        part: int,
+        status: Callable[[Deadline], Status],
+        *,
+        since_epoch: int = 0,
+        may_rest: bool = False,
+        peek: Callable[[Json], None] | None = None,
+    ) -> None:
+        """One that ``may_rest`` can lose its stream while it is not in use. ``peek`` sees pushes out of order."""
+        self._transport, self._job, self._part = transport, job, part
+        self._status, self._may_rest, self._peek = status, may_rest, peek
+        self._sender = Sender(transport, job, since_epoch)
+        self._log = LogReader(transport, job, ["sent"])
+        self._log.through_epoch = max(since_epoch - 1, 0)
+        self._last_number = 0
+        self._looks = _Looks()
+        super().__init__()
+
+    def _enter_process(self) -> None:
+        self._reading = threading.RLock()
+        self._opening = threading.Lock()
+        self._pushes = Pushes(self._peek)
+        self._listener: Listener | None = None
+        self._addresses: set[str] = set()
+
+    def close(self) -> None:
+        """Stops listening, until the next message is sent."""
+        listener, self._listener = self._listener, None
+        if listener:
+            listener.close()
+
+    __del__ = close
+
+    def listen(self) -> str:
+        """Makes sure that replies are pushed, and returns their address."""
+        address = self._open_listener().address()
+        self._addresses.add(address)
+        return address
+
+    def _open_listener(self) -> Listener:
+        with self._opening:
+            listener = self._listener
+            if listener is None or listener.stopped or listener.session != self._sender.session:
+                self.close()
+                self._listener = listener = Listener(self._transport, self._sender.session, self._pushes.add)
+                if self._may_rest:
+                    _rest_others(listener)
+            listener.used_at = time.monotonic()
+            return listener
+
+    def send(self, values: Iterable[object], key: int, tag: int) -> Posted:
+        """Saves messages that want replies."""
+        address, since = self.listen(), self._sender.earliest_epoch()
+        self._sender.send(values, self._part, key, tag, want_reply=True)
+        self._looks.soon()
+        return Posted(self._transport, self._job, address, tag, since)
+
+    def tell(self, value: object, key: int, tag: int = 0) -> None:
+        """Saves a message that wants no reply of its own."""
+        self._sender.send([value], self._part, key, tag, want_reply=False)
+        self._looks.soon()
+
+    def change_address(self) -> None:
+        """Has the replies to later messages sent to a new address."""
+        self._sender = self._sender.successor()
+
+    def is_own(self, reply: Json) -> bool:
+        return reply["address"] in self._addresses
+
+    def wait(self, find: Callable[[], T | None], keep: Keep, deadline: Deadline, posted: Posted | None) -> T | None:
+        """Gives replies to ``keep`` until ``find`` returns something, or the deadline has passed.
+
+        One thread at a time is in ``keep``. It raises JobEnded once there can be no more replies.
+        """
+        last_turn = False
+        while not (found := find()) and not last_turn:
+            try:
+                if self._reading.acquire(timeout=_RECHECK_S) and not (found := find()):
+                    ended = self._advance(keep, deadline)
+                    if (found := find()) is None and ended:
+                        self.close()
+                        raise JobEnded(ended)
+                    if found is None and posted:
+                        posted.check(deadline)
+            except TimeoutError:
+                break
+            finally:
+                with suppress(RuntimeError):  # It was not acquired.
+                    self._reading.release()
+            if found:
+                break
+            last_turn = deadline.passed
+        return found
+
+    def _advance(self, keep: Keep, deadline: Deadline) -> Status | None:
+        """Reads for one turn. Returns the job's status if it has ended, and every reply has been handed over."""
+        if self._listener and self._may_rest:
+            self._open_listener()
+        if self._pushes.untaken:
+            self._take_pushed(keep, fill_gaps=True)
+        else:
+            self._pushes.bell.wait(deadline.remaining(min(self._looks.due_at - time.monotonic(), _TURN_S)))
+            self._take_pushed(keep, fill_gaps=False)
+        return self._look(keep, deadline) if self._looks.due else None
+
+    def _take_pushed(self, keep: Keep, fill_gaps: bool) -> None:
+        untaken = self._pushes.untaken
+        for _ in range(len(untaken)):
+            reply = untaken[0]
+            if int(reply["number"]) > self._last_number + 1:
+                through = max(int(reply["epoch"]), int(untaken[-1]["epoch"]))
+                if not fill_gaps or not self._await_log(keep, through):
+                    return
+            self._accept(keep, reply, int(reply["epoch"]))
+            untaken.popleft()
+            self._looks.soon()
+
+    def _look(self, keep: Keep, deadline: Deadline) -> Status | None:
+        status = self._status(deadline)
+        found_own = self._read_log(keep, self._log.blocks(deadline=deadline))
+        if status.state.final and self._await_log(keep, status.end_epoch):
+            return status
+        if found_own and (listener := self._listener):
+            listener.reconnect()
+        self._looks.later()
+        return None
+
+    def _await_log(self, keep: Keep, through_epoch: int) -> bool:
+        """Reads through an epoch, unless it takes long to be verified. The caller has a deadline to watch."""
+        try:
+            self._read_log(keep, self._log.blocks(through_epoch, deadline=Deadline(0), takes_s=0))
+        except (TimeoutError, Unavailable):  # The next look finds out whether the cluster is down.
+            return False
+        return True
+
+    def _read_log(self, keep: Keep, blocks: Iterable[Json]) -> bool:
+        """Says whether it found a new reply that should have been pushed."""
+        found_own = False
+        for block in blocks:
+            if block.get("part", 0) == self._part:
+                for reply in (record["sent"] for record in block["records"]):
+                    if reply.get("address") and self._accept(keep, reply, int(block["epoch"])):
+                        found_own = found_own or self.is_own(reply)
+        return found_own
+
+    def _accept(self, keep: Keep, reply: Json, epoch: int) -> bool:
+        number = int(reply["number"])
+        if number <= self._last_number:
+            return False
+        self._sender.seen_epoch = max(self._sender.seen_epoch, epoch)
+        keep(reply, epoch)
+        self._last_number = number
+        # Replies are numbered in order, so no earlier epoch has one that is still unread.
+        self._log.through_epoch = max(self._log.through_epoch, epoch - 1)
+        return True
+
+
+def _rest_others(newest: Listener) -> None:
+    """Closes the streams that have been idle for longest, if there are too many. The log has their replies."""
+    listeners = [each for reference in _dispensable.valuerefs() if (each := reference()) and not each.stopped]
+    for listener in sorted(listeners, key=lambda each: each.used_at)[:-_MAX_IDLE_LISTENERS]:
+        if time.monotonic() - listener.used_at > _IDLE_S:
+            listener.close()
+    _dispensable[id(newest)] = newest

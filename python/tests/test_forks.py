@@ -1,0 +1,71 @@
+"""What was made before a fork, used in the children."""
+
+import multiprocessing
+import os
+from itertools import islice
+
+import pytest
+from programs import BELL, ECHO
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+_work = None
+
+
+def _call(argument):
+    return _work(argument)
+
+
+def in_pool(work, arguments):
+    global _work
+    _work = work
+    with multiprocessing.get_context("fork").Pool(4) as pool:
+        return pool.map_async(_call, arguments, chunksize=1).get(60)
+
+
+def test_every_message_of_a_pool_arrives(client):
+    job = client.submit(source=ECHO)
+    job.send("before")
+    in_pool(job.send, range(40))
+    job.send("after")
+    job.finish()
+    assert job.result(60) == 42
+
+
+def test_a_child_opens_its_own_sockets(client, proxied, proxy):
+    job = client.submit(source="def main(args): return 7")
+    before = proxy.connections
+    assert in_pool(lambda _: proxied.job(job.id).result(60), [0]) == [7]
+    assert proxy.connections > before
+
+
+def test_each_child_gets_the_answers_to_its_own_questions(client):
+    with client.submit(source=ECHO).connect() as connection:
+        connection.send("the parent's")
+        assert in_pool(lambda n: connection.ask(n, timeout=30), range(20)) == list(range(20))
+        assert connection.receive(60).value == "the parent's"
+
+
+def test_a_pool_shares_a_session_and_its_batches(client):
+    with client.session() as session:
+        batch = session.submit([BELL], shots=100)
+
+        def shots(n):
+            return sum(session.run(BELL, shots=n, timeout=30).counts.values()), batch.result(30)[0].counts
+
+        assert in_pool(shots, range(1, 21)) == [(n, batch.result(60)[0].counts) for n in range(1, 21)]
+
+
+def test_a_child_that_leaves_its_parents_block_ends_nothing(client):
+    with client.session() as session:
+        in_pool(lambda _: session.__exit__(SystemExit), [os.getpid()])
+        assert session.run(BELL, timeout=60).ok
+
+
+def test_records_that_were_begun_go_on_in_both_processes(client):
+    source = "def main(args):\n  for i in range(30):\n    emit_each('n', ints([i] * 20000))\n    sleep(0)"
+    job = client.submit(source=source)
+    job.result(60)
+    firsts = (record.fields["ints"][0] for record in job.records("telemetry"))
+    begun = list(islice(firsts, 1))
+    (in_child,) = in_pool(lambda _: list(firsts), [0])
+    assert begun + in_child == begun + list(firsts) == [r.fields["ints"][0] for r in job.records("telemetry")]

@@ -1,0 +1,115 @@
+"""Waits that time out, or that Ctrl-C interrupts."""
+
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+from pathlib import Path
+
+import numpy
+import pytest
+from programs import DICE, ECHO
+
+import reprise
+
+# Answers a question only when the next has come, and never one that is negative.
+LATE = """
+def main(args):
+    held = recv()
+    while True:
+        m = recv()
+        if held and held.value > 0:
+            reply(held.origin, 2 * held.value)
+        held = None
+        reply(m.origin, 2 * m.value)
+"""
+
+
+def interrupted_at(line, call):
+    """Raises KeyboardInterrupt at the nth line that takes in replies, and says whether the call came that far."""
+    lines, package = count(1), Path(reprise.__file__).parent
+    names = {"_accept", "_read_log", "_take_pushed", "_file", "add", "_whole", "decode_payload"}
+
+    def trace(frame, event, _):
+        if frame.f_code.co_name not in names or Path(frame.f_code.co_filename).parent != package:
+            return None
+        if event == "line" and next(lines) == line:
+            raise KeyboardInterrupt
+        return trace
+
+    sys.settrace(trace)
+    try:
+        call()
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(None)
+    return False
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_result_is_whole_wherever_its_first_wait_was_interrupted(client, admin, stream):
+    admin.tune("beta/q0", shot_s=0.02)
+    try:
+        with client.session("beta/q0", 0.3) as session:  # Unless streamed, it runs in pieces.
+            batch = session.submit([DICE], shots=16, stream=stream)
+            whole = batch.result(60)
+    finally:
+        admin.tune("beta/q0", shot_s=0.000002)
+    for line in count(1):
+        again = client.batch(batch.id)
+        if not interrupted_at(line, again.result):
+            break
+        assert again.result(60) == whole, line
+    assert line > 20
+
+
+@pytest.mark.parametrize("first", [1, -1], ids=["answered late", "never answered"])
+def test_a_question_that_timed_out_does_not_answer_the_next(client, first):
+    with client.submit(source=LATE).connect() as connection:
+        with pytest.raises(TimeoutError):
+            connection.ask(first, timeout=0.05)
+        assert [connection.ask(n, timeout=60) for n in (10, 100)] == [20, 200]
+        if first > 0:
+            assert connection.receive(60).value == 2
+
+
+def test_threads_get_the_answers_to_their_own_questions(client):
+    with client.submit(source=ECHO).connect() as connection, ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(lambda n: connection.ask(n, timeout=60), range(200))) == list(range(200))
+
+
+def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(cluster, client):
+    job = client.submit(source=ECHO)
+    with cluster.paused("worker-1", "worker-2"):
+        with job.connect() as first:
+            first.ask("so that the next reply is not number 1", timeout=60)
+        with pytest.raises(TimeoutError):
+            job.connect().receive(0)
+        second = job.connect()
+        second.send("mine")
+        began = time.monotonic()
+        with pytest.raises(TimeoutError):
+            second.receive(1)
+        assert time.monotonic() - began < 15
+    assert second.receive(60).value == "mine"
+
+
+def test_a_send_that_cannot_be_encoded_spoils_no_other(client):
+    job = client.submit(source=ECHO)
+    job.send(1, key=numpy.int64(0), tag=numpy.int32(3))
+    with pytest.raises(TypeError):
+        job.send(1, key=object())
+    job.send(1)
+    job.finish()
+    assert job.result(60) == 2
+
+
+def test_a_question_that_the_job_rejects_is_an_error(client):
+    deep = 0
+    for _ in range(300):
+        deep = [deep]
+    with client.submit(source=ECHO).connect() as connection:
+        with pytest.raises(reprise.ApiError, match="malformed"):
+            connection.ask(deep, timeout=30)
+        assert connection.ask(1, timeout=60) == 1

@@ -1,0 +1,125 @@
+"""A session runs all that it takes, and says at once what it does not take."""
+
+import threading
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from cluster import eventually
+from programs import BELL, DICE
+
+import reprise
+from reprise import Command
+
+LARGE = BELL + "//" + "x" * 100_000
+
+
+def far_booking(client, **options):
+    return client.book("alpha/q0", 60, at=datetime.now(UTC) + timedelta(days=5), **options)
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr("reprise.session._ROOM_PATIENCE_S", 0, raising=False)
+
+
+def test_a_full_session_refuses_a_whole_batch_whoever_filled_it(client, impatient):
+    booking = far_booking(client, memory_mib=16)
+    taken = booking.submit([LARGE] * 40)
+    with pytest.raises(reprise.ApiError, match=r"has room for .* memory_mib"):
+        client.attach(booking.id).submit([LARGE] * 40)
+    taken.cancel()
+    assert {outcome.error for outcome in taken.result(60)} == {"cancelled"}
+    assert [batch.id for batch in booking.batches()] == [taken.id]
+    assert not booking.submit([LARGE] * 40).done()
+
+
+def test_batches_wait_for_room_in_a_session_that_is_working(client):
+    with client.session(memory_mib=16) as session:
+        batches = [session.submit([LARGE] * 40, shots=1) for _ in range(6)]
+    assert all(outcome.ok for batch in batches for outcome in batch.result(60))
+
+
+def test_small_commands_can_fill_the_queue_and_be_cancelled(client):
+    booking = far_booking(client, memory_mib=32)
+    batch = booking.submit([Command("qubit q;", {"t": n}) for n in range(100_000)])
+    batch.cancel()
+    assert [outcome.error for outcome in batch.result(120)] == ["cancelled"] * 100_000
+    assert booking.job.status().state == "running"
+
+
+def test_what_is_taken_while_the_device_is_down_runs(client, admin, impatient):
+    admin.fail("beta/q1")
+    try:
+        eventually(lambda: client.device("beta/q1").down)
+        session, batches = client.session("beta/q1", memory_mib=16), []
+        with pytest.raises(reprise.ApiError, match="has room for"):
+            for _ in range(12):
+                batches.append(session.submit([LARGE] * 10, shots=1))
+    finally:
+        admin.restore("beta/q1")
+    assert [outcome.ok for batch in batches for outcome in batch.result(60)] == [True] * 60
+
+
+@pytest.mark.parametrize("before", [0, 20], ids=["first message", "a later message"])
+def test_a_command_that_the_job_cannot_read_is_refused(client, before):
+    deep = 0
+    for _ in range(300):
+        deep = [deep]
+    with client.session() as session:
+        with pytest.raises(reprise.ApiError, match="malformed"):
+            session.submit([LARGE] * before + [Command(BELL, label=deep)], shots=1)
+        label = [1.0, -0.0, 1e19, 2**62, "größe \u2028 \0", {"1": None}]
+        assert repr(session.submit([Command(BELL, label=label)]).result(60)[0].label) == repr(label)
+
+
+def test_a_session_that_has_ended_takes_nothing(client):
+    with client.session() as session:
+        pass
+    with pytest.raises(reprise.JobEnded):
+        client.attach(session.id).submit([BELL])
+
+
+def test_each_of_devices_booked_together_can_be_found_again(client):
+    first, second = client.book_together(["alpha/q0", "alpha/q1"], 60, at=datetime.now(UTC) + timedelta(days=6))
+    batch = second.submit([BELL] * 3)
+    client.batch(batch.id).cancel()
+    assert [outcome.error for outcome in batch.result(30)] == ["cancelled"] * 3
+    assert client.attach(second.id, 1).hold(60).device == "alpha/q1"
+    with pytest.raises(ValueError, match="say which"):
+        client.attach(second.id).submit([BELL])
+    first.close()
+    with pytest.raises(reprise.RepriseError, match="closed"):
+        client.attach(first.id, 0).submit([BELL])
+
+
+def test_distrusted_shots_are_named(client, admin):
+    admin.tune("alpha/q0", noisy_share=0.3)
+    try:
+        with client.session("alpha/q0") as session:
+            outcomes = session.submit([DICE] * 10, shots=100, stream=True).result(60)
+    finally:
+        admin.tune("alpha/q0", noisy_share=0)
+    results = [r.fields for r in session.job.records("delivery") if r.fields.get("kind") == "result"]
+    shots = [fields.get("noisy", False) for fields in results if "command" not in fields]
+    assert all(outcome.noisy for outcome in outcomes)
+    assert [n in outcome.noisy_shots for outcome in outcomes for n in range(100)] == shots
+
+
+def test_the_command_that_meets_each_windows_end_is_not_given_up(client, admin):
+    admin.tune("beta/q0", shot_s=0.0001)
+    try:
+        with client.session("beta/q0", 0.3) as session:
+            outcomes = session.submit([BELL] * 12, shots=3600).result(120)
+    finally:
+        admin.tune("beta/q0", shot_s=0.000002)
+    assert [outcome.error or sum(outcome.counts.values()) for outcome in outcomes] == [3600] * 12
+
+
+def test_sessions_whose_results_are_unread_keep_few_threads(client, monkeypatch):
+    monkeypatch.setattr("reprise._channel._IDLE_S", 0)
+    batches = []
+    for _ in range(40):
+        batches.append((session := client.session()).submit([BELL], shots=1))
+        session.close()
+    eventually(lambda: sum(thread.name == "reprise-replies" for thread in threading.enumerate()) <= 20)
+    assert all(batch.result(60)[0].ok for batch in batches)

@@ -137,3 +137,21 @@ def test_a_continuation_borrows_more_than_a_submission_holds(client):
     commands = list(job.commands())
     assert [command.borrowed_job for command in commands] == [first.id] * 5 + [None]
     assert sum(len(json.dumps(command.value)) for command in commands[:5]) > 9 << 20
+
+
+def test_an_offline_rerun_gives_the_very_values_of_one_on_the_cluster(cluster, client, tmp_path, monkeypatch):
+    source = """
+def main(args):
+    for value in [math.nan, "NaN", math.inf, 1.0, 1, -0.0, {"base64": "QQ=="}, b"A"]:
+        emit("v", value)
+    return {"base64": "QQ=="}
+"""
+    job = client.submit(source=source)
+    job.result(60)
+    (tmp_path / "reprise").symlink_to(cluster.binary)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    offline = reprise.Evidence(job.export(tmp_path / "job.evidence"), config=cluster.config_path).rerun(source=source)
+    assert (
+        repr([each.value for each in offline.telemetry]) == "[nan, 'NaN', inf, 1.0, 1, -0.0, {'base64': 'QQ=='}, b'A']"
+    )
+    assert repr(offline) == repr(job.rerun(source=source))

@@ -3,11 +3,14 @@ package commands
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
@@ -21,6 +24,8 @@ func forRecording(command *cobra.Command, onCluster func(context.Context, remote
 	command.Args = cobra.ExactArgs(1)
 	online := connected(command, forJob(onCluster)).RunE
 	keyFlag(command)
+	command.Flags().Bool(apiJSONFlag, false, "print the API's own JSON")
+	_ = command.Flags().MarkHidden(apiJSONFlag) // The flag exists.
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if strings.Trim(args[0], "0123456789") == "" {
 			return online(command, args)
@@ -35,6 +40,21 @@ func forRecording(command *cobra.Command, onCluster func(context.Context, remote
 		return offline(out, verdict.Job, recording)
 	}
 	return command
+}
+
+// apiJSONFlag is for the Python package. What --json prints does not tell NaN from "NaN", 1.0 from 1, or bytes from a dict.
+const apiJSONFlag = "api-json"
+
+// recorded prints a message as result does, unless the API's own JSON is wanted.
+func (p *printer) recorded(m proto.Message, object any, text string) error {
+	if wanted, _ := p.command.Flags().GetBool(apiJSONFlag); !wanted {
+		return p.result(object, text)
+	}
+	encoded, err := protojson.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return writeJSON(p.command.OutOrStdout(), json.RawMessage(encoded))
 }
 
 func newCommandsCommand() *cobra.Command {
@@ -64,7 +84,7 @@ func newCommandsCommand() *cobra.Command {
 
 func (p *printer) showCommands(file *outputFile, each func(func(*reprisev1.Command) error) error) error {
 	if file.path == "" {
-		return each(func(c *reprisev1.Command) error { return p.result(format.Message(c), describeCommand(c)+"\n") })
+		return each(func(c *reprisev1.Command) error { return p.recorded(c, format.Message(c), describeCommand(c)+"\n") })
 	}
 	count := 0
 	err := file.write(func(f *os.File) error {

@@ -141,6 +141,5 @@ func (p *printer) showRerun(r *reprisev1.Rerun) error {
 	if r.State != rerun.Succeeded {
 		failed = fmt.Errorf("the rerun %s: %s", r.State, r.Error)
 	}
-	r.Telemetry = nil
-	return errors.Join(p.result(format.Message(r).With("telemetry", emitted), text+summary.String()), failed)
+	return errors.Join(p.recorded(r, format.Message(r).With("telemetry", emitted), text+summary.String()), failed)
 }

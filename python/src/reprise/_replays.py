@@ -30,6 +30,13 @@ def result_of(transport: Transport, method: str, request: Json, field: str) -> J
     return result
 
 
+def rerun_of(rerun: Json) -> Rerun:
+    for emitted in rerun.get("telemetry", ()):
+        if "float" in emitted:
+            emitted["value"] = {"json": json.dumps(float(emitted["float"]))}
+    return fill(Rerun, rerun)
+
+
 class Replays:
     """The part of :class:`Job` that asks about its past."""
 
@@ -60,11 +67,7 @@ class Replays:
         source: str | None = None,
     ) -> Rerun:
         """Runs another program against the job's recorded results, touching no device. ``args`` replace the job's."""
-        rerun = result_of(self._transport, "Rerun", self._rerun_request(path, args, source), "rerun")
-        for emitted in rerun.get("telemetry", ()):
-            if "float" in emitted:
-                emitted["value"] = {"json": json.dumps(float(emitted["float"]))}
-        return fill(Rerun, rerun)
+        return rerun_of(result_of(self._transport, "Rerun", self._rerun_request(path, args, source), "rerun"))
 
     def _continue(
         self,

@@ -8,17 +8,17 @@ import logging
 import random
 import ssl
 import struct
-import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import cached_property
 
 import httpx
 
 from ._fork import PerProcess
-from ._wire import Deadline, Json
+from ._wire import Deadline, Json, parse_json
 from .config import Config
-from .errors import ApiError, ConfigError, NotFound, RepriseError, Unavailable
+from .errors import ApiError, ConfigError, NotFound, Unavailable
 
 _FRAME_HEADER = struct.Struct(">BI")
 _END_OF_STREAM = 2
@@ -61,7 +61,6 @@ class Transport(PerProcess):
         if user is not None:
             headers[b"Reprise-User"] = user.encode()
         self._tls, self._headers = tls, headers
-        self.closed = False
         self.endpoints = config.endpoints
         self.retry_for_s = retry_for_s
         self.preferred = 0
@@ -71,25 +70,19 @@ class Transport(PerProcess):
         super().__init__()
 
     def _enter_process(self) -> None:
-        self._opening = threading.Lock()
-        self._pool: httpx.Client | None = None
+        vars(self).pop("_http", None)
 
-    @property
+    @cached_property
     def _http(self) -> httpx.Client:
-        with self._opening:
-            if self.closed:
-                raise RepriseError("the client is closed; connect again")
-            if self._pool is None:
-                # Each open stream holds a connection, so the pool has no limit of its own.
-                limits = httpx.Limits(max_keepalive_connections=32)
-                self._pool = httpx.Client(verify=self._tls, headers=self._headers, limits=limits)
-            return self._pool
+        # Each open stream holds a connection, so the pool has no limit of its own.
+        return httpx.Client(verify=self._tls, headers=self._headers, limits=httpx.Limits(max_keepalive_connections=32))
 
     def close(self) -> None:
-        with self._opening:
-            self.closed = True
-        if self._pool is not None:
-            self._pool.close()
+        self._http.close()
+
+    @property
+    def closed(self) -> bool:
+        return self._http.is_closed
 
     def call(
         self,
@@ -140,11 +133,11 @@ class Transport(PerProcess):
                 restarts = 0
             try:
                 with self.open_stream(method, asked, attempts) as response:
-                    pool = self._pool
+                    pool = self._http
                     for message in read_frames(response):
                         began = True
                         yield message
-                        if self._pool is not pool:
+                        if self._http is not pool:
                             attempts.progressed()
                             raise Transient("the stream is the parent process's")
                         if restarts <= len(self.endpoints):
@@ -258,7 +251,7 @@ def read_frames(response: httpx.Response) -> Iterator[Json]:
             end = _FRAME_HEADER.size + size
             if len(buffer) < end:
                 break
-            message = json.loads(buffer[_FRAME_HEADER.size : end], parse_int=_parse_whole)
+            message = parse_json(buffer[_FRAME_HEADER.size : end])
             del buffer[:end]
             if not flags & _END_OF_STREAM:
                 yield message
@@ -269,11 +262,6 @@ def read_frames(response: httpx.Response) -> Iterator[Json]:
                 ended = True
     if not ended:
         raise Transient("the stream broke off")
-
-
-def _parse_whole(text: str) -> float:
-    """Keeps the sign of a float that is minus zero."""
-    return -0.0 if text == "-0" else int(text)
 
 
 def _encode(request: Json) -> bytes:

@@ -24,6 +24,11 @@ def _plain(value: object) -> object:
     raise TypeError(f"a {type(value).__name__} cannot be sent; use numbers, strings, lists and dicts")
 
 
+def parse_json(text: bytes | bytearray) -> Any:
+    """Reads a message of the API, and keeps the sign of a float that is minus zero."""
+    return json.loads(text, parse_int=lambda whole: -0.0 if whole == "-0" else int(whole))
+
+
 def encode_payload(value: object) -> dict[str, str]:
     content = value if isinstance(value, bytes) else encode_json(value).encode()
     if len(content) > MAX_PAYLOAD_BYTES:

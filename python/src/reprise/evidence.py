@@ -1,18 +1,16 @@
 """Reads evidence files offline. Programs run only in the ``reprise`` command, so this module calls it."""
 
-import base64
-import json
 import os
 import shutil
 import subprocess
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
 
+from ._replays import rerun_of
 from ._shapes import fill
 from ._text import read_program
-from ._wire import Json, encode_json
+from ._wire import Json, encode_json, parse_json
 from .errors import RepriseError
 from .past import RecordedCommand, Rerun
 
@@ -35,7 +33,7 @@ class Evidence:
 
     def commands(self) -> list[RecordedCommand]:
         """Is :meth:`Job.commands`."""
-        return [fill(RecordedCommand, line, _payload) for line in self._run("commands")]
+        return [fill(RecordedCommand, line) for line in self._run("commands", "--api-json")]
 
     def rerun(
         self,
@@ -49,20 +47,16 @@ class Evidence:
         with tempfile.TemporaryDirectory() as folder:
             program = Path(folder, filename)
             program.write_text(source, encoding="utf-8")
-            flags = [f"--program={program}"] + ([] if args is None else ["--args=@-"])
+            flags = ["--api-json", f"--program={program}"] + ([] if args is None else ["--args=@-"])
             (rerun,) = self._run("rerun", *flags, given=encode_json(dict(args or {})))
-        return fill(Rerun, rerun, _payload)
+        return rerun_of(rerun)
 
     def _run(self, verb: str, *flags: str, given: str = "") -> list[Json]:
         if not (binary := shutil.which("reprise")):
             raise RepriseError("reading an evidence file needs the reprise command on the PATH")
         command = [binary, verb, str(self.path), "--json", *self._trust, *flags]
         done = subprocess.run(command, input=given.encode(), capture_output=True, check=False)
-        lines = [json.loads(line) for line in done.stdout.splitlines()]
-        if done.returncode != 0 and not (lines and "rerun_of" in lines[0]):
+        lines = [parse_json(line) for line in done.stdout.splitlines()]
+        if done.returncode != 0 and not (lines and "rerunOf" in lines[0]):
             raise RepriseError(done.stderr.decode(errors="replace").strip().removeprefix("reprise: "))
         return lines
-
-
-def _payload(value: Any) -> Any:
-    return base64.b64decode(value["base64"]) if isinstance(value, dict) and value.keys() == {"base64"} else value

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,6 +21,10 @@ import (
 const (
 	checkInterval = time.Second
 	checkPatience = 30 * time.Second
+	// maxChecks bounds the calls of one device's Check that are under way, so that those which hang do not pile up.
+	maxChecks = 16
+	// stopPatience is how long an abandoned command may keep its device before others' windows there are revoked.
+	stopPatience = 5 * time.Second
 )
 
 var deviceName = regexp.MustCompile(`^[\pL\pN_.-]{1,64}$`)
@@ -37,9 +42,13 @@ type device struct {
 	log *slog.Logger
 	// checking is held during a Check, so that an old answer cannot replace a newer one.
 	checking sync.Mutex
-	status   atomic.Pointer[status]
+	// calls has an element for each Check that has not returned.
+	calls  chan struct{}
+	status atomic.Pointer[status]
 	// unwell is why the latest check failed, if it did.
 	unwell atomic.Pointer[error]
+	// kept says why the device is not free, while an abandoned command does not stop.
+	kept atomic.Pointer[error]
 	// downForHealth says that no operator took it down. Only the agent's thread uses it.
 	downForHealth bool
 }
@@ -65,17 +74,21 @@ func newDriver(ctx context.Context, provider string, devices []Device, log *slog
 			return nil, fmt.Errorf("device %s needs a size of at least 1, and a function that runs commands", dev.Name)
 		}
 		named[dev.Name] = true
-		d.devices = append(d.devices, &device{Device: dev, log: log.With("device", dev.Name)})
+		d.devices = append(d.devices, &device{Device: dev, log: log.With("device", dev.Name), calls: make(chan struct{}, maxChecks)})
 		descriptions = append(descriptions, &reprisev1.Device{Name: provider + "/" + dev.Name, Provider: provider, Domain: dev.Domain, Size: uint32(dev.Size)})
 	}
 	d.Driver = runner.New(provider, descriptions)
 	ctx, d.stop = context.WithCancel(ctx)
-	// No command may come before the first description, which decides whether it fits.
+	// No command may come before the first description, which decides whether it fits. A device that gives none starts down.
 	var first sync.WaitGroup
 	for _, dev := range d.devices {
 		dev.status.Store(&status{})
-		first.Go(func() { dev.check(ctx) })
-		d.checks.Go(func() { dev.keepChecking(ctx) })
+		first.Add(1)
+		d.checks.Go(func() {
+			dev.check(ctx)
+			first.Done()
+			dev.keepChecking(ctx)
+		})
 	}
 	first.Wait()
 	return d, nil
@@ -97,7 +110,7 @@ func (d *driver) Start(now model.Time, command *agent.Command) {
 
 func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 	for i, dev := range d.devices {
-		switch cause := dev.unwell.Load(); {
+		switch cause := cmp.Or(dev.kept.Load(), dev.unwell.Load()); {
 		case cause != nil && !d.IsDown(i):
 			d.Fail(agent.Outage{At: now, Devices: []int{i}, Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Detail: fmt.Sprintf("%.200s", *cause)}, 0)
 			dev.downForHealth = true
@@ -138,12 +151,7 @@ func (dev *device) check(ctx context.Context) bool {
 	}
 	dev.checking.Lock()
 	defer dev.checking.Unlock()
-	patient, cancel := context.WithTimeout(ctx, checkPatience)
-	defer cancel()
-	// The call may ignore its context.
-	silence := time.AfterFunc(checkPatience, func() { dev.fail(fmt.Errorf("it has not answered for %v", checkPatience)) })
-	defer silence.Stop()
-	said, err := dev.Check(patient)
+	said, err := dev.ask(ctx)
 	latest := &status{target: said.Target}
 	if err == nil && said.Settings != nil {
 		latest.settings, err = json.Marshal(said.Settings)
@@ -159,6 +167,57 @@ func (dev *device) check(ctx context.Context) bool {
 	return err == nil
 }
 
+// ask calls Check, and gives up on one that ignores its context.
+func (dev *device) ask(ctx context.Context) (Status, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, checkPatience, fmt.Errorf("it has not answered for %v", checkPatience))
+	defer cancel()
+	select {
+	case dev.calls <- struct{}{}:
+	case <-ctx.Done():
+		return Status{}, context.Cause(ctx)
+	}
+	var said Status
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		said, err = dev.Check(ctx)
+		<-dev.calls
+		answered <- err
+	}()
+	select {
+	case err := <-answered:
+		return said, err
+	case <-ctx.Done():
+		return Status{}, context.Cause(ctx)
+	}
+}
+
+// watchOverrun takes the device down if a command goes on after it is abandoned, until the function returned is called.
+// Later windows are then revoked by a fault and refunded, and do not pass unused.
+func (dev *device) watchOverrun(abandoned context.Context) (returned func()) {
+	over := make(chan struct{})
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		select {
+		case <-over:
+			return
+		case <-abandoned.Done():
+		}
+		select {
+		case <-over:
+		case <-time.After(stopPatience):
+			cause := fmt.Errorf("a command has not stopped %v after its window", stopPatience)
+			dev.log.Warn("the device is down", "cause", cause)
+			dev.kept.Store(&cause)
+		}
+	})
+	return func() {
+		close(over)
+		watch.Wait()
+		dev.kept.Store(nil)
+	}
+}
+
 func (dev *device) fail(cause error) {
 	if dev.unwell.Swap(&cause) == nil {
 		dev.log.Warn("the device is down", "cause", cause)
@@ -167,7 +226,9 @@ func (dev *device) fail(cause error) {
 
 // run gives a command its outcome, unless the device goes down under it.
 func (dev *device) run(t *runner.Task) {
+	returned := dev.watchOverrun(t.Context())
 	outcome, err := dev.execute(t)
+	returned()
 	if err == nil {
 		t.Answer(model.FlagLast|model.FlagJSON, 0, outcome)
 		return

@@ -39,9 +39,11 @@ type Device struct {
 	Size int
 	// Run carries out one command, and returns its outcome as a value for encoding/json. An error fails only that
 	// command. The context ends with the window: stop then, since the device's next command waits for Run to return.
+	// If that takes over five seconds, the device is down until it does.
 	Run func(context.Context, *Command) (any, error)
 	// Check, if set, is called about once a second, even during Run, and after Run fails. An error, or no answer
-	// in 30 seconds, takes the device down and revokes its windows, until a later call succeeds.
+	// in 30 seconds, takes the device down and revokes its windows, until a later call succeeds. A call that has
+	// not answered by then may still be under way during later ones.
 	Check func(context.Context) (Status, error)
 	// Streams says that Run reports shots as it takes them. A streamed command then runs if one shot fits its window.
 	Streams bool

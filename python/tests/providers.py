@@ -11,6 +11,7 @@ from types import SimpleNamespace
 from reprise import provider
 
 kind, node, cluster, folder = *sys.argv[1:4], Path(sys.argv[4])
+late = []
 
 
 def count(name):
@@ -25,6 +26,12 @@ class Dial(provider.Device):
         count(command.id)
         if "wait" in command.program:
             command.abandoned.wait()
+        if "seconds" in command.program:
+            command.check(command.program["seconds"] * 10)
+        if "late" in command.program:
+            late.append(command)
+        for earlier in late[:-1]:
+            earlier.shot(phases=[0])
         if "nan" in command.program:
             return float("nan")
         for n in range(command.shots):
@@ -38,6 +45,7 @@ class Dial(provider.Device):
 
 
 def backends():
+    from qiskit import QuantumCircuit, transpile
     from qiskit.providers.basic_provider import BasicSimulator
     from qiskit.providers.fake_provider import GenericBackendV2
     from qiskit_aer import AerSimulator
@@ -60,6 +68,8 @@ def backends():
             count(f"{circuit.name} {sorted(circuit.count_ops().items())}")
             return super().run(circuit, **options)
 
+    # A provider may have used its libraries, and so started their threads, before it serves.
+    AerSimulator().run(transpile(QuantumCircuit(1).measure_all(inplace=False), AerSimulator())).result()
     pairs = [[0, 1], [1, 2], [2, 3], [3, 4]]
     line = Line(5, ["rz", "sx", "x", "ecr"], coupling_map=pairs, control_flow=True, seed=1)
     return {"aer": Counted(), "line": line, "basic": BasicSimulator()}

@@ -6,9 +6,11 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -21,6 +23,7 @@ from qiskit.quantum_info import SparsePauliOp, Statevector
 
 import reprise
 from reprise.qiskit import Estimator, Sampler, get_backend
+from reprise.qiskit.agent import _awaited
 
 FLIP = "qubit[2] q; bit[2] c; x q[0]; c = measure q;"
 
@@ -48,7 +51,7 @@ class Provider:
         return (self.folder / "runs").read_text().splitlines()
 
     def agent(self):
-        (child,) = psutil.Process(self.process.pid).children()
+        (child,) = (each for each in psutil.Process(self.process.pid).children() if "agent" in each.cmdline())
         return child
 
     @contextmanager
@@ -114,9 +117,26 @@ def test_a_command_that_outlasts_its_window_is_tried_once(client, dial):
     before = len(dial.runs())
     with client.session("dial/dial", 1) as session:
         assert "needs more than its window of 1 s" in session.submit([{"wait": 1}], shots=1).result(60)[0].error
-    with client.book("dial/dial", 60) as booking, pytest.raises(reprise.DeviceError, match=r"100 s, .* fit: 6000"):
+    with client.book("dial/dial", 60) as booking, pytest.raises(reprise.DeviceError, match=r"100 s, .* fit: 5400"):
         booking.run({"step": 1}, shots=10_000, timeout=30)
     assert len(dial.runs()) == before + 1
+
+
+def test_a_late_shot_and_an_endless_estimate_fail_nothing_else(client, dial):
+    with client.session("dial/dial", 30) as session:
+        with pytest.raises(reprise.DeviceError, match="not one shot fits"):
+            session.run({"seconds": 1e308}, shots=1, timeout=20)
+        for _ in range(3):
+            assert session.run({"late": 1, "step": 1}, shots=1, stream=True, timeout=20).shots == [[0]]
+    assert (events(session.job, "retry"), dial.process.poll()) == ([], None)
+
+
+def test_a_device_is_down_while_a_command_outstays_its_window(client, dial):
+    with dial.being("hold"):
+        with client.book("dial/dial", 1) as booking, pytest.raises(reprise.DeviceError):
+            booking.run({"step": 1}, shots=1, timeout=60)
+        eventually(lambda: dial.states() == {True})
+    dial.await_up()
 
 
 def test_a_paused_provider_runs_nothing_outside_its_window(client, dial):
@@ -175,6 +195,64 @@ def test_a_circuit_too_long_for_its_window_never_reaches_the_backend(client, lab
     assert {retry["error"] for retry in retries} <= {"window_ended", "window_missed"}
     assert len(retries) < len(events(session.job, "booked"))
     assert 0 <= len(lab.runs()) - before - math.ceil(2500 / split["shots"]) <= len(retries)
+
+
+def test_an_endless_circuit_fails_only_itself(client, lab):
+    before = len(lab.runs())
+    with client.book("lab/aer", 600) as endless:
+        batch = endless.submit(["qubit q; bit c; while (!c) { z q; c = measure q; } x q; c = measure q;"], shots=1)
+        eventually(lambda: len(lab.runs()) > before)
+        with client.session("lab/basic") as other:
+            for _ in range(5):
+                assert other.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
+        assert not batch.done()
+        endless.cancel()
+    with client.session("lab/aer") as session:
+        assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
+
+
+def test_wide_shots_take_little_memory(client, lab):
+    provider = psutil.Process(lab.process.pid)
+    with client.session("lab/aer") as session:
+        wide = "qubit q; bit[16384] c; x q; c[0] = measure q;"
+        assert session.run(wide, shots=20_000, timeout=60).counts == {"1".zfill(16384): 20_000}
+    # The shots alone would be 328 MB.
+    assert lab.agent().memory_info().rss < 250e6 and provider.memory_info().rss < 500e6
+    with client.book("lab/aer", 60) as booking:
+        random = "qubit[20] q; bit[16364] pad; bit[20] c; h q; c = measure q;"
+        batch = booking.submit([random], shots=1_000_000)
+        assert eventually(lambda: events(booking.job, "split"))[0]["shots"] == 1024
+        batch.cancel()
+
+
+class FlakyJob:
+    """Runs until it is cancelled. Two of three requests about it are lost."""
+
+    def __init__(self):
+        self.requests, self.ended = 0, False
+
+    def request(self):
+        self.requests += 1
+        if self.requests % 3:
+            raise ConnectionError
+
+    def in_final_state(self):
+        self.request()
+        return self.ended
+
+    def cancel(self):
+        self.request()
+        self.ended = True
+
+    def result(self):
+        self.request()
+        return "its result"
+
+
+def test_a_backends_job_keeps_its_device_through_failed_requests():
+    job, command = FlakyJob(), SimpleNamespace(id="1.0.1", abandoned=threading.Event())
+    command.abandoned.set()
+    assert (_awaited(job, command), job.ended) == ("its result", True)
 
 
 DIALECTS = [

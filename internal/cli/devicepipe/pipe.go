@@ -121,13 +121,15 @@ func (p *pipe) read(lines *json.Decoder) error {
 			return fmt.Errorf("reading from the devices' process: %w", err)
 		}
 		p.mu.Lock()
-		answers := p.open[a.ID]
+		answers, ended := p.open[a.ID], a.ID != 0 && a.ID <= p.lastID
 		if a.Done {
 			delete(p.open, a.ID)
 		}
 		p.mu.Unlock()
-		if answers == nil {
-			return fmt.Errorf("the devices' process answered call %d, which is not open", a.ID)
+		if answers == nil && ended {
+			continue // Equipment that calls back can report a shot after its run has returned.
+		} else if answers == nil {
+			return fmt.Errorf("the devices' process answered call %d, which was never made", a.ID)
 		}
 		select {
 		case answers <- a:
@@ -180,11 +182,15 @@ type remote struct {
 	*pipe
 	declared
 	domain reprisev1.Domain
-	status provider.Status
+	// A check that was given up on may end beside a later one.
+	updating sync.Mutex
+	status   provider.Status
 }
 
 func (r *remote) check(ctx context.Context) (provider.Status, error) {
 	a, err := r.ask(ctx, call{Call: "check", Device: r.Name}, func(answer) {})
+	r.updating.Lock()
+	defer r.updating.Unlock()
 	if err != nil {
 		return r.status, err
 	}

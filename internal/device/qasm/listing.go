@@ -47,10 +47,23 @@ type Instruction struct {
 	Count     int           `json:"count,omitempty"`
 }
 
+// maxTerms bounds the size of a listing's conditions, which one instruction can have thousands of.
+const maxTerms = 2_000_000
+
+func (c *Condition) terms() int {
+	n := 1
+	for i := range c.Args {
+		n += c.Args[i].terms()
+	}
+	return n
+}
+
 // lister collects instructions, in place of the compiler's operations.
 type lister struct {
 	out   []Instruction // of the block being compiled
 	total int
+	// terms counts the parts of all conditions.
+	terms int
 	// bits numbers the cells that are used.
 	bits              map[int]int
 	highest           int
@@ -102,7 +115,12 @@ func (l *lister) add(line int, instruction Instruction) error {
 		l.highest = max(l.highest, instruction.Qubits[i])
 	}
 	l.out = append(l.out, instruction)
+	if instruction.Condition != nil {
+		l.terms += instruction.Condition.terms()
+	}
 	switch l.total++; {
+	case l.terms > maxTerms:
+		return errorAt(line, "the circuit's conditions expand to over the limit of %d terms", maxTerms)
 	case l.total > MaxOps:
 		return errorAt(line, "the circuit expands to over the limit of %d operations", MaxOps)
 	case l.physical && l.virtual:
@@ -166,6 +184,10 @@ func (c *compiler) listIdle(line int, s idle) error {
 	for _, operand := range s.operands {
 		qubits, err := c.qubits(operand)
 		if err != nil {
+			return err
+		}
+		// It is one operation, but the listing keeps each qubit.
+		if err := c.spend(line, len(qubits)); err != nil {
 			return err
 		}
 		instruction.Qubits = append(instruction.Qubits, qubits...)

@@ -153,7 +153,8 @@ func (c *compiler) comparison(e *expr, f formula) (Condition, error) {
 			if e.text == "!=" {
 				equal = equal.negated()
 			}
-			return equal, c.spend(e.line, len(register.cells))
+			// One condition can join many of these, and must not fill the memory before it is counted whole.
+			return equal, c.spend(e.line, maxExpansionSteps/maxTerms*len(register.cells))
 		}
 	}
 	return Condition{}, errorAt(e.line, "this device supports a condition on more than %d bits only if it compares registers with numbers, by == or !=", maxTabulatedBits)

@@ -27,11 +27,18 @@ func TooLarge(fit int) error {
 	return misfit(fit, fmt.Sprintf("the result would be over the limit of %d MiB unless streamed", model.MaxOutcome>>20))
 }
 
+// A command starts a little into its window, so advice leaves a tenth of that spare.
+const advisedTenths = 9
+
 // CheckLength refuses shots that take longer than the whole window, at so many seconds each.
 func (t *Task) CheckLength(shots int, each float64) error {
 	window := t.length.Seconds()
 	if need := float64(shots) * each; need > window {
-		return misfit(int(window/each), fmt.Sprintf("the command needs %.4g s, and its window is %.4g s long", need, window))
+		fit := int(window/each) * advisedTenths / 10
+		if each < window {
+			fit = max(fit, 1)
+		}
+		return misfit(fit, fmt.Sprintf("the command needs %.7g s, and its window is %.7g s long", need, window))
 	}
 	return nil
 }
@@ -46,6 +53,6 @@ func (t *Task) failIfOverlong(now model.Time) {
 	if shots < 0 {
 		t.finishAt(window.End-1, errors.New(cause))
 	} else {
-		t.finishAt(window.End-1, misfit(max(min(shots, 1), shots*9/10), cause)) // The last may have finished too late.
+		t.finishAt(window.End-1, misfit(max(min(shots, 1), shots*advisedTenths/10), cause)) // The last may have finished too late.
 	}
 }

@@ -23,7 +23,7 @@ func TestACommandLongerThanItsWindowSpendsNoTime(t *testing.T) {
 		b.window = 10 * time.Second
 		b.start(quantumDevice, object{"program": flipFirst, "shots": 21})
 		b.pollFor(time.Millisecond)
-		b.wantError("needs 10.5 s, and its window is 10 s long; shots that fit: 20")
+		b.wantError("needs 10.5 s, and its window is 10 s long; shots that fit: 18")
 		if counts := b.decode(b.run(quantumDevice, object{"program": flipFirst, "shots": 19})).Counts; counts["01"] != 19 {
 			t.Errorf("a command that fits gave %v", counts)
 		}

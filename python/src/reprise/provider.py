@@ -4,20 +4,24 @@ Subclass :class:`Device` and call :func:`serve`. That starts ``reprise agent``, 
 each command at most once and only inside its window, refuses those that cannot fit, and journals results and outages.
 """
 
+import faulthandler
 import json
 import logging
 import os
 import shutil
 import subprocess
+import sys
 import threading
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import IO, Any, Literal
 
+from ._apart import Apart, Write
 from ._wire import Json, encode_json
 from .errors import RepriseError
 from .target import DeviceTarget, NativeInstruction
@@ -26,6 +30,11 @@ __all__ = ["Abandoned", "Command", "Device", "DeviceTarget", "NativeInstruction"
 
 # How long commands get to stop once the agent has.
 _GRACE_S = 5
+# A process in which no thread can run for this long has lost all its devices, and is better started again.
+_FROZEN_S = 120
+# As runner.ResultRoom, in the agent.
+_RESULT_ROOM = (15 << 20) - (1 << 17)
+_WRITE_BYTES = 1 << 16
 _log = logging.getLogger("reprise.provider")
 
 
@@ -62,8 +71,9 @@ class Status:
 class Command:
     """What a researcher's program asks of a device."""
 
-    def __init__(self, call: Json, send: Callable[[Json], None]) -> None:
-        self._call, self._send = call, send
+    def __init__(self, call: Json, abandoned: threading.Event, write: Write) -> None:
+        self._call, self._write = call, write
+        self._finished = False
         self.id: str = call["command"]
         """JOB.PART.COMMAND, as ``Job.commands`` numbers them. None is ever handed over twice, even across restarts."""
         self.shots: int = call["shots"]
@@ -73,7 +83,7 @@ class Command:
         """When the window ends unless it is cut short, as ``time.time()`` counts."""
         self.fence: int = call["fence"]
         """New each time that an agent starts. Equipment that several can reach should refuse a replaced one."""
-        self.abandoned = threading.Event()
+        self.abandoned = abandoned
         """Set when the window is over. Stop then, since the device's next command waits for this one."""
 
     @cached_property
@@ -97,23 +107,38 @@ class Command:
         if self.abandoned.is_set() or time.time() >= self.deadline:
             raise Abandoned(f"the window of command {self.id} is over")
         if shot_seconds > self._call["longest_shot"]:
-            raise _TooLong(shot_seconds)
+            raise _TooLong(float(min(shot_seconds, sys.float_info.max)))
 
     def shot(self, **values: object) -> None:
-        """Reports the next shot, as ``bits`` or ``phases``. It reaches the program if the command is streamed."""
-        self._send({"id": self._call["id"], "shot": values})
+        """Reports the next shot, as ``bits`` or ``phases``. It reaches the program if the command is streamed.
+
+        One that comes after ``run`` has returned is dropped.
+        """
+        if not self._finished:
+            self._write(_line({"id": self._call["id"], "shot": values}))
 
 
 class Device(ABC):
     """One piece of equipment, known to the cluster as PROVIDER/name. ``size`` counts its qubits or oscillators.
 
     ``streams`` says that ``run`` reports shots as it takes them. A streamed command then runs if one shot fits.
+
+    ``isolated`` is for simulators. ``run`` is then called in a forked process, which is killed if it goes on
+    computing after its window. ``check`` stays in this one, and sees nothing that ``run`` changes.
     """
 
+    isolated = False
+
     def __init__(
-        self, name: str, size: int, domain: Literal["quantum", "analog"] = "quantum", *, streams: bool = False
+        self,
+        name: str,
+        size: int,
+        domain: Literal["quantum", "analog"] = "quantum",
+        *,
+        streams: bool = False,
+        isolated: bool = False,
     ) -> None:
-        self.name, self.size, self.domain, self.streams = name, size, domain, streams
+        self.name, self.size, self.domain, self.streams, self.isolated = name, size, domain, streams, isolated
 
     @abstractmethod
     def run(self, command: Command) -> object:
@@ -126,6 +151,9 @@ class Device(ABC):
         """
         return Status()
 
+    def _forked(self) -> None:  # noqa: B027
+        """Is called in an isolated device's process, before any command."""
+
 
 def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] = "reprise.toml") -> None:
     """Serves as the agent ``node``, until it is stopped or removed. Raises RepriseError if it fails.
@@ -134,30 +162,56 @@ def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] 
     """
     if not (binary := shutil.which("reprise")):
         raise RepriseError("serving devices needs the reprise command on the PATH")
-    command = [binary, "agent", node, f"--cluster={os.fspath(cluster)}"]
-    agent = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    assert agent.stdin is not None and agent.stdout is not None
-    try:
-        _Server(list(devices), agent.stdin).answer(agent.stdout)
-    finally:
-        agent.terminate()
-        agent.stdout.close()
-        with suppress(BrokenPipeError):
-            agent.stdin.close()
-        code = agent.wait()
+    devices = list(devices)
+    with ExitStack() as stack:
+        apart = {}
+        for device in devices:
+            if device.isolated and hasattr(os, "fork"):
+                apart[device.name] = Apart(device._forked, partial(_carry_out, device))
+                stack.callback(apart[device.name].close)
+        stack.enter_context(_exit_if_frozen())
+        command = [binary, "agent", node, f"--cluster={os.fspath(cluster)}"]
+        agent = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert agent.stdin is not None and agent.stdout is not None
+        try:
+            _Server(devices, apart, agent.stdin).answer(agent.stdout)
+        finally:
+            agent.terminate()
+            agent.stdout.close()
+            with suppress(BrokenPipeError):
+                agent.stdin.close()
+            code = agent.wait()
     if code != 0:
         raise RepriseError(f"{node} stopped with status {code}; its log, on standard error, says why")
+
+
+@contextmanager
+def _exit_if_frozen() -> Iterator[None]:
+    """Ends the process, with every thread's traceback, if a call into a library never lets go of the interpreter."""
+    over = threading.Event()
+
+    def postpone() -> None:
+        while True:
+            faulthandler.dump_traceback_later(_FROZEN_S, file=2, exit=True)
+            if over.wait(1):
+                return faulthandler.cancel_dump_traceback_later()
+
+    threading.Thread(target=postpone, daemon=True).start()
+    try:
+        yield
+    finally:
+        over.set()
 
 
 class _Server:
     """Answers each of the agent's calls on a thread of its own."""
 
-    def __init__(self, devices: list[Device], out: IO[bytes]) -> None:
-        self._devices = {device.name: device for device in devices}
+    def __init__(self, devices: list[Device], apart: dict[str, Apart], out: IO[bytes]) -> None:
+        self._devices, self._apart = {device.name: device for device in devices}, apart
         self._out, self._writing = out, threading.Lock()
-        self._running: dict[int, Command] = {}
+        self._running: dict[int, threading.Event] = {}
         self._said: dict[str, DeviceTarget | None] = {}
-        self._send({"devices": [{key: getattr(each, key) for key in _DECLARED} for each in devices]})
+        self._write(_line({"devices": [{key: getattr(each, key) for key in _DECLARED} for each in devices]}))
 
     def answer(self, calls: IO[bytes]) -> None:
         try:
@@ -165,59 +219,107 @@ class _Server:
                 if line.endswith(b"\n"):  # or else the agent died in the middle of it
                     self._take(json.loads(line))
         finally:
-            for command in self._running.copy().values():
-                command.abandoned.set()
+            for abandoned in self._running.copy().values():
+                abandoned.set()
             deadline = time.monotonic() + _GRACE_S
             while self._running and time.monotonic() < deadline:
                 time.sleep(0.01)
 
     def _take(self, call: Json) -> None:
         if call["call"] == "cancel":
-            if command := self._running.get(call["id"]):
-                command.abandoned.set()
+            if abandoned := self._running.get(call["id"]):
+                abandoned.set()
             return
+        if (apart := self._apart.get(call["device"])) and apart.broken:
+            raise RepriseError(f"the process of device {call['device']} was killed; start the provider again")
         if call["call"] == "run":
-            self._running[call["id"]] = Command(call, self._send)
+            self._running[call["id"]] = threading.Event()
         threading.Thread(target=self._finish, args=(call,), daemon=True).start()
 
     def _finish(self, call: Json) -> None:
-        device, done = self._devices[call["device"]], {"id": call["id"], "done": True}
-        try:
-            command = self._running.get(call["id"])
-            self._send(done | (self._run(device, command) if command else self._check(device)))
-        except _TooLong as refusal:
-            self._send(done | {"shot_seconds": refusal.args[0]})
-        except BaseException as error:  # A panic in Rust is no Exception, and an open call keeps its device.
-            _log.debug("%s of %s failed", call["call"], device.name, exc_info=True)
-            self._said.pop(device.name, None)
-            text = str(getattr(error, "message", None) or error) or type(error).__name__
-            self._send(done | {"error": text[:2000].encode(errors="replace").decode()})
-        finally:
-            self._running.pop(call["id"], None)
+        device, abandoned = self._devices[call["device"]], self._running.get(call["id"])
+        if abandoned is None:
+            last = _last_line(call, lambda: self._check(device, call))
+        elif apart := self._apart.get(device.name):
+            last = _last_line(call, lambda: apart.run(call, abandoned, self._write))
+        else:
+            last = _carry_out(device, call, abandoned, self._write)
+        self._write(last)
+        self._running.pop(call["id"], None)
 
-    def _run(self, device: Device, command: Command) -> Json:
-        command.check()  # This process may have been paused since the agent wrote.
-        outcome = device.run(command)
-        if isinstance(outcome, Sampled):
-            if not all(isinstance(shot, str) for shot in outcome.shots):
-                raise TypeError("the device gave a shot that is not a string of bits")
-            return {"sampled": list(outcome.shots)}
-        return {"outcome": outcome}
-
-    def _check(self, device: Device) -> Json:
+    def _check(self, device: Device, call: Json) -> bytes:
         status = device.check()
         answer: Json = {} if status.settings is None else {"settings": status.settings}
         if status.target is not None and status.target is not self._said.get(device.name):
             answer["target"] = status.target._encode()
+        line = _done(call, answer)
         self._said[device.name] = status.target
-        return answer
+        return line
 
-    def _send(self, line: Json) -> None:
-        text = encode_json(line).encode() + b"\n"
+    def _write(self, lines: bytes) -> None:
         # If the agent has gone, the reader hears of it.
         with self._writing, suppress(BrokenPipeError, ValueError):
-            self._out.write(text)
+            self._out.write(lines)
             self._out.flush()
+
+
+def _line(content: Json) -> bytes:
+    return encode_json(content).encode() + b"\n"
+
+
+def _done(call: Json, answer: Json) -> bytes:
+    return _line({"id": call["id"], "done": True} | answer)
+
+
+def _last_line(call: Json, work: Callable[[], bytes]) -> bytes:
+    """Ends a call whatever happens, since an open one keeps its device."""
+    try:
+        return work()
+    except _TooLong as refusal:
+        return _done(call, {"shot_seconds": refusal.args[0]})
+    except BaseException as error:  # A panic in Rust is no Exception.
+        _log.debug("%s of %s failed", call["call"], call["device"], exc_info=True)
+        text = ""
+        with suppress(Exception):
+            text = str(getattr(error, "message", None) or error)
+        return _done(call, {"error": text[:2000].encode(errors="replace").decode() or type(error).__name__})
+
+
+def _carry_out(device: Device, call: Json, abandoned: threading.Event, write: Write) -> bytes:
+    def run() -> bytes:
+        command = Command(call, abandoned, write)
+        command.check()  # This process may have been paused since the agent wrote.
+        try:
+            outcome = device.run(command)
+        finally:
+            command._finished = True
+        return _done(call, {"outcome": _counted(command, outcome.shots) if isinstance(outcome, Sampled) else outcome})
+
+    return _last_line(call, run)
+
+
+def _counted(command: Command, shots: Sequence[str]) -> Json:
+    """Streams shots if that was asked for, and returns their outcome. Together they may be far too large to copy."""
+    if len(shots) != command.shots:
+        raise ValueError(f"the device took {len(shots)} of {command.shots} shots")
+    if not all(isinstance(shot, str) for shot in shots):
+        raise TypeError("the device gave a shot that is not a string of bits")
+    counts = Counter(shots)
+    fits = sum(len(bits) + len(f'"":{count},') for bits, count in counts.items()) <= _RESULT_ROOM
+    if not command.stream and not fits:
+        fit = _RESULT_ROOM // (max(map(len, counts)) + len('"":1,'))
+        raise _misfit("the result would be over the limit of 15 MiB unless streamed", fit)
+    if command.stream:
+        head, step = f'{{"id":{command._call["id"]},"shot":{{"bits":', 1 + _WRITE_BYTES // (32 + len(shots[0]))
+        for start in range(0, len(shots), step):
+            command.check()
+            command._write("".join(f"{head}{json.dumps(bits)}}}}}\n" for bits in shots[start : start + step]).encode())
+    return {"counts": dict(sorted(counts.items())) if fits else None}
+
+
+def _misfit(cause: str, fit: int) -> RepriseError:
+    """Words a refusal so that sessions split the command."""
+    return RepriseError(f"{cause}; shots that fit: {fit}" if fit else f"{cause}; not one shot fits")
 
 
 _DECLARED = ("name", "domain", "size", "streams")

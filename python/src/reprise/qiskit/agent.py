@@ -5,6 +5,7 @@ python -m reprise.qiskit.agent agent-3 aer=qiskit_aer:AerSimulator --cluster rep
 
 import argparse
 import functools
+import logging
 import math
 import os
 import pkgutil
@@ -13,7 +14,8 @@ import signal
 import sys
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
@@ -23,12 +25,19 @@ from qiskit.providers import BackendV2, JobV1
 from qiskit.transpiler.passes import GatesInBasis
 
 from .. import provider
+from .._wire import Json
 from ..errors import RepriseError
 from .listing import circuit_of, shot_reader
 from .target import describe
 
 _DESCRIPTION_LIFE_S = 60
 _LONGEST_POLL_S = 0.5
+_FETCH_RETRIES = 3
+# A backend keeps all of a result's different outcomes, or with memory all its shots, in several copies.
+_MAX_RESULT_BITS = 1 << 27
+# These compute in the process that calls them. Not all of their packages need be installed.
+_LOCAL_SIMULATORS = frozenset({"AerBackend", "BasicSimulator", "GenericBackendV2", "FakeBackendV2"})
+_log = logging.getLogger("reprise.provider")
 
 
 class BackendDevice(provider.Device):
@@ -37,6 +46,7 @@ class BackendDevice(provider.Device):
     A circuit that is native already runs as it is. Any other is transpiled, on the same qubits if it names physical
     ones. ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
     ``qubits`` defaults to the backend's, or to 24 if it states none.
+    ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is a local simulator.
     """
 
     def __init__(
@@ -46,16 +56,26 @@ class BackendDevice(provider.Device):
         *,
         qubits: int | None = None,
         shot_seconds: float | None = None,
+        isolated: bool | None = None,
         **run_options: object,
     ) -> None:
         if not isinstance(backend, BackendV2):
             raise TypeError(f"device {name} needs a BackendV2, not a {type(backend).__name__}")
-        super().__init__(name, qubits or backend.num_qubits or 24)
+        if isolated is None:
+            isolated = any(map(_is_local_simulator, [backend, *vars(backend).values()]))
+        super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated)
         self.backend, self._run_options = backend, run_options
         if shot_seconds is None:
             shot_seconds = getattr(backend, "default_rep_delay", None) or 0
         self._shot_seconds = shot_seconds
         self._status, self._described_at = provider.Status(), -math.inf
+
+    def _forked(self) -> None:
+        # If Qiskit or Aer had started their pools of threads, the fork has left those without any.
+        os.environ["QISKIT_IN_PARALLEL"] = "TRUE"
+        os.environ.pop("QISKIT_FORCE_THREADS", None)
+        if aer_jobs := sys.modules.get("qiskit_aer.jobs.aerjob"):
+            vars(aer_jobs)["DEFAULT_EXECUTOR"] = ThreadPoolExecutor(max_workers=1)
 
     def check(self) -> provider.Status:
         if hasattr(self.backend, "status") and not (status := self.backend.status()).operational:
@@ -68,15 +88,19 @@ class BackendDevice(provider.Device):
         return self._status
 
     def run(self, command: provider.Command) -> object:
-        circuit = self._native(circuit_of(command.circuit, command.id), command.circuit["physical"])
         memory = {"memory": True} if command.stream and "memory" in self.backend.options else {}
+        measured, bits = set(_measured(command.circuit["instructions"])), command.circuit["bits"]
+        kept = command.shots if memory else min(command.shots, 1 << len(measured))
+        if kept * bits > _MAX_RESULT_BITS:
+            raise provider._misfit("the result would take too much of the device's memory", _MAX_RESULT_BITS // bits)
+        circuit = self._native(circuit_of(command.circuit, command.id), command.circuit["physical"])
         command.check(self._shot_seconds + self._duration(circuit))
         job = self.backend.run(circuit, **(self._run_options | {"shots": command.shots} | memory))
         result = _awaited(job, command)
         if not result.success:
             raise QiskitError(str(result.status))
         data = result.data(0)
-        if "counts" not in data and "measure" not in str(command.circuit["instructions"]):
+        if "counts" not in data and not measured:
             data = {"counts": {"0x0": command.shots}}
         shots = data.get("memory") if memory else None
         if shots is None:
@@ -101,16 +125,42 @@ class BackendDevice(provider.Device):
             return 0
 
 
+def _is_local_simulator(candidate: object) -> bool:
+    return any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(candidate).__mro__)
+
+
+def _measured(instructions: list[Json] | None) -> Iterator[int]:
+    for each in instructions or ():
+        yield from each.get("bits", ())
+        yield from _measured(each.get("body"))
+        yield from _measured(each.get("else"))
+
+
 def _awaited(job: JobV1, command: provider.Command) -> Any:
-    """A job that cannot be cancelled keeps the device until it ends, so that no two ever run at once."""
-    began, cancelled = time.monotonic(), False
-    while not job.in_final_state():
-        pause = min(0.001 + (time.monotonic() - began) / 20, _LONGEST_POLL_S)
-        if cancelled:
+    """A job keeps the device until it is known to have ended, so that no two ever run at once."""
+    began, cancelled, failures = time.monotonic(), False, 0
+    while True:
+        try:
+            if job.in_final_state():
+                break
+        except Exception:
+            if not failures:
+                _log.warning("cannot tell whether command %s has ended; asking on", command.id, exc_info=True)
+            failures += 1
+        pause = min(0.001 * 2 ** min(failures, 10) + (time.monotonic() - began) / 20, _LONGEST_POLL_S)
+        if command.abandoned.is_set():
+            if not cancelled:
+                with suppress(Exception):  # It is tried again.
+                    job.cancel()
+                    cancelled = True
             time.sleep(pause)
-        elif cancelled := command.abandoned.wait(pause):
-            with suppress(Exception):
-                job.cancel()
+        else:
+            command.abandoned.wait(pause)
+    # The result is there, and device time was spent on it, so a broken connection is worth a few more tries.
+    for _ in range(_FETCH_RETRIES):
+        with suppress(ConnectionError, TimeoutError):
+            return job.result()
+        command.abandoned.wait(_LONGEST_POLL_S)
     return job.result()
 
 

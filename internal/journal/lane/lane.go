@@ -72,6 +72,9 @@ type Lane struct {
 	// leader is set while this replica leads.
 	leader      *leader
 	knownLeader model.NodeID
+	// refusal is why it last gave up the lead over an entry that it could not save.
+	refusal   string
+	refusedAt time.Duration
 
 	published uint64
 	publishAt time.Duration
@@ -198,7 +201,7 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 
 func (l *Lane) notLeader(id uint64) *meshpb.OfferReply {
 	return &meshpb.OfferReply{
-		Id: id, Status: meshpb.OfferReply_STATUS_NOT_LEADER, Leader: uint32(l.knownLeader), Detail: l.raft.Waiting(),
+		Id: id, Status: meshpb.OfferReply_STATUS_NOT_LEADER, Leader: uint32(l.knownLeader), Detail: l.waiting(),
 	}
 }
 
@@ -234,7 +237,9 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 	case GridAt:
 		l.gridAt = model.Epoch(m)
 	case Describe:
-		l.env.Send(from, l.describeReplica())
+		described := l.describeReplica()
+		described.Waiting = l.waiting()
+		l.env.Send(from, described)
 	case ReadBarrier:
 		l.raft.ReadIndex(m.Token)
 	case Compact:

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	// answerWithin lets the answers to agents and workers share packets. They only free buffers.
 	answerWithin = 20 * time.Millisecond
 
+	// refusalShownFor outlasts the elections between a node's turns to lead.
+	refusalShownFor = 10 * time.Second
+
 	leaderTickEvery = 100 * time.Millisecond
 	// busyFor after an input, or before a timer, a lane wants seals at the full rate.
 	busyFor = time.Second
@@ -35,6 +39,8 @@ type leader struct {
 	// epoch and streams include what is proposed and not yet committed.
 	epoch   model.Epoch
 	streams ledger.Streams
+	// draft is nil once it has refused an entry, which ends the term.
+	draft *ledger.Draft
 
 	entry      []byte
 	proposed   uint64
@@ -80,7 +86,7 @@ type leaderTick struct{ term uint64 }
 func newLeader(lane *Lane) *leader {
 	l := &leader{
 		Lane: lane, term: lane.raft.Term(), proposed: lane.ledger.Index,
-		epoch: lane.ledger.Seal.Epoch, streams: lane.ledger.Streams.Clone(),
+		epoch: lane.ledger.Seal.Epoch, streams: lane.ledger.Streams.Clone(), draft: lane.ledger.Draft(),
 		pace: newPace(lane.ID), busyUntil: lane.env.Uptime() + busyFor, fillings: map[model.NodeID]*filling{},
 	}
 	l.verifier = newVerifier(lane.ID, max(lane.ledger.Verified, l.afterEpoch()))
@@ -179,7 +185,13 @@ func (l *leader) beginEpoch(seal model.Seal, packed []byte) {
 }
 
 func (l *leader) propose() {
-	if len(l.entry) == 0 {
+	if len(l.entry) == 0 || l.draft == nil {
+		return
+	}
+	// The entry stays, so that nothing in it or behind it is ever answered as saved.
+	if err := l.draft.Add(l.entry); err != nil {
+		l.draft = nil
+		l.refuse(err)
 		return
 	}
 	index, err := l.raft.Propose(l.entry)
@@ -198,6 +210,26 @@ func (l *leader) propose() {
 	for ; l.unproposed > 0; l.unproposed-- {
 		l.answers[len(l.answers)-l.unproposed].index = index
 	}
+}
+
+// refuse gives up the lead, since the leader's state already counts an entry that must not be saved.
+func (l *leader) refuse(cause error) {
+	problem := fmt.Sprintf("its leader refused to save what does not follow from its log (%v); "+
+		`restart the workers, and if that does not help, follow "A lost majority" in docs/recovery.md`, cause)
+	if problem != l.refusal {
+		l.env.Log().Error("the lane cannot go on", "lane", l.ID, "problem", problem)
+	}
+	l.refusal, l.refusedAt = problem, l.env.Uptime()
+	l.raft.Resign()
+	l.env.Send(l.env.Self(), wakeUp{})
+}
+
+// waiting says what keeps the replica from working, if anything does.
+func (l *Lane) waiting() string {
+	if l.refusal != "" && l.env.Uptime() < l.refusedAt+refusalShownFor {
+		return l.refusal
+	}
+	return l.raft.Waiting()
 }
 
 // answerOnCommit sends msg once everything admitted so far is committed.

@@ -181,6 +181,9 @@ func (g *Group) stepDown(reason string) {
 	g.command(raftpb.MsgCheckQuorum)
 }
 
+// Resign ends this leader's term at once, even if it is the only voter.
+func (g *Group) Resign() { g.raiseTerm(g.term + 1) }
+
 // handOver ends this leader's proposals for good: if the successor fails, it stands again in a new term.
 func (g *Group) handOver(successor model.NodeID) {
 	g.lead.successor, g.lead.handoverBy = successor, g.now+g.handoverTime(g.peer(successor))

@@ -20,7 +20,7 @@ import (
 type restoreCommand struct {
 	from, dir, data string
 	shape           local.Shape
-	asJSON          bool
+	asJSON, partial bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -41,6 +41,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&r.dir, "dir", defaultClusterDir, "the new cluster's folder")
 	flags.StringVar(&r.data, "data", "", "the named node's data folder (default: as in the configuration)")
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
+	flags.BoolVar(&r.partial, "partial", false, "restore even if some lane's archive ends minutes before the others")
 	flags.AddFlagSet(shapeFlags(&r.shape))
 	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"
 	flags.Lookup("archive").Usage += ` (default "archive")`
@@ -67,6 +68,10 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	if len(names) == 0 {
 		names = journals
 	}
+	authoritySince, err := cluster.AuthoritySince()
+	if err != nil {
+		return err
+	}
 	var end restore.End
 	for _, name := range names {
 		if !slices.Contains(journals, name) {
@@ -75,6 +80,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
 			From: r.from, Archive: cluster.ArchiveLocation(), Topology: cluster.Topology(), Node: config.ID(name), Dir: r.data,
+			AuthoritySince: authoritySince, Partial: r.partial,
 		}
 		if r.data == "" {
 			options.Dir = cluster.DataDir(options.Node)

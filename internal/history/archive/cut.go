@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -21,6 +22,8 @@ type Cut struct {
 	Topology *journalpb.Topology
 	// Ends holds each lane's last archived entry.
 	Ends []uint64
+	// Lag is set if some lane ends so long before the control lane that the rest of it must be missing.
+	Lag error
 }
 
 // CutAt returns the cut of the archive as it was when it had so many segments of each lane.
@@ -30,6 +33,7 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		return Cut{}, err
 	}
 	cut := Cut{Topology: topology}
+	var ends []*historypb.Position
 	for lane, config := range topology.GetLanes() {
 		var last *historypb.Summary
 		if lane < len(extent) && extent[lane] > 0 {
@@ -38,6 +42,9 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 			}
 		}
 		at := last.GetEnd()
+		if ends = append(ends, at); lane > 0 && cut.Lag == nil {
+			cut.Lag = a.lag(ctx, extent, model.LaneID(lane), max(at.GetEpoch(), config.AfterEpoch), ends[model.ControlLane])
+		}
 		// An epoch is known to be whole only once the next has begun.
 		whole := min(at.GetVerifiedEpoch(), max(at.GetEpoch(), 1)-1)
 		if model.LaneID(lane) == model.ControlLane {
@@ -49,6 +56,18 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		return Cut{}, fmt.Errorf("archive %s %w yet", a.location, ErrEmpty)
 	}
 	return cut, nil
+}
+
+// mostLag is more than a segment's age and its replicas' turns to archive it.
+const mostLag = 3 * time.Minute
+
+func (a *Archive) lag(ctx context.Context, extent []uint64, lane model.LaneID, reached uint64, control *historypb.Position) error {
+	seal, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, reached+1)
+	if behind := time.Duration(control.GetTime() - int64(seal.Time)); err == nil && seal.Epoch != 0 && behind > mostLag {
+		return fmt.Errorf("archive %s has lane %d only through epoch %d, %s before lane 0 ends; it is a partial copy, or that lane was not being archived",
+			a.location, lane, reached, behind.Round(time.Second))
+	}
+	return nil
 }
 
 // OpenAt opens an archive as it was when it had the origin's extent and forks.

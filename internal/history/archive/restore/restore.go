@@ -46,6 +46,11 @@ type Options struct {
 	Node     model.NodeID
 	// Dir is the node's data folder, which must hold no journal.
 	Dir string
+	// AuthoritySince is when the new cluster's authority was made. One from before the history's end may have issued
+	// the old cluster's certificates, so what that cluster refused stays refused.
+	AuthoritySince time.Time
+	// Partial allows an archive in which some lane ends long before the others.
+	Partial bool
 }
 
 // End says where a restored history ends. Later inputs of the old cluster are lost.
@@ -89,11 +94,17 @@ func Node(ctx context.Context, o Options) (End, error) {
 	}
 	defer old.Close()
 
-	r := &restorer{Options: o, disk: dir, term: 1, old: old, carriers: rederive.NewCarriers(old.Source())}
-	if err := r.plan(ctx, own); err != nil {
+	if cut, err := old.Archive().CutAt(ctx, old.Extent); err != nil {
 		return End{}, err
+	} else if cut.Lag != nil && !o.Partial {
+		return End{}, fmt.Errorf("%w. To restore only through epoch %d, add --partial", cut.Lag, cut.Epoch)
 	}
+
+	r := &restorer{Options: o, disk: dir, term: 1, old: old, carriers: rederive.NewCarriers(old.Source())}
 	end, err := r.describeEnd(ctx)
+	if err == nil {
+		err = r.plan(ctx, own, end.Time)
+	}
 	if err == nil {
 		err = r.writeLog(ctx, work)
 	}
@@ -128,12 +139,21 @@ type restorer struct {
 
 // plan finds the cut, and records it in the new archive. That fails for a node
 // which finds another cut than the first did.
-func (r *restorer) plan(ctx context.Context, own *archive.Archive) error {
+func (r *restorer) plan(ctx context.Context, own *archive.Archive, endTime time.Time) error {
 	previous, end := r.old.Topology, r.old.End
 	if len(r.Topology.GetLanes()) < len(previous.Lanes) {
 		return fmt.Errorf("the archived cluster has %d data lanes; configure the new one with at least as many", len(previous.Lanes)-1)
 	}
 	r.topology = following(r.Topology, previous, end)
+	if r.AuthoritySince.Before(endTime) {
+		r.topology.Removed, r.topology.Revoked = previous.Removed, previous.Revoked
+	}
+	for _, node := range r.topology.Nodes {
+		if slices.Contains(r.topology.Removed, node.Id) {
+			return fmt.Errorf("%s was removed from the archived cluster, and these credentials may be the same; "+
+				"name the new journal nodes otherwise, or make new credentials with `reprise init`", model.NodeID(node.Id))
+		}
+	}
 	if err := r.planLanes(ctx); err != nil {
 		return err
 	}

@@ -1,0 +1,50 @@
+package restore_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
+	t.Parallel()
+	old, removed := newCluster(t, local.Shape{Archive: "archive", Workers: 3}), model.NodeOf(model.Worker, 3)
+	old.Start(slices.DeleteFunc(old.Nodes(), func(id model.NodeID) bool { return id == removed })...)
+	old.Submit(relay, relayOf(1<<30))
+	request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: removed.String()}}
+	if _, err := client.Call(t.Context(), old.Client, client.API.ChangeTopology, request); err != nil {
+		t.Fatal(err)
+	}
+	awaitArchived(t, old, old.Wait(old.Submit(relay, relayOf(4))).EndEpoch+150)
+	old.Stop(old.Nodes()...)
+
+	for c, refuses := range map[*nodetest.Cluster]bool{old: true, newCluster(t, local.Shape{}): false} {
+		o := restore.Options{
+			From: old.ArchiveLocation(), Archive: filepath.Join(t.TempDir(), "new"), Topology: c.Topology(), Node: model.NodeOf(model.Journal, 1), Dir: t.TempDir(),
+		}
+		var err error
+		if o.AuthoritySince, err = c.AuthoritySince(); err == nil {
+			_, err = restore.Node(t.Context(), o)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		dir, err := disk.OpenDir(o.Dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		topology, err := server.LoadTopology(dir)
+		if dir.Close(); err != nil || slices.Contains(topology.GetRemoved(), uint32(removed)) != refuses {
+			t.Errorf("with the old authority: %t; removed: %v, %v", refuses, topology.GetRemoved(), err)
+		}
+	}
+}

@@ -103,6 +103,12 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 		return err
 	}
 	defer release() //nolint:errcheck // The verdict stands.
+	// Whoever asks for a stretch need not wait for all the rest to be read.
+	if o.through == 0 && o.from == "0" {
+		if err := archived.Archive().Check(ctx, archived.Extent); err != nil {
+			return err
+		}
+	}
 	if o.through == 0 {
 		o.through = uint64(archived.End)
 	}

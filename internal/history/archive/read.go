@@ -7,6 +7,7 @@ import (
 	"io"
 	"sort"
 
+	"github.com/aws/smithy-go"
 	"github.com/klauspost/compress/zstd"
 	"gocloud.dev/gcerrors"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -66,7 +67,9 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	reader, err := a.bucket.NewRangeReader(ctx, key, int64(offset), int64(size), reading)
-	if gcerrors.Code(err) == gcerrors.NotFound {
+	// S3 refuses a range that begins past the end of an object that was cut short.
+	var refusal smithy.APIError
+	if gcerrors.Code(err) == gcerrors.NotFound || errors.As(err, &refusal) && refusal.ErrorCode() == "InvalidRange" {
 		return nil, a.noteDamage(key)
 	}
 	if err != nil {
@@ -190,26 +193,13 @@ func (a *Archive) Summary(ctx context.Context, lane model.LaneID, segment uint64
 	return index.ReadSummary(receipt.Row, lane, segment)
 }
 
-// Last describes a lane's latest segment, or returns nil if it has none. Segments
-// are archived in order, so it needs only a few requests.
+// Last describes a lane's latest segment, or returns nil if it has none. It fails if an earlier one is missing.
 func (a *Archive) Last(ctx context.Context, lane model.LaneID) (*historypb.Summary, error) {
-	_, failure := a.forksOf(ctx, lane, true)
-	missing := func(number int) bool {
-		_, _, err := a.receipt(ctx, segmentID{lane, uint64(number)})
-		if err != nil && !errors.Is(err, ErrMissing) {
-			failure = err
-		}
-		return err != nil
+	count, err := a.count(ctx, lane)
+	if err != nil || count == 0 {
+		return nil, err
 	}
-	limit := 0
-	for !missing(limit) {
-		limit = 2*limit + 1
-	}
-	count := sort.Search(limit, missing)
-	if failure != nil || count == 0 {
-		return nil, failure
-	}
-	return a.Summary(ctx, lane, uint64(count-1))
+	return a.Summary(ctx, lane, count-1)
 }
 
 // Topology returns the one in force after a segment of the control lane.

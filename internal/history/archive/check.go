@@ -1,0 +1,106 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+
+	"gocloud.dev/gcerrors"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+)
+
+const (
+	checkedAtOnce = 4
+	// mostNamed bounds the objects that a check names.
+	mostNamed = 20
+)
+
+// Check reads every byte of an extent's segments, and every pack that their checkpoints name. Its error names what is damaged.
+// A replay reads much less than a restore or a job's log may need.
+func (a *Archive) Check(ctx context.Context, extent []uint64) error {
+	cut, err := a.CutAt(ctx, extent)
+	if err != nil {
+		return err
+	}
+	var (
+		mu      sync.Mutex
+		damage  []error
+		checked sync.Map
+	)
+	checking, ctx := errgroup.WithContext(ctx)
+	checking.SetLimit(checkedAtOnce)
+	for lane, count := range extent {
+		for number := range count {
+			checking.Go(func() error {
+				err := a.checkSegment(ctx, segmentID{model.LaneID(lane), number}, &checked)
+				if !errors.Is(err, errDamaged) && !errors.Is(err, ErrMissing) && !errors.Is(err, packs.ErrLost) {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				damage = append(damage, err)
+				return nil
+			})
+		}
+	}
+	err = checking.Wait()
+	if more := len(damage) - mostNamed; more > 0 {
+		damage = append(damage[:mostNamed], fmt.Errorf("and %d more segments are damaged", more))
+	}
+	return errors.Join(append(damage, cut.Lag, err)...)
+}
+
+// checkSegment passes over the packs that are keys of checked, and adds the others.
+func (a *Archive) checkSegment(ctx context.Context, id segmentID, checked *sync.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	receipt, holder, err := a.receipt(ctx, id)
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	if err := holder.bucket.Download(ctx, receipt.Object, sum, reading); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+		return holder.unreadable(err)
+	}
+	if !bytes.Equal(sum.Sum(nil), receipt.Sha256) {
+		return damaged(receipt.Object)
+	}
+	segment, err := index.ReadSummary(receipt.Row, id.lane, id.number)
+	if err != nil {
+		return fmt.Errorf("the receipt of %s: %w", receipt.Object, err)
+	}
+	data, err := holder.readSection(ctx, receipt.Object, segment.Timeline)
+	var timeline historypb.Timeline
+	if err == nil {
+		err = proto.Unmarshal(data, &timeline)
+	}
+	for _, ref := range timeline.Checkpoints {
+		for _, p := range ref.GetLayout().GetPacks() {
+			if _, seen := checked.LoadOrStore(packKey(id.lane, p), true); !seen && err == nil {
+				err = a.checkPack(ctx, id.lane, p)
+			}
+		}
+	}
+	return err
+}
+
+// checkPack excuses a pack that the cluster had lost before it could be archived.
+func (a *Archive) checkPack(ctx context.Context, lane model.LaneID, p *journalpb.Pack) error {
+	_, err := a.ReadPack(ctx, lane, p)
+	for holder := a; holder != nil && errors.Is(err, packs.ErrLost); holder = holder.parent {
+		if readMessage(ctx, holder.bucket, packKey(lane, p)+".lost", new(journalpb.Pack)) == nil {
+			return nil
+		}
+	}
+	return err
+}

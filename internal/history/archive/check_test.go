@@ -1,0 +1,104 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+)
+
+// filledFolder returns an archive with so many segments of lane 1 as are releasable.
+func filledFolder(t *testing.T) string {
+	folder := t.TempDir()
+	r := startReplica(t, folder, historytest.NewScript(1, 1, 0, lastEpoch, 100), replicaOptions{})
+	r.awaitCompacted(t)
+	r.stop()
+	return folder
+}
+
+func mustOpen(t *testing.T, location string) *Archive {
+	a, err := Open(location)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { a.Close() })
+	return a
+}
+
+func TestAMissingReceiptIsNotTheEnd(t *testing.T) {
+	t.Parallel()
+	folder := filledFolder(t)
+	for number := range releasable - 1 {
+		key := fmt.Sprintf("lane-1/%012d.receipt", number)
+		name, aside := filepath.Join(folder, key), filepath.Join(folder, "aside")
+		if err := os.Rename(name, aside); err != nil {
+			t.Fatal(err)
+		}
+		if last, err := mustOpen(t, folder).Last(t.Context(), 1); !errors.Is(err, history.ErrDamaged) || !strings.Contains(err.Error(), key) {
+			t.Errorf("without %s, the lane ends with segment %d: %v", key, last.GetNumber(), err)
+		}
+		if err := os.Rename(aside, name); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestACheckFindsABadBitAnywhereInAnObject(t *testing.T) {
+	t.Parallel()
+	folder := filledFolder(t)
+	name := filepath.Join(folder, "lane-1", "000000000002.journal-1")
+	sound, err := os.ReadFile(name)
+	if err == nil {
+		err = mustOpen(t, folder).checkSegment(t.Context(), segmentID{1, 2}, new(sync.Map))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for at := len(sound) - 1; at >= 0; at -= len(sound) / 25 {
+		sound[at] ^= 1
+		if err := os.WriteFile(name, sound, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := mustOpen(t, folder).checkSegment(t.Context(), segmentID{1, 2}, new(sync.Map)); !errors.Is(err, history.ErrDamaged) {
+			t.Errorf("byte %d of %d: %v", at, len(sound), err)
+		}
+		sound[at] ^= 1
+	}
+}
+
+// storeWith is an S3 store in which the object "object" is served like this, and no other exists.
+func storeWith(t *testing.T, serve http.HandlerFunc) *Archive {
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_EC2_METADATA_DISABLED": "true"} {
+		t.Setenv(name, value)
+	}
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/object") {
+			serve(w, r)
+			return
+		}
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	}))
+	t.Cleanup(store.Close)
+	a := mustOpen(t, bucketURL("journal", store.Listener.Addr().String()))
+	if err := a.connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+func TestARangePastAnObjectsEndIsDamage(t *testing.T) {
+	a := storeWith(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>InvalidRange</Code></Error>", http.StatusRequestedRangeNotSatisfiable)
+	})
+	if _, err := a.readRange(t.Context(), "object", 10, 10); !errors.Is(err, history.ErrDamaged) {
+		t.Fatal(err)
+	}
+}

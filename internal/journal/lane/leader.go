@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -214,6 +215,10 @@ func (l *leader) propose() {
 
 // refuse gives up the lead, since the leader's state already counts an entry that must not be saved.
 func (l *leader) refuse(cause error) {
+	if errors.As(cause, new(model.LaterError)) {
+		l.env.Fail(cause)
+		return
+	}
 	problem := fmt.Sprintf("its leader refused to save what does not follow from its log (%v); "+
 		`restart the workers, and if that does not help, follow "A lost majority" in docs/recovery.md`, cause)
 	if problem != l.refusal {

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
@@ -20,9 +21,14 @@ func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 	old, removed := newCluster(t, local.Shape{Archive: "archive", Workers: 3}), model.NodeOf(model.Worker, 3)
 	old.Start(slices.DeleteFunc(old.Nodes(), func(id model.NodeID) bool { return id == removed })...)
 	old.Submit(relay, relayOf(1<<30))
-	request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: removed.String()}}
-	if _, err := client.Call(t.Context(), old.Client, client.API.ChangeTopology, request); err != nil {
-		t.Fatal(err)
+	for _, request := range []*reprisev1.ChangeTopologyRequest{
+		{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: removed.String()}}},
+		{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: removed.String()}},
+	} {
+		historytest.Eventually(t, request.String(), func() bool {
+			_, err := client.Call(t.Context(), old.Client, client.API.ChangeTopology, request)
+			return err == nil
+		})
 	}
 	awaitArchived(t, old, old.Wait(old.Submit(relay, relayOf(4))).EndEpoch+150)
 	old.Stop(old.Nodes()...)

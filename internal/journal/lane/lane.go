@@ -148,6 +148,7 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	replicas := nodeIDs(topology.Lanes[l.ID].Replicas)
 	l.raft.SetMembers(replicas)
 	l.raft.SetPreferred(replicas[0])
+	l.raft.SetRecoveries(topology.Lanes[l.ID].Recoveries)
 	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
 	inForce, _ := rules.For(topology.Semantics) // The first seal of an unknown version stops the node.
 	l.raft.AllowAbsences(inForce.ExcusesAbsentReplicas())

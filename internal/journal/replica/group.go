@@ -98,6 +98,7 @@ type Group struct {
 	members    *journalpb.Members
 	wanted     []model.NodeID
 	promotable func(model.NodeID) bool
+	recoveries []*journalpb.Kept
 
 	couriersAbove int
 

@@ -231,6 +231,9 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 	}
 }
 
+// SetRecoveries says what recoveries kept of the lane, which its log cannot show once it has let those entries go.
+func (g *Group) SetRecoveries(recoveries []*journalpb.Kept) { g.recoveries = recoveries }
+
 // diverged reports whether this is a leader, and a peer has committed an entry that the lane does not
 // hold. Only the loss of a majority can cause that, and Raft would take the peer's log for its own.
 func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
@@ -238,6 +241,8 @@ func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
 		return false
 	}
 	switch index, term := m.GetCommittedIndex(), m.GetCommittedTerm(); {
+	case slices.ContainsFunc(g.recoveries, func(kept *journalpb.Kept) bool { return term < kept.Term && index > kept.Index }):
+		return true
 	case index >= g.lastTermFrom:
 		return index > g.last.index || term != g.term
 	case index <= g.applied:

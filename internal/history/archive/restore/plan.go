@@ -96,12 +96,13 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
 	}
-	for _, config := range plan.Topology.Lanes {
-		config.AfterEpoch, config.FoundingRuns = min(config.AfterEpoch, control.Epoch), nil
-	}
 	// The planner's number keeps two plans from ever sharing a term.
 	for _, a := range s.answers {
 		plan.Term = max(plan.Term, (archive.EraOf(max(a.Term, recoveryTerm(b.recoveries)))+1)<<32|uint64(r.Node.Number()))
+	}
+	for lane, config := range plan.Topology.Lanes {
+		config.AfterEpoch, config.FoundingRuns = min(config.AfterEpoch, control.Epoch), nil
+		config.Recoveries = append(config.Recoveries, &journalpb.Kept{Term: plan.Term, Index: ends[lane].Last.Index})
 	}
 	return plan, nil
 }
@@ -148,7 +149,11 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	}
 	defer own.Close()
 	b.at.Topology = following(later(s.topology, b.topology), b.topology, model.Epoch(b.at.Epoch))
-	for _, config := range b.at.Topology.Lanes {
+	for lane, config := range b.at.Topology.Lanes {
+		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1)}
+		if config.Recoveries = append(config.Recoveries, kept); lane < len(b.needs) {
+			kept.Index = b.needs[lane]
+		}
 		config.Founders, config.Moved, config.Leaving, config.FoundingRuns = config.Replicas, false, 0, nil
 	}
 	if err := own.AddRecovery(ctx, b.recoveries+1, b.at); err != nil {

@@ -86,7 +86,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
 		Problems: health.problems, Stuck: journal.Stuck, Removed: members.Removed, Log: o.Log,
-		LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
+		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
 	})
 	defer api.Close()
 	api.MountInternal(history.Handler())

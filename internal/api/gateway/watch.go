@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -19,6 +20,8 @@ const (
 	responseBytes = 1 << 20
 	// resyncPage is how many jobs a watcher that has missed changes asks for at a time.
 	resyncPage = 1000
+	// keptByGrid is well within the time for which the grid keeps any ended job.
+	keptByGrid = 5 * time.Second
 )
 
 type jobStream = connect.ServerStream[reprisev1.WatchJobsResponse]
@@ -70,27 +73,45 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 // resync sends the present state of each job that may have changed after an epoch,
 // and returns the epoch through which the watcher is then current.
 func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (through uint64, _ error) {
-	for before, changed := uint64(0), false; ; {
-		answer, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: before, Limit: resyncPage}}})
-		if err != nil {
-			return 0, err
-		}
-		through = cmp.Or(through, answer.Epoch)
-		if len(answer.Jobs) == 0 && !changed {
-			return through, nil
-		} else if len(answer.Jobs) == 0 {
-			return through, stream.Send(&reprisev1.WatchJobsResponse{Epoch: through})
-		}
-		var jobs []*reprisev1.Job
-		for _, job := range answer.Jobs {
-			if before = job.Id; !final(job) || job.EndEpoch > after {
-				jobs, changed = append(jobs, job), true
+	sent := map[uint64]bool{}
+	send := func(list func(*journalpb.Query) (*journalpb.Answer, error)) error {
+		for before := uint64(0); ; {
+			answer, err := list(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: before, Limit: resyncPage}}})
+			if err != nil || len(answer.Jobs) == 0 {
+				return err
+			}
+			var jobs []*reprisev1.Job
+			for _, job := range answer.Jobs {
+				if before = job.Id; !sent[job.Id] && (!final(job) || job.EndEpoch > after) {
+					jobs, sent[job.Id] = append(jobs, job), true
+				}
+			}
+			if err := sendJobs(stream, jobs, after, after); err != nil {
+				return err
 			}
 		}
-		if err := sendJobs(stream, jobs, after, after); err != nil {
-			return 0, err
-		}
 	}
+	var present *journalpb.Answer
+	err := send(func(query *journalpb.Query) (_ *journalpb.Answer, err error) {
+		present, err = g.query(ctx, query)
+		through = cmp.Or(through, present.GetEpoch())
+		return present, err
+	})
+	if err == nil && g.mayHaveLetGo(ctx, after) {
+		err = send(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.catalog(ctx, query, present) })
+	}
+	if err == nil && len(sent) > 0 {
+		err = stream.Send(&reprisev1.WatchJobsResponse{Epoch: through})
+	}
+	return through, err
+}
+
+// mayHaveLetGo reports whether a job that ended after an epoch may be known only to the catalog.
+func (g *Gateway) mayHaveLetGo(ctx context.Context, after uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	times, err := g.history.Times(ctx, model.Epoch(after), model.Epoch(after))
+	return err != nil || len(times) == 0 || g.uplink.Jobs.Now().Sub(time.Unix(0, int64(times[0]))) > keptByGrid
 }
 
 // sendJobs names the new epoch only in the last response, so that a client that resumes misses none.

@@ -44,6 +44,8 @@ type Streams struct {
 	epoch, settled model.Epoch
 	rules          rules.Set
 	agents         cellAgents
+	// census is no part of the state. Only a leader's copy takes one.
+	census *census
 }
 
 type streamKey struct {

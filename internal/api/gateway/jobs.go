@@ -30,7 +30,7 @@ func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *
 	defer cancel()
 	query = proto.CloneOf(query) // A grid that was asked too may still be reading it.
 	query.Viewer = access.CallerOf(ctx).Viewer()
-	return g.history.Catalog(ctx, query, model.Epoch(present.Epoch))
+	return g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.history.Catalog(ctx, query, model.Epoch(present.Epoch)) })
 }
 
 // job returns a job's present state. Another's job is not found, just like one that does not exist.

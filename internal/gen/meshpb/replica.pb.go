@@ -34,6 +34,8 @@ type ReplicaMessage struct {
 	// How long a write takes at the sender.
 	DiskDelay int64 `protobuf:"varint,5,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
 	DiskFull  bool  `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The sender has used most of its reserve too.
+	DiskExhausted bool `protobuf:"varint,30,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// From a leader: the time until its next heartbeat.
 	Beat int64 `protobuf:"varint,7,opt,name=beat,proto3" json:"beat,omitempty"`
 	// An entry that the sender knows to be committed.
@@ -141,6 +143,13 @@ func (x *ReplicaMessage) GetDiskDelay() int64 {
 func (x *ReplicaMessage) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetDiskExhausted() bool {
+	if x != nil {
+		return x.DiskExhausted
 	}
 	return false
 }
@@ -984,7 +993,7 @@ var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\x83\a\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xaa\a\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -992,7 +1001,8 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x03R\x04echo\x12\x1d\n" +
 	"\n" +
 	"disk_delay\x18\x05 \x01(\x03R\tdiskDelay\x12\x1b\n" +
-	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12\x12\n" +
+	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12%\n" +
+	"\x0edisk_exhausted\x18\x1e \x01(\bR\rdiskExhausted\x12\x12\n" +
 	"\x04beat\x18\a \x01(\x03R\x04beat\x12'\n" +
 	"\x0fcommitted_index\x18\b \x01(\x04R\x0ecommittedIndex\x12%\n" +
 	"\x0ecommitted_term\x18\t \x01(\x04R\rcommittedTerm\x12\x1a\n" +

@@ -7,6 +7,7 @@ import (
 	"log"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -360,5 +361,7 @@ func (g *Group) Writable() bool {
 	if !g.config.Log.Writable() {
 		return false
 	}
-	return g.role != raft.StateLeader || g.quorum(g.members, func(p *peer) bool { return !p.full })
+	// A follower that is spared further entries cannot stand in for a silent one.
+	spared := slices.ContainsFunc(g.peers, func(p *peer) bool { return p.exhausted && isVoter(g.members, p.node) })
+	return g.role != raft.StateLeader || g.quorum(g.members, func(p *peer) bool { return !p.full && (!spared || g.following(p)) })
 }

@@ -223,6 +223,7 @@ func (g *Group) probeForFloor() {
 		g.probe(p)
 	}
 	g.callRoll()
+	g.askToCopy()
 	gd.probeAt = g.now + probeInterval
 	if g.now-gd.started > patientAfter {
 		gd.probeAt = g.now + slowProbeInterval

@@ -116,6 +116,9 @@ func (g *Group) adopt(members *journalpb.Members) {
 	}
 }
 
+// phantom is a replica that only this one's Raft knows of. Nothing is ever sent to it.
+const phantom = 1 << 40
+
 // forgetProgress makes a leader find out afresh what a restarted peer holds. Raft never lowers its record of that,
 // so the peer is removed and added again, in this leader's memory only. A voter that never answers takes
 // its place meanwhile, so that no step in between lets a smaller majority commit.
@@ -123,15 +126,14 @@ func (g *Group) forgetProgress(node model.NodeID) {
 	if g.role != raft.StateLeader || !isMember(g.members, node) {
 		return
 	}
-	const standIn = 1 << 40
 	add := raftpb.ConfChangeAddLearnerNode
 	if isVoter(g.members, node) {
 		add = raftpb.ConfChangeAddNode
 	}
-	g.reconfigure(raftpb.ConfChangeAddNode, standIn)
+	g.reconfigure(raftpb.ConfChangeAddNode, phantom)
 	g.reconfigure(raftpb.ConfChangeRemoveNode, uint64(node))
 	g.reconfigure(add, uint64(node))
-	g.reconfigure(raftpb.ConfChangeRemoveNode, standIn)
+	g.reconfigure(raftpb.ConfChangeRemoveNode, phantom)
 }
 
 // steer takes at most one step towards the wanted members and the preferred leader.

@@ -31,6 +31,7 @@ type peer struct {
 	lateness     time.Duration
 	full, proven bool
 	founded      bool
+	exhausted    bool
 
 	lost bool // by an operator's word
 
@@ -86,7 +87,7 @@ func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
 
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
-	m.Founded = g.guard.founded
+	m.Founded, m.DiskExhausted = g.guard.founded, g.config.Log.Exhausted()
 	m.Backlog, m.Lateness = int64(g.work.backlog.worst()), int64(g.vote.lateness.value(g.now, latenessMemory))
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
@@ -100,10 +101,10 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		return
 	}
 	if m.GetTo() > math.MaxUint32 {
-		return // to forgetProgress's stand-in
+		return // to the stand-in
 	}
 	p := g.peer(model.NodeID(m.GetTo()))
-	if g.shunsAbsent(p.node) && m.GetType() != raftpb.MsgHeartbeat || g.lead.couriers.hold(p, m) {
+	if g.shunsAbsent(p.node) && m.GetType() != raftpb.MsgHeartbeat || g.spares(p, m) || g.lead.couriers.hold(p, m) {
 		return
 	}
 	switch m.GetType() {
@@ -143,6 +144,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	}
 	p.heardAt, p.stamp, p.founded, p.lost = g.now, time.Duration(m.GetStamp()), m.GetFounded(), false
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
+	p.exhausted = m.GetDiskExhausted()
 	g.measure(p, m)
 
 	g.learnAbsence(cmp.Or(m.GetProbe().GetAbsence(), m.GetReport().GetAbsence()))
@@ -175,6 +177,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		g.serveRepair(p, body.RepairRequest.GetIndex())
 	case *meshpb.ReplicaMessage_Repair:
 		g.receiveRepair(body.Repair)
+		g.copyFrom(p, body.Repair)
 	case *meshpb.ReplicaMessage_Diverged:
 		g.env.Fail(fmt.Errorf("lane %d went on without entries that this node holds as committed, up to index %d, after a majority "+
 			"of its disks lost data; keep a copy of this node's data folder, then start the node with an empty one", g.config.Lane, g.committed.index))
@@ -259,7 +262,9 @@ func (g *Group) probe(p *peer) {
 
 func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 	last := g.last
-	if g.lostSuffix() {
+	if g.diskDead() {
+		last = g.committed
+	} else if g.lostSuffix() {
 		last = g.durable(g.repair.index - 1)
 	}
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{

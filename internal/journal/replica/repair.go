@@ -31,7 +31,7 @@ type repair struct {
 // lostSuffix reports whether an uncommitted entry is unreadable and no peer supplies it. The replica then
 // counts as stale and its log as ending there: otherwise peers would wait for ever to be given that entry.
 func (g *Group) lostSuffix() bool {
-	return g.repair.index > g.commit && g.repair.attempts >= repairAttempts
+	return g.repair.index > g.commit && g.repair.attempts >= repairAttempts || g.diskDead()
 }
 
 // checkDamage must follow a drain, so that a snapshot is written after every entry that it covers.

@@ -78,6 +78,7 @@ type Log struct {
 	fs           disk.FS
 	options      Options
 	writable     atomic.Bool
+	exhausted    atomic.Bool
 	indexes      *lru.Cache[uint64, *journalpb.SegmentIndex] // of segments that have been left
 	patchIndexes *lru.Cache[patchFile, *journalpb.SegmentIndex]
 
@@ -194,6 +195,9 @@ func (l *Log) Damage(id model.LaneID) uint64 {
 
 // Writable reports whether the disk takes writes and has more than the reserve free.
 func (l *Log) Writable() bool { return l.writable.Load() }
+
+// Exhausted reports whether less than a quarter of the reserve is left, which only compaction should use.
+func (l *Log) Exhausted() bool { return l.exhausted.Load() }
 
 // Close releases the open segment. The writer must have stopped.
 func (l *Log) Close() error {

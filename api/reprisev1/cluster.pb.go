@@ -256,7 +256,9 @@ type LocalReplica struct {
 	// The latest epoch that it has applied.
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How many packs of the lane's checkpoints it has yet to fetch. The others cannot rely on it until there are none.
-	MissingPacks  uint32 `protobuf:"varint,9,opt,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
+	MissingPacks uint32 `protobuf:"varint,9,opt,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
+	// In lane 0, the epoch that the node's grid has reached; 0 until that has started.
+	GridEpoch     uint64 `protobuf:"varint,10,opt,name=grid_epoch,json=gridEpoch,proto3" json:"grid_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *LocalReplica) GetEpoch() uint64 {
 func (x *LocalReplica) GetMissingPacks() uint32 {
 	if x != nil {
 		return x.MissingPacks
+	}
+	return 0
+}
+
+func (x *LocalReplica) GetGridEpoch() uint64 {
+	if x != nil {
+		return x.GridEpoch
 	}
 	return 0
 }
@@ -1002,7 +1011,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x13trusted_authorities\x18\x14 \x03(\tR\x12trustedAuthorities\x12/\n" +
 	"\x13issuing_authorities\x18\x15 \x03(\tR\x12issuingAuthorities\x12N\n" +
 	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\x12J\n" +
-	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\x90\x02\n" +
+	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\xaf\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1013,7 +1022,10 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\awaiting\x18\x06 \x01(\tR\awaiting\x12%\n" +
 	"\x0earchived_epoch\x18\a \x01(\x04R\rarchivedEpoch\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12#\n" +
-	"\rmissing_packs\x18\t \x01(\rR\fmissingPacks\"\xdc\x03\n" +
+	"\rmissing_packs\x18\t \x01(\rR\fmissingPacks\x12\x1d\n" +
+	"\n" +
+	"grid_epoch\x18\n" +
+	" \x01(\x04R\tgridEpoch\"\xdc\x03\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +

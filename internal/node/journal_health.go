@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
@@ -18,12 +19,15 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/stall"
 )
 
 const (
 	defaultScrubEvery = 24 * time.Hour
 	// firstScrubAfter leaves the disk to a node that is catching up after a start.
 	firstScrubAfter = 10 * time.Minute
+	// storeWait leaves a status time to reach the gateway that has asked for it.
+	storeWait = 300 * time.Millisecond
 )
 
 // journalHealth finds out how a journal node is.
@@ -39,7 +43,7 @@ type journalHealth struct {
 	damage atomic.Pointer[error]
 }
 
-func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus) {
+func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus) []stall.Mark {
 	lanes, topology := slices.Sorted(slices.Values(h.journal.Lanes())), h.journal.Topology()
 	status.Run = h.journal.Run()
 	status.Replicas = make([]*reprisev1.LocalReplica, len(lanes))
@@ -50,6 +54,8 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 			if !answered {
 				replica = &reprisev1.LocalReplica{Lane: uint32(id), Waiting: "too busy to answer"}
 			}
+			// The store is asked after the replica, and so has heard of every checkpoint that the replica had applied.
+			replica.MissingPacks = h.missingPacks(ctx, id)
 			replica.ArchivedEpoch, status.Replicas[i] = uint64(h.history.Archived(id)), replica
 		})
 	}
@@ -74,6 +80,31 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 		status.Problems = append(status.Problems, status.Node+": it runs with --accept-loss; restart it without that once its lanes have leaders")
 	}
 	status.Problems = append(status.Problems, h.problems()...)
+	return h.marks(status)
+}
+
+// missingPacks counts one for a store that is too busy to say, since its packs cannot be relied on.
+func (h *journalHealth) missingPacks(ctx context.Context, id model.LaneID) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, storeWait)
+	defer cancel()
+	missing, answered := h.history.MissingPacks(ctx, id)
+	if !answered {
+		return 1
+	}
+	return uint32(missing)
+}
+
+// marks are of what follows the node's replica of the control lane. Lanes are watched by their leaders.
+func (h *journalHealth) marks(status *reprisev1.NodeStatus) []stall.Mark {
+	if len(status.Replicas) == 0 || status.Replicas[0].Lane != uint32(model.ControlLane) {
+		return nil
+	}
+	control := status.Replicas[0]
+	grid := stall.Mark{What: "its grid", At: control.GridEpoch, Idle: control.GridEpoch >= control.Epoch, Cause: "it is swamped, or its replica does not feed it"}
+	if control.GridEpoch == 0 {
+		grid.Cause = "it has not loaded its checkpoint"
+	}
+	return []stall.Mark{grid, h.history.CatalogProgress(model.Epoch(control.Epoch))}
 }
 
 // problems lists what needs an operator, but does not keep the node from working.

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/stall"
 )
 
 // defaultMetrics is a free port that only this machine can reach. `reprise cluster --json` shows it.
@@ -48,12 +49,13 @@ func freeBytes(fs disk.FS) uint64 {
 	return uint64(max(free, 0))
 }
 
-func probeWorker(mesh *live.Node, fs disk.FS) func(context.Context, *reprisev1.NodeStatus) {
-	return func(ctx context.Context, status *reprisev1.NodeStatus) {
+func probeWorker(mesh *live.Node, fs disk.FS) func(context.Context, *reprisev1.NodeStatus) []stall.Mark {
+	return func(ctx context.Context, status *reprisev1.NodeStatus) []stall.Mark {
 		copies, answered := monitor.Ask[int](ctx, mesh, actor.PortMain, worker.CountCopies{})
 		status.Copies, status.DiskFreeBytes = uint32(copies), freeBytes(fs)
 		if !answered {
 			monitor.NotReady(status, "it is too busy to answer")
 		}
+		return nil // The leaders of its lanes watch its copies.
 	}
 }

@@ -66,6 +66,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		} else if withNodes {
 			status.Problems = append(status.Problems, reshape.LaneProblems(lane)...)
 		}
+		status.Problems = append(status.Problems, lane.Problems...)
 	}
 	status.Problems = append(status.Problems, sealed.GetProblems()...)
 	if withNodes {

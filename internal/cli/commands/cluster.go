@@ -57,6 +57,11 @@ func showCluster(ctx context.Context, r remote, _ []string) error {
 			sections = append(sections, "Warning: "+format.Text(warning)+".\n")
 		}
 	}
+	for _, lane := range status.Lanes {
+		for _, warning := range reshape.SlowWorkers(lane) {
+			sections = append(sections, "Warning: "+format.Text(warning)+".\n")
+		}
+	}
 	verdict := "No problems."
 	if len(status.Problems) > 0 {
 		verdict = "Problems:"

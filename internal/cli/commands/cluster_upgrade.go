@@ -14,19 +14,22 @@ import (
 )
 
 func newMayStopCommand() *cobra.Command {
-	return patient(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "may-stop NODE",
 		Short: "Wait until a node can be stopped and started again without a stall",
-		Long: "Wait until every other journal node is current, no lane is moving, and two copies of every shard have\n" +
-			"verified a new epoch. Restart one node at a time, and run this before each.",
+		Long: "Wait until every other journal node is current and holds its checkpoints, no lane is moving, each of\n" +
+			"a worker's lanes has two others, and two copies of every shard have verified a new epoch.\n" +
+			"Restart one node at a time, and run this before each.",
 		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2",
 		Args:    cobra.ExactArgs(1),
-	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
+	}
+	allowStall := command.Flags().Bool("allow-stall", false, "accept a stall while the node is away, in a cluster with under three replicas or workers")
+	return patient(command, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
 		id, err := model.ParseNode(args[0])
 		if err != nil {
 			return "", err
 		}
-		return id.String() + " may be stopped.", cluster.AwaitMayStop(ctx, id)
+		return id.String() + " may be stopped.", cluster.AwaitMayStop(ctx, id, *allowStall)
 	})
 }
 

@@ -114,9 +114,24 @@ func silence(err error) error {
 	return nil
 }
 
-// AwaitMayStop waits until the cluster can carry on without a node, and take it back.
-func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID) error {
-	return c.await(ctx, func(status *reprisev1.GetClusterResponse) []string { return reshape.MayStop(status, node) })
+// AwaitMayStop waits until the cluster can carry on without a node, and take it back. A cluster that is too
+// small for that stalls while the node is away, which is an error unless allowStall is set.
+func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID, allowStall bool) error {
+	var last *reprisev1.GetClusterResponse
+	err := c.await(ctx, func(status *reprisev1.GetClusterResponse) []string {
+		last = status
+		return reshape.MayStop(status, node)
+	})
+	if err != nil {
+		return err
+	}
+	if node.Role() == model.Journal && !slices.ContainsFunc(last.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == node.String() }) {
+		return fmt.Errorf("the cluster has no %s; see `reprise cluster`", node)
+	}
+	if why := reshape.Indispensable(last, node); why != "" && !allowStall {
+		return fmt.Errorf("%s; add a node first, or accept a stall until it is back with --allow-stall", why)
+	}
+	return nil
 }
 
 // AwaitReady waits until a node that was started after that time, by its own clock, is ready.

@@ -51,7 +51,8 @@ type Catalog struct {
 	// changed is closed and replaced at each seal.
 	changed chan struct{}
 	// abandon ends the use of the present files.
-	abandon context.CancelCauseFunc
+	abandon  context.CancelCauseFunc
+	progress progress
 }
 
 // New returns a catalog that is kept in a folder of fs. It answers nothing until Run is called.
@@ -67,6 +68,9 @@ func (c *Catalog) Run(ctx context.Context) {
 		if errors.Is(err, runs.ErrDamaged) {
 			err = errors.Join(fmt.Errorf("it is being built again: %w", err), Delete(c.fs))
 		}
+		c.mu.Lock()
+		c.progress.failure = err
+		c.mu.Unlock()
 		if ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()
 			c.log.Warn("the catalog has stopped and will be retried; other replicas answer meanwhile", "error", err)
@@ -184,6 +188,7 @@ func (c *Catalog) note(batch history.Batch) {
 		c.store.faults[fault.Id] = fault
 	}
 	c.seal = batch.Seal
+	c.progress.reach(c.seal.Epoch)
 	c.wake()
 }
 

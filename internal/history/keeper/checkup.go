@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/history"
@@ -19,7 +20,13 @@ const (
 
 // checkUp reads the packs of a lane's lasting checkpoints once, newest first, and has those mended that are damaged
 // or missing. Most damage comes with a stop, and the peers' copies may not last until the daily scrub.
+// With an archive, it goes on to refill the store until the context ends.
 func (l lanePacks) checkUp(ctx context.Context, lane *index.Lane) {
+	var refilling sync.WaitGroup
+	defer refilling.Wait()
+	if l.archive != nil {
+		refilling.Go(func() { l.refill(ctx) })
+	}
 	for ; ctx.Err() == nil; history.Sleep(ctx, time.Second) {
 		if l.readAll(ctx, lane) == nil {
 			return

@@ -10,7 +10,7 @@ import (
 func (l *Lane) describeReplica() *reprisev1.LocalReplica {
 	replica := &reprisev1.LocalReplica{
 		Lane: uint32(l.ID), Term: l.raft.Term(), FirstIndex: l.Log.First(l.ID), AppliedIndex: l.ledger.Index, Waiting: l.raft.Waiting(),
-		Epoch: uint64(l.ledger.Seal.Epoch),
+		Epoch: uint64(l.ledger.Seal.Epoch), GridEpoch: uint64(l.gridAt),
 	}
 	if l.knownLeader != 0 {
 		replica.Leader = l.knownLeader.String()

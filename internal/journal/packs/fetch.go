@@ -29,12 +29,16 @@ type want struct {
 	holdEnds           time.Duration
 	uploader           actor.Addr
 	committed, lasting bool
+	committedAt        time.Duration
 
 	// tried counts the sources of this round, and denials those that said that they lack it.
 	tried, denials  int
 	rest, restUntil time.Duration
 	failedRounds    int
-	gone            bool
+	// deniedRounds counts those in a row in which all denied having it, and unarchived says that the archive lacks it too.
+	deniedRounds int
+	unarchived   bool
+	gone         bool
 }
 
 // transfer is a pack on its way from one source.
@@ -166,6 +170,9 @@ func (f *fetcher) fail(t *transfer) {
 	}
 	if 2*t.denials >= t.tried {
 		t.failedRounds++
+	}
+	if t.deniedRounds++; t.denials < t.tried {
+		t.deniedRounds = 0
 	}
 	now := f.env.Uptime()
 	if t.rest = min(max(firstRest, 2*t.rest), longestRest); now < t.holdEnds {

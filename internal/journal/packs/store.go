@@ -24,6 +24,8 @@ type (
 		Replicas, Members []model.NodeID
 		Leader            model.NodeID
 		Verified          model.Epoch
+		// Current says that the replica has caught up with its lane.
+		Current bool
 	}
 	// Loaded has each shard's checkpoints in a ledger that did not come entry by entry.
 	Loaded struct{ Latest, Lasting []*journalpb.CheckpointRef }
@@ -62,6 +64,8 @@ type Store struct {
 	// first is the log's first entry as of the last sweep.
 	first   uint64
 	unswept bool
+	// fullTicks counts up to filledTicks.
+	fullTicks int
 }
 
 type shardState struct {
@@ -144,7 +148,13 @@ func (s *Store) Receive(from actor.Addr, msg any) {
 		if !s.fetcher.awaits(m.Epoch) {
 			s.env.Send(m.Leader, &meshpb.HasPacks{Asked: m.AwaitPacks})
 		}
+	case AskLack:
+		s.env.Send(from, s.lack(m.Archived))
+	case Supply:
+		s.supply(m)
+		s.env.Send(from, Supply{})
 	case storeTick:
+		s.noteFilling()
 		s.sweep()
 		s.fetcher.tick()
 		actor.OnBeat(s.env, storeTickEvery, m)
@@ -186,6 +196,7 @@ func numbers(nodes []model.NodeID) (ids []uint32) {
 }
 
 func (s *Store) load(m Loaded) {
+	s.fullTicks = 0
 	for id := range s.passing {
 		s.note(id, id.Epoch <= m.Lasting[id.Shard].GetEpoch())
 	}
@@ -222,6 +233,9 @@ func (s *Store) needPack(p *journalpb.Pack, lasting bool) {
 		return
 	}
 	w := s.fetcher.want(p)
+	if !w.committed {
+		w.committedAt = s.env.Uptime()
+	}
 	w.lasting, w.committed = w.lasting || lasting, true
 }
 

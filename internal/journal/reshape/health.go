@@ -114,7 +114,25 @@ func NodeProblems(node *reprisev1.NodeStatus) (problems []string) {
 	if !node.Up {
 		return nil
 	}
-	return node.Problems
+	return slices.Concat(node.Problems, packProblems(node))
+}
+
+// packProblems names the replicas that have the log, but not yet all the checkpoints that it names.
+func packProblems(node *reprisev1.NodeStatus) (problems []string) {
+	for _, r := range node.Replicas {
+		if r.MissingPacks > 0 {
+			problems = append(problems, fmt.Sprintf("%s has yet to fetch %d packs of lane %d's checkpoints; keep the other disks until it has", node.Node, r.MissingPacks, r.Lane))
+		}
+	}
+	return problems
+}
+
+// SlowWorkers warns of those that a lane does without for now. The lane has got round them, so nothing waits for that to pass.
+func SlowWorkers(lane *reprisev1.LaneStatus) (warnings []string) {
+	for _, worker := range lane.SlowWorkers {
+		warnings = append(warnings, fmt.Sprintf("%s has been too slow for lane %d, and gets no new copies for a while; check its machine and its links", worker, lane.Lane))
+	}
+	return warnings
 }
 
 // diskNotice is how long before a disk fills its operator hears of it: over a weekend.
@@ -127,23 +145,4 @@ func DiskWarning(node *reprisev1.NodeStatus) string {
 		return ""
 	}
 	return fmt.Sprintf("at its recent rate, the disk of %s is full in %.1f hours; set or mend the archive, lower keep_local, or add space", node.Node, seconds/3600)
-}
-
-// MayStop returns why a node should not be stopped now, or nothing if the
-// cluster can both carry on without it and take it back. status must list the nodes.
-func MayStop(status *reprisev1.GetClusterResponse, node model.NodeID) (reasons []string) {
-	for _, lane := range status.Lanes {
-		if lane.Leader == "" {
-			reasons = append(reasons, fmt.Sprintf("lane %d has no leader", lane.Lane))
-		} else {
-			reasons = append(reasons, laneProblems(lane, node.String())...)
-		}
-	}
-	// A leader's view of its peers is up to half a second old, so each journal node is asked too.
-	for _, other := range status.Nodes {
-		if roleOf(other) == model.Journal && other.Node != node.String() && !other.Ready && !other.Drained {
-			reasons = append(reasons, NodeProblems(other)...)
-		}
-	}
-	return reasons
 }

@@ -29,8 +29,9 @@ func (c *Cluster) stopAll(nodes []model.NodeID) (err error) {
 }
 
 // Restart starts a node again with Binary, as soon as the cluster can spare it, and waits until it is ready.
+// A cluster that is too small ever to spare it stalls for that moment.
 func (c *Cluster) Restart(ctx context.Context, cluster operator.Cluster, id model.NodeID) error {
-	if err := cluster.AwaitMayStop(ctx, id); err != nil {
+	if err := cluster.AwaitMayStop(ctx, id, true); err != nil {
 		return err
 	}
 	if err := c.StopNode(id); err != nil {

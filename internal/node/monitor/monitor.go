@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/stall"
 )
 
 const (
@@ -43,8 +44,8 @@ type Config struct {
 	Release string
 	// Address is where the node serves Handler.
 	Address string
-	// Probe, if set, adds what the node's role knows, and clears Ready if it must.
-	Probe func(context.Context, *reprisev1.NodeStatus)
+	// Probe, if set, adds what the node's role knows, and clears Ready if it must. It returns how far the node's parts have come.
+	Probe func(context.Context, *reprisev1.NodeStatus) []stall.Mark
 	// Reloading, if set, says what keeps the node from taking up new credentials, if anything.
 	Reloading func() string
 	// Keep, if set, is given each newer topology.
@@ -58,6 +59,7 @@ type Monitor struct {
 	registry *prometheus.Registry
 	// notedAt is when a journal node last answered, as the time since started, or 0.
 	notedAt atomic.Int64
+	board   stall.Board
 }
 
 // Start spawns the actor at PortMonitor, and reports until the node stops.
@@ -117,8 +119,12 @@ func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 			status.Problems = append(status.Problems, status.Node+": "+problem)
 		}
 	}
+	var marks []stall.Mark
 	if m.Probe != nil {
-		m.Probe(ctx, status)
+		marks = m.Probe(ctx, status)
+	}
+	for _, problem := range m.board.Problems(time.Since(m.started), marks...) {
+		status.Problems = append(status.Problems, status.Node+": "+problem)
 	}
 	return status
 }

@@ -5,6 +5,7 @@ package stall
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -26,8 +27,11 @@ type Mark struct {
 // Ask is a question to an actor of the same node. The answer is a Mark.
 type Ask struct{}
 
-// Board remembers since when each thing has stood still. The zero value is ready. It is for one goroutine.
-type Board struct{ entries []entry }
+// Board remembers since when each thing has stood still. The zero value is ready. It is safe for concurrent use.
+type Board struct {
+	mu      sync.Mutex
+	entries []entry
+}
 
 type entry struct {
 	Mark
@@ -35,7 +39,11 @@ type entry struct {
 }
 
 // Note takes the marks of all that is watched, and forgets whatever is not among them.
-func (b *Board) Note(now time.Duration, marks ...Mark) {
+func (b *Board) Note(now time.Duration, marks ...Mark) { b.note(now, marks) }
+
+func (b *Board) note(now time.Duration, marks []Mark) []entry {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	entries := make([]entry, len(marks))
 	for i, mark := range marks {
 		entries[i] = entry{mark, now}
@@ -45,12 +53,12 @@ func (b *Board) Note(now time.Duration, marks ...Mark) {
 		}
 	}
 	b.entries = entries
+	return entries
 }
 
 // Problems takes marks as Note does, and describes those that have stood still for Limit.
 func (b *Board) Problems(now time.Duration, marks ...Mark) (problems []string) {
-	b.Note(now, marks...)
-	for _, e := range b.entries {
+	for _, e := range b.note(now, marks) {
 		if still := now - e.since; still >= Limit {
 			problems = append(problems, fmt.Sprintf("%s has not advanced for %v: %s", e.What, still.Truncate(time.Second), e.Cause))
 		}

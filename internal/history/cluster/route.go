@@ -125,7 +125,19 @@ func (s *Source) read(ctx context.Context, r replica, request *historypb.ReadReq
 	if r.url == "" {
 		return s.local.Read(ctx, request, skipping(request.Skip, emit))
 	}
-	return readRemote(ctx, s.client, r.url, request, emit)
+	return readRemote(ctx, s.client, r.url, s.patience(r, request), request, emit)
+}
+
+// patience is how long a replica has to begin its answer. Calls wait for a journal node's reads, so it soon
+// passes on to the next. One that has failed is asked last, and then in earnest: it may only be far away.
+// So is any for its status, since Head asks each only once.
+func (s *Source) patience(r replica, request *historypb.ReadRequest) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, failed := s.failed[r]; failed || s.local == nil || request.Topic == historypb.Topic_TOPIC_STATUS {
+		return silentAfter
+	}
+	return promptWithin
 }
 
 // callerError is an error of the caller's own callback, which no other replica would cure.

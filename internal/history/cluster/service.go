@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	heartbeatEvery = 400 * time.Millisecond
+	// The first heartbeat comes soon, so that a node which has others to ask need wait only promptWithin for a sign of life.
+	firstHeartbeat, promptWithin = 100 * time.Millisecond, 300 * time.Millisecond
+	heartbeatEvery               = 400 * time.Millisecond
 	// silentAfter is how long a node may send nothing before it is given up on.
 	silentAfter     = 2 * time.Second
 	maxRequestBytes = 4 << 20
@@ -26,7 +28,7 @@ const (
 var (
 	// ErrBadRequest marks a question that no replica can answer.
 	ErrBadRequest = errors.New("bad history request")
-	errSilent     = errors.New("no answer for " + silentAfter.String())
+	errSilent     = errors.New("it does not answer")
 )
 
 // Emit takes the next piece of an answer, as described by historypb.ReadResponse, and may keep it.
@@ -77,7 +79,7 @@ func (s service) Read(ctx context.Context, request *connect.Request[historypb.Re
 	}
 	mu.Lock()
 	// If a heartbeat cannot be sent, the context ends the read.
-	heartbeat = time.AfterFunc(heartbeatEvery, func() { _ = send(nil, 0) })
+	heartbeat = time.AfterFunc(firstHeartbeat, func() { _ = send(nil, 0) })
 	mu.Unlock()
 
 	err := s.node.Read(ctx, request.Msg, skipping(request.Msg.Skip, send))
@@ -101,11 +103,11 @@ func (s service) Read(ctx context.Context, request *connect.Request[historypb.Re
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
-// readRemote asks the node at a base URL.
-func readRemote(ctx context.Context, client connect.HTTPClient, url string, request *historypb.ReadRequest, emit Emit) error {
+// readRemote asks the node at a base URL, which has that long to begin.
+func readRemote(ctx context.Context, client connect.HTTPClient, url string, patience time.Duration, request *historypb.ReadRequest, emit Emit) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(silentAfter, func() { cancel(errSilent) })
+	watchdog := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 	explain := func(err error) error {
 		switch {

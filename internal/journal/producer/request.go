@@ -12,6 +12,8 @@ import (
 const (
 	// Patience is how long a request waits while its lane shows no sign of a majority.
 	Patience = time.Second
+	// Vouched is how long a leader's word counts as such a sign. One without a majority steps down in the rest of Patience.
+	Vouched = Patience / 2
 	// LongestWait bounds a request to a lane that is slow but making progress.
 	LongestWait = 10 * time.Second
 )
@@ -33,6 +35,11 @@ func (NoRoomError) Unwrap() error   { return ErrBusy }
 // NoMajority returns the error of a call whose lane did not answer.
 func NoMajority(lane model.LaneID) error {
 	return fmt.Errorf("%w of lane %d; retry the same request at another node, and see `reprise cluster`", ErrNoMajority, lane)
+}
+
+// TooSlow returns the error of a call whose lane has a majority, and did not answer within LongestWait.
+func TooSlow(lane model.LaneID) error {
+	return fmt.Errorf("%w in lane %d (no answer in %v; see `reprise cluster`)", ErrBusy, lane, LongestWait)
 }
 
 // Request is one caller's inputs for one lane. Requests never share an offer, so that a
@@ -76,7 +83,7 @@ func (r *Request) refusal(reply *meshpb.OfferReply) error {
 	}
 }
 
-// expire fails the requests that have waited too long. One in a lane that is saving others is slow, not cut off.
+// expire fails the requests that have waited too long. One in a lane that is saving others, or that has a leader, is slow and not cut off.
 func (p *Producer) expire(s *stream, now time.Duration) {
 	for i := range s.offers {
 		o := &s.offers[i]
@@ -84,10 +91,10 @@ func (p *Producer) expire(s *stream, now time.Duration) {
 		case r == nil:
 		case !r.Wanted():
 			p.end(o, 0, ErrUnwanted)
-		case now-max(r.began, s.progressAt) > Patience:
+		case now-max(r.began, s.progressAt) > Patience && !p.led(r.Lane):
 			p.end(o, 0, NoMajority(r.Lane))
 		case now-r.began > LongestWait:
-			p.end(o, 0, fmt.Errorf("%w in lane %d (no answer in %v)", ErrBusy, r.Lane, LongestWait))
+			p.end(o, 0, TooSlow(r.Lane))
 		}
 	}
 	s.retire()

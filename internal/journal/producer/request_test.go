@@ -90,6 +90,24 @@ func TestASlowLaneIsNotTakenForOneWithoutAMajority(t *testing.T) {
 	}
 }
 
+func TestARequestWaitsForASlowCommitWhileItsLaneHasALeader(t *testing.T) {
+	for leads, want := range map[time.Duration]error{LongestWait: nil, Patience - Vouched: ErrNoMajority} {
+		g, offers := newGateway(t, 1)
+		for g.env.Clock < 3*Patience && len(g.ended) == 0 {
+			// A follower's word may be out of date.
+			g.Receive(actor.Addr{Node: journal(3), Port: actor.LanePort(0)}, &meshpb.Leader{Node: uint32(journal(1)), Term: 1})
+			if g.env.Clock < leads {
+				g.Receive(actor.Addr{Node: journal(1), Port: actor.LanePort(0)}, &meshpb.Leader{Node: uint32(journal(1)), Term: 1})
+			}
+			g.after(tickEvery)
+		}
+		g.answer(offers[0], meshpb.OfferReply_STATUS_SAVED)
+		if !errors.Is(g.ended[0], want) || want != nil && g.env.Clock > Patience+tickEvery {
+			t.Errorf("with a leader for %v, the request ended after %v in %v", leads, g.env.Clock, g.ended[0])
+		}
+	}
+}
+
 func TestNothingIsSentForACallerWhoHasGone(t *testing.T) {
 	g, _ := newGateway(t, 1)
 	g.gone = true

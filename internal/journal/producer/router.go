@@ -38,6 +38,8 @@ type route struct {
 	reign
 	term    uint64
 	nextAsk time.Duration
+	// ledUntil is how long the last such word shows the lane to have a majority.
+	ledUntil time.Duration
 	// used says that something was sent since the last roll call.
 	used     bool
 	silences []silence
@@ -69,6 +71,11 @@ func (r *Router) Leader(lane model.LaneID) model.NodeID { return r.reign(lane).l
 
 // Term returns the latest term in which a node has said itself that it leads a lane.
 func (r *Router) Term(lane model.LaneID) uint64 { return r.reign(lane).confirmed }
+
+// led reports whether a node has just said itself that it leads a lane.
+func (r *Router) led(lane model.LaneID) bool {
+	return int(lane) < len(r.routes) && r.env.Uptime() < r.routes[lane].ledUntil
+}
 
 func (r *Router) reign(lane model.LaneID) reign {
 	if len(r.Replicas(lane)) == 0 {
@@ -139,7 +146,7 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 		if rt != nil && m.Node != 0 && (m.Term >= rt.term || from.Node == rt.leader) {
 			rt.leader, rt.term = model.NodeID(m.Node), m.Term
 			if rt.leader == from.Node {
-				rt.confirmed = m.Term
+				rt.confirmed, rt.ledUntil = m.Term, r.env.Uptime()+Vouched
 			}
 		}
 		return true

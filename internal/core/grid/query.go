@@ -65,6 +65,11 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 				answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: id, Owner: j.info.Owner})
 			}
 		}
+	case *journalpb.Query_Cancelling:
+		g.jobs.Descend(g.lastJob, func(_ model.JobID, j *job) bool {
+			answer.Cancelling = j.info.State == reprisev1.JobState_JOB_STATE_CANCELLING && Visible(j.info, viewer)
+			return !answer.Cancelling
+		})
 	case *journalpb.Query_EndedAmong:
 		answer.Ended = &journalpb.JobList{Jobs: slices.DeleteFunc(slices.Clone(kind.EndedAmong.GetJobs()), func(id uint64) bool {
 			j := g.job(model.JobID(id))

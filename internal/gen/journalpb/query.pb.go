@@ -42,6 +42,7 @@ type Query struct {
 	//	*Query_WaitingAmong
 	//	*Query_OwnersOf
 	//	*Query_RequestIds
+	//	*Query_Cancelling
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -212,6 +213,15 @@ func (x *Query) GetRequestIds() *RequestNames {
 	return nil
 }
 
+func (x *Query) GetCancelling() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Cancelling); ok {
+			return x.Cancelling
+		}
+	}
+	return false
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -289,6 +299,11 @@ type Query_RequestIds struct {
 	RequestIds *RequestNames `protobuf:"bytes,42,opt,name=request_ids,json=requestIds,proto3,oneof"`
 }
 
+type Query_Cancelling struct {
+	// Whether any job has been cancelled, and has yet to end.
+	Cancelling bool `protobuf:"varint,50,opt,name=cancelling,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -314,6 +329,8 @@ func (*Query_WaitingAmong) isQuery_Kind() {}
 func (*Query_OwnersOf) isQuery_Kind() {}
 
 func (*Query_RequestIds) isQuery_Kind() {}
+
+func (*Query_Cancelling) isQuery_Kind() {}
 
 type RequestNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -475,6 +492,7 @@ type Answer struct {
 	TokensMark uint64 `protobuf:"fixed64,20,opt,name=tokens_mark,json=tokensMark,proto3" json:"tokens_mark,omitempty"`
 	// The tokens are only those that changed, in the order of the changes.
 	TokensPartial bool `protobuf:"varint,21,opt,name=tokens_partial,json=tokensPartial,proto3" json:"tokens_partial,omitempty"`
+	Cancelling    bool `protobuf:"varint,50,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +618,13 @@ func (x *Answer) GetTokensPartial() bool {
 	return false
 }
 
+func (x *Answer) GetCancelling() bool {
+	if x != nil {
+		return x.Cancelling
+	}
+	return false
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -664,7 +689,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xe1\x05\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x83\x06\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -683,7 +708,10 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\rwaiting_among\x18\f \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\fwaitingAmong\x12:\n" +
 	"\towners_of\x18) \x01(\v2\x1b.reprise.journal.v1.JobListH\x00R\bownersOf\x12C\n" +
 	"\vrequest_ids\x18* \x01(\v2 .reprise.journal.v1.RequestNamesH\x00R\n" +
-	"requestIds\x12!\n" +
+	"requestIds\x12 \n" +
+	"\n" +
+	"cancelling\x182 \x01(\bH\x00R\n" +
+	"cancelling\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
 	"\x04kind\"E\n" +
@@ -694,7 +722,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xfd\x03\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\x9d\x04\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -710,7 +738,10 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x04time\x18\v \x01(\x03R\x04time\x12\x1f\n" +
 	"\vtokens_mark\x18\x14 \x01(\x06R\n" +
 	"tokensMark\x12%\n" +
-	"\x0etokens_partial\x18\x15 \x01(\bR\rtokensPartial\"k\n" +
+	"\x0etokens_partial\x18\x15 \x01(\bR\rtokensPartial\x12\x1e\n" +
+	"\n" +
+	"cancelling\x182 \x01(\bR\n" +
+	"cancelling\"k\n" +
 	"\x05Usage\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x1d\n" +
@@ -793,6 +824,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_WaitingAmong)(nil),
 		(*Query_OwnersOf)(nil),
 		(*Query_RequestIds)(nil),
+		(*Query_Cancelling)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -79,6 +79,8 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 		return
 	}
 	switch m := msg.(type) {
+	case *meshpb.GridAnswer:
+		c.heardCancelling(from.Node, m.Answer)
 	case *meshpb.TakeCheckpoint:
 		c.wantCheckpoint, c.busyUntil = append(c.wantCheckpoint, from), c.env.Uptime()+busyFor
 	case *meshpb.GetSealed:
@@ -186,6 +188,7 @@ func (c *controlDuties) sendRoster(w *placement.Enlisted) {
 
 func (c *controlDuties) tick() {
 	c.timeCommits()
+	c.askCancelling()
 	c.advise(0, func(model.NodeID) bool { return false })
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
 	c.room, c.crowding = c.roster.Room(c.topology.Drained), c.roster.Crowding()

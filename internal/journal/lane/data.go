@@ -71,6 +71,7 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 	case *meshpb.Markers:
 		d.gotMarkers(from, m)
 	case *meshpb.GridAnswer:
+		d.heardCancelling(from.Node, m.Answer)
 		d.forgetEnded(from, m.Answer.GetEnded())
 	case *meshpb.GetProgress:
 		d.inquire(from, m)
@@ -87,6 +88,7 @@ func (d *dataDuties) tick() {
 	d.watchMarkers()
 	d.expireInquiries()
 	d.timeCommits()
+	d.askCancelling()
 	d.advise(d.markers.better, d.markers.cutOff)
 	d.wakeSoon, d.millicores = false, 0
 	var shards [model.ShardsPerLane]placement.Shard

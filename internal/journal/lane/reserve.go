@@ -23,14 +23,43 @@ const (
 // reserve rations the space that a log keeps free once it refuses inputs.
 type reserve struct {
 	until, announceAt time.Duration
-	bytes             int
+	// refillAt is when another cancellation allows drainBytes more. It is 0 until the first.
+	refillAt time.Duration
+	bytes    int
+	// asks counts the questions to the grid, and askAt is when the next is due.
+	asks  int
+	askAt time.Duration
 }
 
 func (r *reserve) open(now time.Duration) {
-	if now >= r.until {
+	if now >= r.refillAt {
 		r.bytes = drainBytes
 	}
+	r.until, r.refillAt = now+drainFor, now+drainFor
+}
+
+// keepOpen allows a leader no more than one cancellation would, however long a job takes to end.
+func (r *reserve) keepOpen(now time.Duration) {
+	if r.refillAt == 0 {
+		r.open(now)
+	}
 	r.until = now + drainFor
+}
+
+// askCancelling is called at each tick. The news of a cancellation comes only once, and may find the lane without a leader.
+func (l *leader) askCancelling() {
+	r, hosts := &l.reserve, gridHosts(l.Topology)
+	if now := l.env.Uptime(); now >= r.askAt && !l.raft.Writable() {
+		r.asks, r.askAt = r.asks+1, now+announceGap
+		query := &journalpb.Query{Kind: &journalpb.Query_Cancelling{Cancelling: true}}
+		l.env.Send(actor.Addr{Node: hosts[r.asks%len(hosts)], Port: actor.PortGrid}, &meshpb.GridQuery{Query: query})
+	}
+}
+
+func (l *leader) heardCancelling(from model.NodeID, answer *journalpb.Answer) {
+	if from.Role() == model.Journal && answer.GetCancelling() {
+		l.reserve.keepOpen(l.env.Uptime())
+	}
 }
 
 func isCancel(in *model.Input) bool {

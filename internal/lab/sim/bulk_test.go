@@ -77,11 +77,22 @@ func TestJobsCanBeCancelledOnFullDisks(t *testing.T) {
 		if cancelled, unended := cancelOnFullDisks(t, newWorld(seed, nil)); cancelled == 0 || unended > 0 {
 			t.Errorf("seed %d: %d of %d jobs have not ended", seed, unended, cancelled)
 		}
-		// The planted bug: the lanes on other nodes never hear of it.
-		w := newWorld(seed, nil)
-		w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		// The news is lost, as it is to a lane without a leader.
+		lostNews := func(_, _ actor.Addr, msg any) bool {
 			_, news := msg.(*meshpb.Cancelling)
-			return !news
+			return news
+		}
+		w := newWorld(seed, nil)
+		w.drop(lostNews)
+		if cancelled, unended := cancelOnFullDisks(t, w); unended > 0 {
+			t.Errorf("seed %d: without the news, %d of %d jobs have not ended", seed, unended, cancelled)
+		}
+		// The planted bug: the lanes on other nodes never hear of it, and do not ask.
+		w = newWorld(seed, nil)
+		w.drop(lostNews)
+		w.drop(func(_, _ actor.Addr, msg any) bool {
+			query, _ := msg.(*meshpb.GridQuery)
+			return query.GetQuery().GetCancelling()
 		})
 		_, unended := cancelOnFullDisks(t, w)
 		stuck += unended

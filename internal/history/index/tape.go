@@ -88,7 +88,7 @@ func (l *Lane) tapeSpan(f *filter, request *historypb.ReadRequest, at cellPlace)
 		}
 		wanted := s.entriesOf(c, s.entries[0], s.entries[len(s.seals)])
 		// Replicas can differ in these, so they must not be among the bytes that a reader who changes replica skips.
-		if sparse && request.Timers && len(wanted) == 0 && s.timerMarkers(c, out) > 0 {
+		if sparse && request.Timers && request.Skip == 0 && len(wanted) == 0 && s.timerMarkers(c, out) > 0 {
 			return through, nil
 		}
 		// reach writes the markers through that of an entry's epoch. passed counts those that are dealt with.

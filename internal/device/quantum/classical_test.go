@@ -1,0 +1,77 @@
+package quantum_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/device/qasm"
+)
+
+func checkCertain(t *testing.T, cases map[string]string) {
+	for body, want := range cases {
+		t.Run(body, func(t *testing.T) {
+			checkExact(t, compile(t, "qubit[3] q; bit[3] c;\n"+body+"\nc = measure q;", nil), distribution{want: 1})
+		})
+	}
+}
+
+func TestArithmeticOnBitsDoesNotWrap(t *testing.T) {
+	const two = "x q[0:1]; c = measure q; "
+	checkCertain(t, map[string]string{
+		two + "if (c[0] + c[1] + c[2] >= 2) x q[2];":                     "111",
+		two + "if (c[0] + c[1] + c[2] >= 3) x q[2];":                     "011",
+		two + "int s = c[0] + 2 * c[1]; if (s == 3) x q[2];":             "111",
+		two + "if ((c[0] | c[1] << 1) == 3) x q[2];":                     "111",
+		two + "if (c[2] - c[0] < 0 && -c[1] == -1) x q[2];":              "111",
+		two + "uint[2] k = 3; k += 0; if (c[0] + c[1] + k == 5) x q[2];": "111",
+		two + "if ((c[0] == 1) + (c[1] == 1) == 2) x q[2];":              "111",
+		two + "c[2] = c[0] + c[1]; if (!c[2] && ~c[0] == 0) x q[2];":     "111",
+		two + "if (uint[1](c[0] + c[1]) == 0) x q[2];":                   "111",
+		"bool a = true; rx((a + a) * pi / 2) q[0];":                      "001",
+		"uint[2] k = 2; rx(2 * k * pi / 4) q[0];":                        "001",
+		"uint[4] k = 1; rx(k * pi / 3) q[0]; rx(-k * pi / 3) q[0];":      "000",
+		"uint[2] k = 3; if (k + 1 == 0) x q[0];":                         "001",
+	})
+}
+
+func TestADurationsNameHasAScope(t *testing.T) {
+	checkCertain(t, map[string]string{
+		"def wait(qubit a) { duration t = 10ns; delay[t] a; } int t = 0; t = 1; if (t == 1) x q[0];":  "001",
+		"int d = 0; for int i in [0:1] { stretch d; d = 5ns; } d = 1; if (d == 1) x q[0];":            "001",
+		"duration t = 1ns; def f(int t) -> int { t += 1; return t; } t = 2ns; if (f(1) == 2) x q[0];": "001",
+		"duration t = 1ns; { int t = 0; t = 1; if (t == 1) x q[0]; } t *= 2;":                         "001",
+	})
+}
+
+func TestLoopTypesAndBackwardSlices(t *testing.T) {
+	checkCertain(t, map[string]string{
+		"for float v in {1} { float half = v / 2; rx(2 * pi * half) q[0]; }": "001",
+		"for uint[4] i in [8:8] { if (i[-1]) x q[0]; }":                      "001",
+		"let r = q[:-1:]; x r[0];":                                           "100",
+		"x q[1:-1:];":                                                        "011",
+		"x q[:-1:1];":                                                        "110",
+	})
+}
+
+func TestWhatATypeCannotHoldIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		source string
+		input  float64
+		want   string
+	}{
+		{"input bit[4] n;", 110, "cannot hold 110"},
+		{"input uint[2] n;", 5, "cannot hold 5"},
+		{"input uint n;", -1, "cannot hold -1"},
+		{"input int n;", 1.9, "cannot hold 1.9"},
+		{"input bool n;", 2, "cannot hold 2"},
+		{"input uint[64] n;", 1 << 60, "too large"},
+		{"input int n; for uint[2] i in [0:n] { }", 4, "cannot hold 4"},
+		{"input bit[2] n; qubit q; rx(angle[2](n)) q;", 2, "between bits and an angle"},
+		{"input bit[2] n; angle[2] a = n;", 2, "between bits and an angle"},
+		{"input angle[4] n; if (bit[4](n) == 4) { }", 1.5, "between bits and an angle"},
+	} {
+		if _, err := qasm.Compile(c.source, map[string]float64{"n": c.input}); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s with %v: got %v, want %q", c.source, c.input, err, c.want)
+		}
+	}
+}

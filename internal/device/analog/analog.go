@@ -42,8 +42,11 @@ type Point struct{ Time, Value float64 }
 type Schedule []Point
 
 // At returns the value at time t.
-func (s Schedule) At(t float64) float64 {
-	next := sort.Search(len(s), func(i int) bool { return s[i].Time > t })
+func (s Schedule) At(t float64) float64 { return s.along(t, t) }
+
+// along returns the value at time t of the piece that holds from another time on. They differ at a jump.
+func (s Schedule) along(since, t float64) float64 {
+	next := sort.Search(len(s), func(i int) bool { return s[i].Time > since })
 	switch {
 	case len(s) == 0:
 		return 0
@@ -119,9 +122,19 @@ func (p *Problem) Validate(shots int) error {
 	return nil
 }
 
-// steps divides the run finely enough that the fastest oscillator turns by at
-// most a fifth of a radian in each, however strong the forces are.
-func (p *Problem) steps() float64 {
+// stretch is a part of the run in which no schedule has a corner, and its number of equal steps.
+type stretch struct{ from, length, steps float64 }
+
+func (p *Problem) steps() (steps float64) {
+	for _, s := range p.stretches() {
+		steps += s.steps
+	}
+	return steps
+}
+
+// stretches divides the run at every corner, so that no pulse is passed over, and finely enough that
+// the fastest oscillator turns by at most a fifth of a radian in a step, however strong the forces are.
+func (p *Problem) stretches() (stretches []stretch) {
 	pull := make([]float64, len(p.Omega))
 	for _, c := range p.Couplings {
 		pull[c.I] += math.Abs(c.Strength)
@@ -131,7 +144,15 @@ func (p *Problem) steps() float64 {
 	for i, omega := range p.Omega {
 		fastest = max(fastest, math.Abs(omega)+k*pull[i]+ks+p.Sigma*p.Sigma)
 	}
-	return math.Ceil(p.Duration / min(longestStep, 0.2/fastest))
+	ends := []float64{0, p.Duration}
+	for _, corner := range slices.Concat(p.K, p.Ks) {
+		ends = append(ends, min(max(corner.Time, 0), p.Duration))
+	}
+	ends = slices.Compact(slices.Sorted(slices.Values(ends)))
+	for i, end := range ends[1:] {
+		stretches = append(stretches, stretch{ends[i], end - ends[i], math.Ceil((end - ends[i]) / min(longestStep, 0.2/fastest))})
+	}
+	return stretches
 }
 
 // Run integrates the problem once for each shot, and calls each with the final
@@ -141,14 +162,20 @@ func Run(ctx context.Context, p *Problem, shots int, random *rand.Rand, each fun
 		return err
 	}
 	n := len(p.Omega)
-	network := network{Problem: p, sin: make([]float64, n), cos: make([]float64, n)}
+	network := network{Problem: p, sin: make([]float64, n), cos: make([]float64, n), before: make([]float64, n), after: make([]float64, n)}
+	stretches := p.stretches()
 	for range shots {
 		phases := slices.Clone(p.Initial)
 		for len(phases) < n {
 			phases = append(phases, (2*random.Float64()-1)*math.Pi)
 		}
-		if err := network.integrate(ctx, phases, random); err != nil {
-			return err
+		for _, s := range stretches {
+			if err := network.integrate(ctx, s, phases, random); err != nil {
+				return err
+			}
+		}
+		for i, phase := range phases {
+			phases[i] = math.Remainder(phase, 2*math.Pi)
 		}
 		if err := each(phases); err != nil {
 			return err
@@ -160,39 +187,35 @@ func Run(ctx context.Context, p *Problem, shots int, random *rand.Rand, each fun
 // network is a problem with scratch space.
 type network struct {
 	*Problem
-	sin, cos []float64
+	sin, cos, before, after []float64
 }
 
 // integrate uses the stochastic Heun method: second order without noise, and
 // strong order 1 with it, since the noise is additive.
-func (n *network) integrate(ctx context.Context, phases []float64, random *rand.Rand) error {
-	steps := n.steps()
-	dt := n.Duration / steps
+func (n *network) integrate(ctx context.Context, s stretch, phases []float64, random *rand.Rand) error {
+	dt := s.length / s.steps
 	kick := n.Sigma * math.Sqrt(dt)
-	before, after := make([]float64, len(phases)), make([]float64, len(phases))
-	for step := range int(steps) {
+	before, after := n.before, n.after
+	for step := range int(s.steps) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		n.drift(float64(step)*dt, phases, before)
+		n.drift(s, float64(step)*dt, phases, before)
 		for i := range phases {
 			phases[i] += before[i]*dt + kick*random.NormFloat64()
 		}
-		n.drift(float64(step+1)*dt, phases, after)
+		n.drift(s, float64(step+1)*dt, phases, after)
 		for i := range phases {
 			phases[i] += (after[i] - before[i]) * dt / 2
 		}
 	}
-	for i, phase := range phases {
-		phases[i] = math.Remainder(phase, 2*math.Pi)
-	}
 	return nil
 }
 
-// drift sets rates to dφ/dt without the noise. It takes one sine and cosine
+// drift sets rates to dφ/dt at a time into the stretch, without the noise. It takes one sine and cosine
 // for each oscillator, rather than one for each coupling.
-func (n *network) drift(t float64, phases, rates []float64) {
-	k, ks := n.K.At(t), n.Ks.At(t)
+func (n *network) drift(s stretch, t float64, phases, rates []float64) {
+	k, ks := n.K.along(s.from, s.from+t), n.Ks.along(s.from, s.from+t)
 	for i, phase := range phases {
 		n.sin[i], n.cos[i] = math.Sincos(phase)
 		rates[i] = n.Omega[i] - ks*2*n.sin[i]*n.cos[i]

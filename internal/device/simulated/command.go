@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -107,13 +108,13 @@ func (t *task) runOscillators(r runner.Request) (any, error) {
 
 func decodeProblem(data []byte) (*analog.Problem, error) {
 	var program struct {
-		Omega     []float64   `json:"omega"`
-		Couplings [][]float64 `json:"couplings"`
-		K         schedule    `json:"k"`
-		Ks        schedule    `json:"ks"`
-		Sigma     float64     `json:"sigma"`
-		Duration  float64     `json:"duration"`
-		Initial   []float64   `json:"initial"`
+		Omega     numbers   `json:"omega"`
+		Couplings []numbers `json:"couplings"`
+		K         schedule  `json:"k"`
+		Ks        schedule  `json:"ks"`
+		Sigma     float64   `json:"sigma"`
+		Duration  float64   `json:"duration"`
+		Initial   numbers   `json:"initial"`
 	}
 	program.K = schedule{{Value: 1}}
 	if err := runner.DecodeStrictly(data, &program); err != nil {
@@ -133,6 +134,16 @@ func decodeProblem(data []byte) (*analog.Problem, error) {
 	return problem, nil
 }
 
+// numbers is a list in which None does not pass for 0.
+type numbers []float64
+
+func (n *numbers) UnmarshalJSON(data []byte) error {
+	if bytes.HasPrefix(data, []byte("[")) && bytes.Contains(data, []byte("null")) {
+		return errors.New("a list of numbers holds None")
+	}
+	return json.Unmarshal(data, (*[]float64)(n))
+}
+
 // schedule is written as a constant, or as a list of [time, value] points.
 type schedule analog.Schedule
 
@@ -140,12 +151,14 @@ var errBadSchedule = errors.New("k and ks are each a number, or a list of [time,
 
 func (s *schedule) UnmarshalJSON(data []byte) error {
 	var constant float64
-	if json.Unmarshal(data, &constant) == nil {
+	if string(data) == "null" { // It keeps its default.
+		return nil
+	} else if json.Unmarshal(data, &constant) == nil {
 		*s = schedule{{Value: constant}}
 		return nil
 	}
-	var points [][]float64
-	if json.Unmarshal(data, &points) != nil {
+	var points []numbers
+	if json.Unmarshal(data, &points) != nil || len(points) == 0 {
 		return errBadSchedule
 	}
 	*s = nil

@@ -4,11 +4,11 @@ import json
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm3
-from qiskit.circuit import ControlFlowOp, ForLoopOp
 
 from .._wire import Json, encode_json
 from ..session import Command
 from .errors import CannotRun
+from .openqasm import dumps
 
 _METADATA_BYTES = 64 << 10
 
@@ -21,7 +21,7 @@ def command_of(circuit: QuantumCircuit) -> Command:
         names = ", ".join(parameter.name for parameter in circuit.parameters[:5])
         raise CannotRun(f"circuit {circuit.name!r} has unbound parameters ({names}); call assign_parameters")
     try:
-        text = qasm3.dumps(_with_listed_countdowns(circuit), allow_aliasing=True)
+        text = dumps(circuit)
     except qasm3.QASM3ExporterError as error:
         raise CannotRun(f"circuit {circuit.name!r} cannot run as it is ({error}); transpile it first") from error
     label: Json = {
@@ -62,20 +62,3 @@ def _declaration_order(circuit: QuantumCircuit) -> list[int]:
         return [place.index for place in places]
     loose = [place.index for place in places if not place.registers]
     return loose + [circuit.find_bit(bit).index for register in circuit.cregs for bit in register]
-
-
-def _with_listed_countdowns(circuit: QuantumCircuit) -> QuantumCircuit:
-    """Qiskit 2.5 exports a descending range with two passes too many. It exports a list correctly."""
-    if not circuit.has_control_flow_op():
-        return circuit
-    fixed = circuit.copy_empty_like()
-    for instruction in circuit.data:
-        operation = instruction.operation
-        if isinstance(operation, ControlFlowOp):
-            operation = operation.replace_blocks([_with_listed_countdowns(block) for block in operation.blocks])
-        if isinstance(operation, ForLoopOp):
-            indices, variable, body = operation.params
-            if isinstance(indices, range) and indices.step < 0:
-                operation = ForLoopOp(tuple(indices), variable, body)
-        fixed.append(instruction.replace(operation=operation))
-    return fixed

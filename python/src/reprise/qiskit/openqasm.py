@@ -8,13 +8,6 @@ from qiskit.circuit import ControlFlowOp, ForLoopOp, IfElseOp, Store, SwitchCase
 from qiskit.circuit.classical import expr, types
 
 _INT_BITS = 63
-_MAY_WRAP = (
-    expr.Unary.Op.BIT_NOT,
-    expr.Binary.Op.ADD,
-    expr.Binary.Op.SUB,
-    expr.Binary.Op.MUL,
-    expr.Binary.Op.SHIFT_LEFT,
-)
 
 
 def dumps(circuit: QuantumCircuit) -> str:
@@ -58,7 +51,7 @@ def _with_widths(node: Any) -> Any:
         return expr.Index(_with_widths(node.target), _with_widths(node.index), node.type)
     if not isinstance(node, expr.Unary | expr.Binary):
         return node
-    wraps = any(node.op is op for op in _MAY_WRAP) and node.type.kind is types.Uint
+    wraps = node.type.kind is types.Uint
     first = _with_widths(node.operand if isinstance(node, expr.Unary) else node.left)
     if wraps:
         first = expr.Cast(first, node.type)

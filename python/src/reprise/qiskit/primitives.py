@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -23,7 +23,7 @@ from qiskit.primitives import (
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobError, JobStatus
-from qiskit.quantum_info import PauliList
+from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 
 from .._wire import Json
 from ..session import Command
@@ -31,6 +31,8 @@ from .backend import RepriseBackend
 from .errors import CannotRun
 from .export import command_of, plain_metadata
 from .job import RepriseJob
+
+_MAX_PROJECTORS = 10
 
 _Run = tuple[Json, Json]
 """A circuit's label and its data."""
@@ -163,8 +165,8 @@ def _measurements(pub: EstimatorPub) -> Iterator[tuple[QuantumCircuit, list[Any]
     observables = np.broadcast_to(np.asarray(pub.observables), pub.shape)
     uses: dict[int, dict[str, list[Any]]] = defaultdict(lambda: defaultdict(list))
     for place, (point, observable) in enumerate(zip(numbers.flat, observables.flat, strict=True)):
-        for pauli, weight in observable.items():
-            uses[point][pauli].append([place, float(weight)])
+        for pauli, weight in _pauli_terms(observable).items():
+            uses[point][pauli].append([place, weight])
 
     for point, paulis in uses.items():
         bound = pub.parameter_values.bind(pub.circuit, points[point])
@@ -182,6 +184,17 @@ def _measurements(pub: EstimatorPub) -> Iterator[tuple[QuantumCircuit, list[Any]
             masks = [sum(1 << int(n) for n in np.flatnonzero(row[qubits])) for row in group.x | group.z]
             labelled = zip(masks, group.to_labels(), strict=True)
             yield circuit, [[hex(mask << bound.num_clbits), paulis[pauli]] for mask, pauli in labelled]
+
+
+def _pauli_terms(observable: Mapping[str, float]) -> dict[str, float]:
+    """Writes each projector as a sum of two Paulis. Qiskit would read a leading +, - or 1 as a phase."""
+    terms: dict[str, float] = defaultdict(float)
+    for label, weight in observable.items():
+        if sum(letter not in "IXYZ" for letter in label) > _MAX_PROJECTORS:
+            raise CannotRun(f"a term of an observable may have up to {_MAX_PROJECTORS} projectors; use the Sampler")
+        for pauli, share in SparsePauliOp.from_sparse_observable(SparseObservable(label)).to_list():
+            terms[pauli] += float(weight * share.real)
+    return terms
 
 
 def _estimated(plan: Json, runs: list[_Run]) -> PubResult:

@@ -14,7 +14,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
-	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 type circuitOptions struct {
@@ -67,7 +66,7 @@ func newCircuitCommand() *cobra.Command {
 }
 
 func (o *circuitOptions) run(command *cobra.Command, path string) error {
-	circuit, err := loadCircuit(path, o.inputs)
+	circuit, err := loadCircuit(command, path, o.inputs)
 	if err != nil {
 		return err
 	}
@@ -102,17 +101,28 @@ func (o *circuitOptions) run(command *cobra.Command, path string) error {
 	return err
 }
 
-func loadCircuit(path string, assignments []string) (*qasm.Circuit, error) {
+// parseInput refuses digits that are likelier to be bits than a number.
+func parseInput(text string) (float64, error) {
+	if digits, binary := strings.CutPrefix(text, "0b"); binary {
+		n, err := strconv.ParseUint(digits, 2, 64)
+		return float64(n), err
+	} else if len(text) > 1 && text[0] == '0' && strings.Trim(text, "01") == "" && strings.Contains(text[:len(text)-1], "1") {
+		return 0, strconv.ErrSyntax
+	}
+	return strconv.ParseFloat(text, 64)
+}
+
+func loadCircuit(command *cobra.Command, path string, assignments []string) (*qasm.Circuit, error) {
 	inputs := map[string]float64{}
 	for _, assignment := range assignments {
 		name, text, _ := strings.Cut(assignment, "=")
-		value, err := strconv.ParseFloat(text, 64)
+		value, err := parseInput(text)
 		if err != nil {
-			return nil, fmt.Errorf("--input %s: expected NAME=NUMBER, such as theta=0.5", assignment)
+			return nil, fmt.Errorf("--input %s: expected NAME=NUMBER, such as theta=0.5, or for bits s=0b0110", assignment)
 		}
 		inputs[name] = value
 	}
-	source, err := usertext.ReadFile(path)
+	source, err := readText(command, path)
 	if err != nil {
 		return nil, err
 	}

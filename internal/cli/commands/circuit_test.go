@@ -62,3 +62,26 @@ func TestCircuitExplainsMistakes(t *testing.T) {
 		}
 	}
 }
+
+func TestCircuitReadsStandardInputAndBits(t *testing.T) {
+	run := func(secret string) (string, error) {
+		var output bytes.Buffer
+		command := newCircuitCommand()
+		command.SetArgs([]string{"-", "--exact", "--input", "s=" + secret})
+		command.SetIn(strings.NewReader("input bit[4] s; qubit[4] q; bit[4] c; for int i in [0:3] if (s[i]) x q[i]; c = measure q;"))
+		command.SetOut(&output)
+		command.SetErr(io.Discard)
+		err := command.ExecuteContext(t.Context())
+		return output.String(), err
+	}
+	for _, secret := range []string{"0b0011", "3"} {
+		if output, err := run(secret); err != nil || !strings.HasPrefix(output, "0011 ") {
+			t.Errorf("s=%s gives %q, %v", secret, output, err)
+		}
+	}
+	for _, secret := range []string{"0011", "1010"} {
+		if output, err := run(secret); err == nil || !strings.Contains(err.Error(), "0b0110") {
+			t.Errorf("s=%s gives %q, %v", secret, output, err)
+		}
+	}
+}

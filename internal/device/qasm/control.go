@@ -138,7 +138,7 @@ func (c *compiler) whileLoop(line int, s whileLoop) error {
 
 // forLoop unrolls the loop, so that its variable can index qubits and set angles.
 func (c *compiler) forLoop(line int, s forLoop) error {
-	values, err := c.passes(line, s.over)
+	values, err := c.passes(line, s)
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,24 @@ func (c *compiler) forLoop(line int, s forLoop) error {
 }
 
 // passes returns the values of a loop's variable.
-func (c *compiler) passes(line int, over *expr) ([]value, error) {
+func (c *compiler) passes(line int, s forLoop) ([]value, error) {
+	values, err := c.valuesIn(line, s.over)
+	if err != nil || s.typ.name == "" {
+		return values, err
+	}
+	kind, width, err := c.resolveType(line, s.typ)
+	if err != nil {
+		return nil, err
+	}
+	for i, v := range values {
+		if values[i], err = convertWhole(v, kind, width); err != nil {
+			return nil, errorAt(line, "loop variable %q: %v", s.variable, err)
+		}
+	}
+	return values, c.spend(line, len(values)*(width/64))
+}
+
+func (c *compiler) valuesIn(line int, over *expr) ([]value, error) {
 	var values []value
 	switch {
 	case over.kind == exprSet:

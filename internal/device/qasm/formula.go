@@ -1,6 +1,9 @@
 package qasm
 
-import "math"
+import (
+	"errors"
+	"math"
+)
 
 // formula is a compiled classical expression.
 type formula struct {
@@ -48,7 +51,7 @@ func (c *compiler) integer(e *expr) (int, error) {
 	return int(f), nil
 }
 
-// formula compiles an expression. With realMaths, / and ** treat integers as floats.
+// formula compiles an expression. With realMaths, / and ** treat integers as floats, and no arithmetic wraps.
 func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	if err := c.spend(e.line, 1); err != nil {
 		return formula{}, err
@@ -66,7 +69,12 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	case exprBinary:
 		return c.combine(e, realMaths)
 	case exprUnary:
-		return c.transform(e, realMaths, func(v value) (value, error) { return unaryOperation(e.text, v) })
+		return c.transform(e, realMaths, func(v value) (value, error) {
+			if isArithmetic(e.text) {
+				v = v.promoted(realMaths)
+			}
+			return unaryOperation(e.text, v)
+		})
 	case exprCall:
 		if s := c.subroutines[e.text]; s != nil {
 			return c.callForValue(e, s)
@@ -84,9 +92,22 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 		if err != nil {
 			return formula{}, err
 		}
-		return c.transform(e, realMaths, func(v value) (value, error) { return convert(v, kind, width) })
+		return c.transform(e, realMaths, func(v value) (value, error) {
+			if err := e.cast.checkAngle(v); err != nil {
+				return value{}, err
+			}
+			return convert(v, kind, width)
+		})
 	}
 	return formula{}, errorAt(e.line, "expected a number")
+}
+
+// checkAngle refuses a conversion that would need an angle's bits, which are a fraction of a turn. An angle is a float here.
+func (t typeSpec) checkAngle(v value) error {
+	if t.name == "bit" && v.isFloat() || t.name == "angle" && v.width > 0 && !v.signed {
+		return errors.New("a conversion between bits and an angle or a float is not supported: go through an int")
+	}
+	return nil
 }
 
 // read compiles a name, or a selection from one.
@@ -136,6 +157,8 @@ func (c *compiler) combine(e *expr, realMaths bool) (formula, error) {
 	return c.operate(e, realMaths, func(a, b value) (value, error) {
 		if realMaths && (e.text == "/" || e.text == "**") {
 			a = floatValue(a.asFloat())
+		} else if isArithmetic(e.text) {
+			a, b = a.promoted(realMaths), b.promoted(realMaths)
 		}
 		return binaryOperation(e.text, a, b)
 	})

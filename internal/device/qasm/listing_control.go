@@ -103,7 +103,7 @@ func (c *compiler) listWhile(line int, s whileLoop) error {
 
 // listFor unrolls a loop. A break or a continue still needs one to leave, if only of a single pass.
 func (c *compiler) listFor(line int, s forLoop) error {
-	values, err := c.passes(line, s.over)
+	values, err := c.passes(line, s)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,33 @@ type parser struct {
 	version2  bool
 	nesting   int
 	program   *Program
-	durations map[string]bool // variables that only affect timing
+	durations map[string]bool // the names that now stand for variables that only affect timing
+	// hidden holds what the open scopes have changed in durations.
+	hidden []hiddenName
+}
+
+type hiddenName struct {
+	name        string
+	wasDuration bool
+}
+
+// declared notes what a name stands for until the end of its scope, and returns it.
+func (p *parser) declared(name string, isDuration bool) string {
+	if p.durations[name] != isDuration {
+		p.hidden, p.durations[name] = append(p.hidden, hiddenName{name, !isDuration}), isDuration
+	}
+	return name
+}
+
+// scope opens one, and returns the call that closes it.
+func (p *parser) scope() (leave func()) {
+	outer := len(p.hidden)
+	return func() {
+		for _, h := range slices.Backward(p.hidden[outer:]) {
+			p.durations[h.name] = h.wasDuration
+		}
+		p.hidden = p.hidden[:outer]
+	}
 }
 
 func (p *parser) done() bool { return p.token.kind == tokenEOF }
@@ -201,7 +227,7 @@ func (p *parser) statement3() any {
 		return p.terminated(idle{p.duration(), list(p, p.operand, ";")})
 	case "let":
 		p.advance()
-		name := p.name()
+		name := p.declared(p.name(), false)
 		p.expect("=")
 		return p.terminated(alias{name, p.expression()})
 	case "while":
@@ -246,15 +272,15 @@ func (p *parser) oldDeclaration() declaration {
 	if p.advance().text == "qreg" {
 		d.typ.name = "qubit"
 	}
-	d.name = p.name()
+	d.name = p.declared(p.name(), false)
 	d.typ.size = p.size()
 	return d
 }
 
 func (p *parser) declaration(qualifier string) any {
 	d := declaration{qualifier: qualifier, typ: typeSpec{p.name(), p.size()}, name: p.name()}
-	if d.typ.name == "duration" || d.typ.name == "stretch" {
-		p.durations[d.name] = true
+	isDuration := d.typ.name == "duration" || d.typ.name == "stretch"
+	if p.declared(d.name, isDuration); isDuration {
 		p.skipPast(";")
 		return nil
 	}
@@ -306,6 +332,7 @@ func (p *parser) skipPast(closer string) {
 }
 
 func (p *parser) subroutine() any {
+	defer p.scope()()
 	p.advance()
 	s := subroutine{name: p.name(), params: parenthesised(p, p.parameter)}
 	if p.accept("->") {
@@ -324,7 +351,7 @@ func (p *parser) parameter() declaration {
 	case "duration", "stretch", "complex":
 		p.fail("a parameter of type %v is not supported", p.token)
 	}
-	return declaration{typ: typeSpec{p.name(), p.size()}, name: p.name()}
+	return declaration{typ: typeSpec{p.name(), p.size()}, name: p.declared(p.name(), false)}
 }
 
 func (p *parser) gateDefinition() any {
@@ -415,10 +442,12 @@ func (p *parser) body() []statement {
 	if p.at("{") {
 		return p.braced()
 	}
+	defer p.scope()()
 	return p.appendStatement(nil)
 }
 
 func (p *parser) braced() []statement {
+	defer p.scope()()
 	var body []statement
 	p.expect("{")
 	for !p.done() && !p.at("}") {
@@ -441,9 +470,11 @@ func (p *parser) forLoop() any {
 	p.advance()
 	loop := forLoop{variable: p.name()}
 	if !p.at("in") { // that name was the type, which early exporters leave out
-		p.size()
+		loop.typ = typeSpec{loop.variable, p.size()}
 		loop.variable = p.name()
 	}
+	defer p.scope()()
+	p.declared(loop.variable, false)
 	p.expect("in")
 	if p.accept("[") {
 		loop.over = p.selection()

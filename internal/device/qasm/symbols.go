@@ -106,7 +106,7 @@ func (c *compiler) declare(line int, d declaration) error {
 		}
 		return c.define(line, d.name, symbol{kind: kind, cells: sequence(c.declaredQubits-width, width)})
 	}
-	initial, err := c.initialValue(line, d)
+	initial, err := c.initialValue(line, d, kind, width)
 	if err != nil {
 		return err
 	}
@@ -143,18 +143,26 @@ func (c *compiler) declareValue(line int, d declaration, kind typeKind, width in
 }
 
 // initialValue returns nil for a variable that starts at zero or from a measurement.
-func (c *compiler) initialValue(line int, d declaration) (*formula, error) {
+func (c *compiler) initialValue(line int, d declaration, kind typeKind, width int) (*formula, error) {
 	if d.qualifier == "input" {
 		given, ok := c.inputs[d.name]
 		if !ok {
 			return nil, errorAt(line, "input %q has no value; the circuit's inputs are %v", d.name, c.program.inputs)
 		}
-		return new(constantFormula(floatValue(given))), nil
+		v, err := convertWhole(floatValue(given), kind, width)
+		if err != nil {
+			return nil, errorAt(line, "input %q: %v; give bits as their number, such as 6 or 0b0110", d.name, err)
+		}
+		return new(constantFormula(v)), nil
 	}
 	if d.initial == nil || d.initial.kind == exprMeasure {
 		return nil, nil
 	}
-	f, err := c.formula(d.initial, false)
+	initial := d.initial
+	if d.typ.name == "bit" || d.typ.name == "angle" {
+		initial = &expr{kind: exprCast, line: line, args: []*expr{initial}, cast: &d.typ}
+	}
+	f, err := c.formula(initial, false)
 	return &f, err
 }
 
@@ -304,6 +312,12 @@ func (c *compiler) span(e *expr, size int) ([]int, error) {
 	start, step, end := bounds[0], bounds[1], bounds[2]
 	if step == 0 {
 		return nil, errorAt(e.line, "the step of a range is 0")
+	}
+	if step < 0 && e.args[0] == nil {
+		start = -1
+	}
+	if step < 0 && e.args[2] == nil {
+		end = 0
 	}
 	if start < 0 {
 		start += size

@@ -96,8 +96,10 @@ type (
 	}
 	forLoop struct {
 		variable string
-		over     *expr
-		body     []statement
+		// typ has no name if it was left out.
+		typ  typeSpec
+		over *expr
+		body []statement
 	}
 	loopExit struct{ keyword string }
 	selector struct {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 )
 
 // value is a classical value. Integers have arbitrary precision because a
@@ -17,6 +18,8 @@ type value struct {
 	// the other operand.
 	width  int
 	signed bool
+	// exact says that it has no width, and neither has the result of arithmetic with it.
+	exact bool
 }
 
 var (
@@ -38,6 +41,19 @@ func boolValue(b bool) value {
 		return trueValue
 	}
 	return falseValue
+}
+
+// promoted returns an operand of arithmetic that must not wrap. The language promotes a bool, and so a
+// single bit, to an int. And in real maths an integer is on its way to becoming a float.
+func (v value) promoted(realMaths bool) value {
+	if v.width == 1 && !v.signed || realMaths && !v.isFloat() {
+		return value{integer: v.integer, exact: true}
+	}
+	return v
+}
+
+func isArithmetic(operator string) bool {
+	return slices.Contains([]string{"+", "-", "*", "/", "%", "**", "<<"}, operator)
 }
 
 func (v value) isFloat() bool { return v.integer == nil }
@@ -95,6 +111,20 @@ func convert(v value, kind typeKind, width int) (value, error) {
 		n, _ = big.NewFloat(v.float).Int(nil)
 	}
 	return value{width: width, signed: kind == typeSigned}.with(n)
+}
+
+// convertWhole is convert for a value that its type must hold as it is.
+func convertWhole(v value, kind typeKind, width int) (value, error) {
+	const exactFloats = 1 << 53
+	converted, err := convert(v, kind, width)
+	switch {
+	case err != nil || kind == typeFloat:
+	case v.isFloat() && math.Abs(v.float) >= exactFloats:
+		err = fmt.Errorf("%v is too large to be given exactly: the limit is 2^53", v.float)
+	case v.isFloat() && converted.asFloat() != v.float, !v.isFloat() && converted.integer.Cmp(v.integer) != 0:
+		err = fmt.Errorf("its type cannot hold %v", v.asFloat())
+	}
+	return converted, err
 }
 
 func finite(f float64) bool { return !math.IsNaN(f) && !math.IsInf(f, 0) }
@@ -219,6 +249,10 @@ func integerOperation(operator string, a, b value) (value, error) {
 		return value{}, errDivisionByZero
 	}
 	result := value{width: max(a.width, b.width), signed: a.signed || b.signed}
+	// A literal that is wider than the other operand cannot adapt to it.
+	if a.exact || b.exact || result.width > 0 && max(a.integer.BitLen(), b.integer.BitLen()) > result.width {
+		result = value{exact: true}
+	}
 	return result.with(operation(new(big.Int), a.integer, b.integer))
 }
 

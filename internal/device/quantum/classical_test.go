@@ -27,6 +27,7 @@ func TestArithmeticOnBitsDoesNotWrap(t *testing.T) {
 		two + "if ((c[0] == 1) + (c[1] == 1) == 2) x q[2];":              "111",
 		two + "c[2] = c[0] + c[1]; if (!c[2] && ~c[0] == 0) x q[2];":     "111",
 		two + "if (uint[1](c[0] + c[1]) == 0) x q[2];":                   "111",
+		two + "if ((c[0] | 4) == 5) x q[2];":                             "111",
 		"bool a = true; rx((a + a) * pi / 2) q[0];":                      "001",
 		"uint[2] k = 2; rx(2 * k * pi / 4) q[0];":                        "001",
 		"uint[4] k = 1; rx(k * pi / 3) q[0]; rx(-k * pi / 3) q[0];":      "000",

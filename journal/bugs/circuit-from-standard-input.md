@@ -1,0 +1,3 @@
+# `reprise circuit -` did not read standard input
+
+It opened a file named `-`, although the manual says that this is standard input for every command. It now reads as the others do. `TestCircuitReadsStandardInputAndBits` shows it.

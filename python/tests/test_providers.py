@@ -225,6 +225,20 @@ def test_wide_shots_take_little_memory(client, lab):
         batch.cancel()
 
 
+FROZEN = """
+import ctypes
+from reprise import provider
+provider._FROZEN_S = 1.5
+with provider._exit_if_frozen():
+    ctypes.PyDLL(None).sleep(600)  # It keeps the interpreter's lock.
+"""
+
+
+def test_a_provider_in_which_nothing_can_run_exits():
+    done = subprocess.run([sys.executable, "-c", FROZEN], capture_output=True, text=True, timeout=60)
+    assert done.returncode != 0 and "Timeout" in done.stderr
+
+
 class FlakyJob:
     """Runs until it is cancelled. Two of three requests about it are lost."""
 
@@ -312,6 +326,15 @@ def test_loops_and_switches_are_transpiled_and_run(client, lab, device):
     circuit.measure(2, 2)
     backend = get_backend(device, client=client)
     assert backend.run(transpile(circuit, backend), shots=200).result(60).get_counts()["101"] > 180
+
+
+def test_routing_keeps_the_last_measurement_into_a_bit(client, lab):
+    program = (
+        "qubit[4] q; bit[2] c; x q[1]; x q[3]; c[0] = measure q[3]; ccx q[0], q[1], q[2];"
+        "c[1] = measure q[3]; c[0] = measure q[2];"
+    )
+    with client.session("lab/line") as session:
+        assert session.run(program, shots=200, timeout=60).counts.get("10", 0) > 120
 
 
 def test_what_a_backend_cannot_run_is_named(client, lab):

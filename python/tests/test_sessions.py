@@ -63,6 +63,8 @@ def test_bad_commands_are_refused_before_they_are_sent(client):
         for error, call in [
             (ValueError, lambda: session.run(BELL, shots=0)),
             (ValueError, lambda: session.run(BELL, {"theta": "wide"})),
+            (TypeError, lambda: session.run(BELL, {"secret": "0110"})),
+            (ValueError, lambda: session.run(BELL, {"n": 2**53 + 1})),
             (ValueError, lambda: session.submit([])),
             (TypeError, lambda: session.submit(BELL)),
             (TypeError, lambda: session.run(42)),

@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from functools import partial
+from numbers import Integral
 from typing import Any, Self
 
 from ._channel import Channel, Posted
@@ -413,6 +414,19 @@ def _new_tag() -> int:
     return 1 + secrets.randbits(48)
 
 
+class _NotANumber(TypeError, ValueError):
+    """Text is the wrong type for an input, though ``float`` calls it a wrong value."""
+
+
+def _input(name: str, value: Any) -> float:
+    """Inputs travel as floats. Neither "0110" nor a number that would be rounded may pass for one."""
+    if isinstance(value, str | bytes | bytearray):
+        raise _NotANumber(f"input {name} is {value!r}; give a number, such as 0b0110 for bits")
+    if isinstance(value, Integral) and (abs(int(value)) >> 1023 or int(float(value)) != int(value)):
+        raise ValueError(f"input {name} is a whole number that a float cannot hold exactly; write it in the circuit")
+    return float(value)
+
+
 def _encode(command: Command, default_shots: int) -> Json:
     """Checks here whatever would be a run-time error in the session's program, and so end it."""
     shots = default_shots if command.shots is None else command.shots
@@ -423,7 +437,7 @@ def _encode(command: Command, default_shots: int) -> Json:
         raise TypeError(f"a program is OpenQASM text or a dict, not a {kind}; reprise.qiskit runs Qiskit's circuits")
     return {
         "program": command.program if isinstance(command.program, str) else dict(command.program),
-        "inputs": {name: float(value) for name, value in command.inputs.items()},
+        "inputs": {name: _input(name, value) for name, value in command.inputs.items()},
         "shots": int(shots),
         "label": command.label,
     }

@@ -14,7 +14,7 @@ import signal
 import sys
 import time
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -27,7 +27,7 @@ from qiskit.transpiler.passes import GatesInBasis
 from .. import provider
 from .._wire import Json
 from ..errors import RepriseError
-from .listing import circuit_of, shot_reader
+from .listing import circuit_of, fenced, shot_reader, written_bits
 from .target import describe
 
 _DESCRIPTION_LIFE_S = 60
@@ -89,11 +89,11 @@ class BackendDevice(provider.Device):
 
     def run(self, command: provider.Command) -> object:
         memory = {"memory": True} if command.stream and "memory" in self.backend.options else {}
-        measured, bits = set(_measured(command.circuit["instructions"])), command.circuit["bits"]
+        measured, bits = set(written_bits(command.circuit["instructions"])), command.circuit["bits"]
         kept = command.shots if memory else min(command.shots, 1 << len(measured))
         if kept * bits > _MAX_RESULT_BITS:
             raise provider._misfit("the result would take too much of the device's memory", _MAX_RESULT_BITS // bits)
-        circuit = self._native(circuit_of(command.circuit, command.id), command.circuit["physical"])
+        circuit = self._native(command.circuit, command.id)
         command.check(self._shot_seconds + self._duration(circuit))
         job = self.backend.run(circuit, **(self._run_options | {"shots": command.shots} | memory))
         result = _awaited(job, command)
@@ -109,12 +109,14 @@ class BackendDevice(provider.Device):
             random.shuffle(shots)
         return provider.Sampled(list(map(functools.cache(shot_reader(command.circuit)), shots)))
 
-    def _native(self, circuit: QuantumCircuit, physical: bool) -> QuantumCircuit:
+    def _native(self, listing: Json, name: str) -> QuantumCircuit:
+        circuit = circuit_of(listing, name)
         found: dict[str, Any] = {}
         GatesInBasis(target=self.backend.target)(circuit, found)
         if found["all_gates_in_basis"]:
             return circuit
-        if physical and self.backend.coupling_map:
+        circuit = circuit_of(listing | {"instructions": fenced(listing["instructions"])}, name)
+        if listing["physical"] and self.backend.coupling_map:
             return transpile(circuit, self.backend, initial_layout=range(circuit.num_qubits), optimization_level=0)
         return transpile(circuit, self.backend, optimization_level=1)
 
@@ -127,13 +129,6 @@ class BackendDevice(provider.Device):
 
 def _is_local_simulator(candidate: object) -> bool:
     return any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(candidate).__mro__)
-
-
-def _measured(instructions: list[Json] | None) -> Iterator[int]:
-    for each in instructions or ():
-        yield from each.get("bits", ())
-        yield from _measured(each.get("body"))
-        yield from _measured(each.get("else"))
 
 
 def _awaited(job: JobV1, command: provider.Command) -> Any:

@@ -1,6 +1,6 @@
 """Turns the agent's listing of a circuit into a QuantumCircuit."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -17,6 +17,27 @@ def circuit_of(listing: Json, name: str | None = None) -> QuantumCircuit:
     circuit = QuantumCircuit(listing["qubits"], listing["bits"], name=name)
     _append(circuit, listing["instructions"] or [])
     return circuit
+
+
+def written_bits(instructions: Sequence[Json] | None) -> Iterator[int]:
+    for each in instructions or ():
+        yield from each.get("bits", ())
+        yield from written_bits(each.get("body"))
+        yield from written_bits(each.get("else"))
+
+
+def fenced(instructions: Sequence[Json] | None) -> list[Json]:
+    """Adds a barrier wherever a bit is written again. Qiskit's routing may otherwise swap the two measurements."""
+    kept: list[Json] = []
+    since_barrier: set[int] = set()
+    for each in instructions or ():
+        written = set(written_bits([each]))
+        if not since_barrier.isdisjoint(written):
+            kept.append({"name": "barrier"})
+            since_barrier.clear()
+        since_barrier |= written
+        kept.append(each | {block: fenced(each[block]) for block in ("body", "else") if block in each})
+    return kept
 
 
 def shot_reader(listing: Json) -> Callable[[str], str]:

@@ -1,0 +1,11 @@
+# A forked Python client lost messages
+
+- **Showed.** In a `multiprocessing` pool, 149 of 200 acknowledged messages never arrived, commands were never run, and a job's result came
+  back for another job.
+- **Cause.** The children inherited the sender's session and numbers, so the lane dropped their messages as repeats. They also shared one
+  TLS connection.
+- **Fix.** Whatever holds sockets, locks, threads or numbers is a `PerProcess`, and makes them anew in a child. A child that leaves its
+  parent's `with` block ends nothing.
+- **Test.** `python/tests/test_forks.py`.
+- **Cost and limits.** Each child opens its own connections. Processes that share a session see gaps in its replies, and so wait for the
+  log. Handles still cannot be pickled, since they hold the token.

@@ -1,0 +1,6 @@
+# A session read an input of bits as a decimal number
+
+- **Showed.** `{"s": "0110"}` became one hundred and ten, and whole numbers over 2^53 were rounded.
+- **Cause.** Every input went through `float`.
+- **Fix.** Text, and whole numbers that a float cannot hold, are refused.
+- **Test.** `test_bad_commands_are_refused_before_they_are_sent`.

@@ -1,0 +1,8 @@
+# Ctrl-C during `result()` dropped a reply
+
+- **Showed.** The next `result()` returned too few shots as a success, or never returned.
+- **Cause.** A reply was counted as taken before it was stored.
+- **Fix.** It is stored first, and storing the latest one again changes nothing. The path takes no lock that is written in Python.
+- **Test.** `test_a_result_is_whole_wherever_its_first_wait_was_interrupted`, which interrupts at every line in turn.
+- **Cost and limits.** An interrupt between `receive` returning and the caller storing its value still loses that value, as with any
+  function.

@@ -1,0 +1,9 @@
+# One circuit on a served Aer took down all its provider's devices
+
+- **Showed.** A valid circuit of 45 s had every device revoked after 30 s. An endless one did so for good.
+- **Cause.** Aer holds the interpreter's lock while it computes, so no check was answered, and it cannot be cancelled.
+- **Fix.** Local simulators run in a process of their own, which is killed if it computes on after its window. See [isolated
+  simulators](../isolated-simulators.md). Any other Python provider in which no thread has run for two minutes exits, so that it is started
+  again.
+- **Test.** `test_an_endless_circuit_fails_only_itself`, `test_a_provider_in_which_nothing_can_run_exits`.
+- **Cost and limits.** Two more processes for each simulator. The next window's first command can wait half a second for the kill.

@@ -3,4 +3,5 @@
 - **Showed.** `{"s": "0110"}` became one hundred and ten, and whole numbers over 2^53 were rounded.
 - **Cause.** Every input went through `float`.
 - **Fix.** Text, and whole numbers that a float cannot hold, are refused.
-- **Test.** `test_bad_commands_are_refused_before_they_are_sent`.
+  Every device also refuses an input of `None`, which it had read as 0.
+- **Test.** `TestAnInputOfNoneIsRefused`, `test_bad_commands_are_refused_before_they_are_sent`.

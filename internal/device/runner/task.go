@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,8 +78,21 @@ func DecodeStrictly(data []byte, into any) error {
 
 // Request decodes the command.
 func (t *Task) Request() (r Request, err error) {
-	if err := DecodeStrictly([]byte(t.Command.Payload.GetJson()), &r); err != nil {
+	var decoded struct {
+		Request
+		// A plain float would take null for 0.
+		Inputs map[string]*float64 `json:"inputs"`
+	}
+	if err := DecodeStrictly([]byte(t.Command.Payload.GetJson()), &decoded); err != nil {
 		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs and stream: %w", err)
+	}
+	r = decoded.Request
+	r.Inputs = make(map[string]float64, len(decoded.Inputs))
+	for _, name := range slices.Sorted(maps.Keys(decoded.Inputs)) {
+		if decoded.Inputs[name] == nil {
+			return r, fmt.Errorf("input %.100q is None; give a number", name)
+		}
+		r.Inputs[name] = *decoded.Inputs[name]
 	}
 	return r, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -36,7 +38,10 @@ func withFolder(command *cobra.Command, run func(context.Context, folder, []stri
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if opened, err = local.Open(*dir); errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s holds no cluster; name the folder that has %s and the credentials with --dir", *dir, config.FileName)
-		} else if err != nil || command.Flags().Changed("config") {
+		} else if err != nil {
+			return err
+		}
+		if err := checkSameCluster(command, opened); err != nil || command.Flags().Changed("config") {
 			return err
 		}
 		return command.Flags().Set("config", opened.ClientPath())
@@ -45,6 +50,24 @@ func withFolder(command *cobra.Command, run func(context.Context, folder, []stri
 		opened.Detach = true
 		return run(ctx, folder{opened, &printer{command}, live}, args)
 	})
+}
+
+// checkSameCluster refuses a folder that is another cluster's than --config or the environment names.
+func checkSameCluster(command *cobra.Command, opened *local.Cluster) error {
+	named, _ := command.Flags().GetString("config")
+	if named = cmp.Or(named, os.Getenv(client.ConfigEnv)); named == "" {
+		return nil
+	}
+	theirs, err := client.LoadConfig(named)
+	if err != nil && command.Flags().Changed("dir") {
+		return nil // A file that is needed is reported when it is used.
+	} else if err != nil {
+		return err
+	}
+	if !opened.Serves(theirs) {
+		return fmt.Errorf("%s is for another cluster than %s; name that one's folder with --dir, or this one's client.json with --config", named, opened.Path())
+	}
+	return nil
 }
 
 // bringUp starts a new node of a cluster on this machine, or says how to start it on its own.
@@ -68,45 +91,69 @@ func (f folder) addWorker(ctx context.Context, wait bool) (model.NodeID, error) 
 	return id, f.live.AwaitReady(ctx, id, time.Time{})
 }
 
-// journalAt returns the entry of a new journal node, or the one that an interrupted command made for that host.
-func (f folder) journalAt(hosts []string) (j config.Journal, known bool, err error) {
-	j.Name = f.NextName(model.Journal).String()
-	if len(hosts) == 0 {
-		if !f.Running() {
-			return j, false, errors.New("name the new journal node's HOST")
-		}
-		free, err := local.FreeAddresses(2)
-		if err != nil {
-			return j, false, err
-		}
-		j.API, j.Mesh = free[0], free[1]
-		return j, false, nil
-	}
-	if j.API, j.Mesh, err = journalAddresses(hosts[0]); err != nil {
-		return j, false, err
-	}
-	for _, other := range f.Journals {
-		if other.Added && other.API == j.API && f.Knows(config.ID(other.Name)) {
-			return other, true, nil
-		}
-	}
-	return j, false, nil
+// holdsReplicas reports whether some lane has a replica on a node.
+func holdsReplicas(status *reprisev1.GetClusterResponse, node string) bool {
+	return slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool {
+		return slices.ContainsFunc(lane.Replicas, func(r *reprisev1.ReplicaStatus) bool { return r.Node == node })
+	})
 }
 
-func (f folder) addJournal(ctx context.Context, hosts []string) (model.NodeID, error) {
-	j, known, err := f.journalAt(hosts)
-	if err == nil {
-		_, err = f.Authority()
+// journalAt returns the entry of a new journal node, or of the one that an interrupted command added:
+// that at the host, or without one, a node that has never started on this machine.
+func (f folder) journalAt(status *reprisev1.GetClusterResponse, hosts []string) (j config.Journal, err error) {
+	if len(hosts) > 0 {
+		j.API, j.Mesh, err = journalAddresses(hosts[0])
+	} else if !f.Running() {
+		err = errors.New("name the new journal node's HOST")
 	}
+	if err != nil {
+		return j, err
+	}
+	for _, node := range status.Nodes {
+		listed := config.Journal{Name: node.Node, API: node.ApiAddress, Mesh: node.MeshAddress}
+		neverCame := listed.OnLoopback() && !node.Up && !node.Drained && !holdsReplicas(status, node.Node) && !slices.Contains(f.NodesWithData(), config.ID(node.Node))
+		if len(hosts) == 0 && neverCame || len(hosts) > 0 && listed.API == j.API {
+			return listed, nil
+		}
+	}
+	if j.Name = f.NextName(model.Journal).String(); len(hosts) == 0 {
+		free, err := local.FreeAddresses(2)
+		if err != nil {
+			return j, err
+		}
+		j.API, j.Mesh = free[0], free[1]
+	}
+	return j, nil
+}
+
+// addJournal adds a node. replaced, unless it is 0, is the one whose place it takes.
+func (f folder) addJournal(ctx context.Context, hosts []string, replaced model.NodeID) (model.NodeID, error) {
+	if _, err := f.Authority(); err != nil {
+		return 0, err
+	}
+	status, err := f.live.Status(ctx)
 	if err != nil {
 		return 0, err
 	}
-	add := &reprisev1.AddJournal{Node: j.Name, ApiAddress: j.API, MeshAddress: j.Mesh}
-	err = f.live.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_AddJournal{AddJournal: add}})
-	if err == nil && !known {
-		err = f.AddJournal(j)
+	j, err := f.journalAt(status, hosts)
+	if err != nil {
+		return 0, err
 	}
 	id := config.ID(j.Name)
+	entry := slices.IndexFunc(f.Journals, func(other config.Journal) bool { return other.Name == j.Name })
+	switch {
+	case id == replaced:
+		return 0, fmt.Errorf("%s is itself at %s, and cannot replace itself; if its machine was rebuilt, start it with an empty folder", id, j.API)
+	case entry >= 0 && !f.Journals[entry].Added:
+		return 0, fmt.Errorf("%s is already in use by %s; choose another port, or remove that node", j.API, id)
+	case replaced != 0 && holdsReplicas(status, j.Name):
+		return 0, fmt.Errorf("%s is already at work at %s; name another host, or if it is the successor, finish with `reprise cluster remove %s`", id, j.API, replaced)
+	}
+	add := &reprisev1.AddJournal{Node: j.Name, ApiAddress: j.API, MeshAddress: j.Mesh}
+	err = f.live.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_AddJournal{AddJournal: add}})
+	if err == nil && entry < 0 {
+		err = f.AddJournal(j)
+	}
 	if err == nil {
 		err = f.bringUp(id, len(hosts) == 0)
 	}
@@ -150,6 +197,19 @@ func (f folder) member(name string) (model.NodeID, error) {
 	return id, err
 }
 
+// listed is member, but also takes a name that only the cluster lists, as after an interrupted add-journal.
+func (f folder) listed(ctx context.Context, name string) (model.NodeID, error) {
+	id, err := f.member(name)
+	if err == nil || id == 0 {
+		return id, err
+	}
+	status, failure := f.live.Status(ctx)
+	if slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool { return n.Node == id.String() }) {
+		return id, nil
+	}
+	return id, cmp.Or(failure, err)
+}
+
 func newMemberCommands() []*cobra.Command {
 	addWorker := withFolder(&cobra.Command{
 		Use:   "add-worker [COUNT]",
@@ -187,7 +247,7 @@ func newMemberCommands() []*cobra.Command {
 		Example: "  reprise cluster add-journal --dir grid j4.example.org",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, f folder, args []string) (string, error) {
-		id, err := f.addJournal(ctx, args)
+		id, err := f.addJournal(ctx, args, 0)
 		if err != nil {
 			return "", err
 		}
@@ -219,7 +279,7 @@ func newMemberCommands() []*cobra.Command {
 		Long:  "Drain a node, dead or alive, and remove it. It stops, its certificate is refused, and its name cannot be used again.",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, f folder, args []string) (string, error) {
-		id, err := f.member(args[0])
+		id, err := f.listed(ctx, args[0])
 		if err != nil {
 			return "", err
 		}
@@ -252,7 +312,7 @@ func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
 	switch {
 	case err != nil:
 	case old.Role() == model.Journal:
-		added, err = f.addJournal(ctx, args[1:])
+		added, err = f.addJournal(ctx, args[1:], old)
 	case old.Role() == model.Worker:
 		added, err = f.addWorker(ctx, true)
 	default:

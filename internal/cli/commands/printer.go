@@ -73,7 +73,7 @@ func (p *printer) progress(unit string) (report func(done, total uint64), end fu
 func writeJSON(w io.Writer, object any) error {
 	line, err := format.Marshal(object)
 	if err == nil {
-		_, err = w.Write(append(line, '\n'))
+		_, err = fmt.Fprintln(w, format.JSONLine(line))
 	}
 	return err
 }

@@ -16,6 +16,8 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/internal/cli/format"
 )
 
 // Main runs the command with these arguments, and returns its exit code.
@@ -30,7 +32,7 @@ func Main(args []string) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "reprise:", err)
+	fmt.Fprintln(os.Stderr, "reprise:", format.Lines(err.Error()))
 	if out := (printer{command}); out.json() && !stdout.written {
 		report := object("error", err.Error())
 		if failure, ok := errors.AsType[*connect.Error](err); ok {

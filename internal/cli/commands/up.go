@@ -77,6 +77,9 @@ func newUpCommand() *cobra.Command {
 func up(command *cobra.Command, cluster *local.Cluster) error {
 	ctx, cancel := context.WithTimeout(command.Context(), startLimit)
 	defer cancel()
+	if err := cluster.CheckData(); err != nil {
+		return err
+	}
 	if err := cluster.Start(ctx); err != nil {
 		return err
 	}

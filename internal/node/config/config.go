@@ -25,6 +25,9 @@ const FileName = "reprise.toml"
 
 // Cluster is the content of the file. Every node reads the same one.
 type Cluster struct {
+	// ID is empty in a cluster that an earlier release founded.
+	ID string `toml:"id,omitempty" comment:"Tells this cluster's folders and archive from any other's. Never edit it."`
+
 	Credentials string `toml:"credentials" comment:"Folders, relative to this file. Each node keeps its data in data/NAME."`
 	Data        string `toml:"data"`
 

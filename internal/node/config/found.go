@@ -16,6 +16,9 @@ import (
 // ClientFileName is the first operator's client configuration, beside the cluster's.
 const ClientFileName = "client.json"
 
+// draftName is that of the cluster's file while it is being founded. It shows that the keys beside it were never used.
+const draftName = FileName + ".founding"
+
 // ClientPath returns where the first operator's client configuration is.
 func (c *Cluster) ClientPath() string { return filepath.Join(c.dir, ClientFileName) }
 
@@ -23,8 +26,8 @@ func (c *Cluster) ClientPath() string { return filepath.Join(c.dir, ClientFileNa
 // operator's client configuration. providers names each agent's provider.
 func Found(dir string, c *Cluster, providers []string) error {
 	c.dir, c.Credentials, c.Data = dir, "credentials", "data"
-	if _, err := os.Stat(c.Path()); err == nil {
-		return fmt.Errorf("%s already exists; choose another folder", c.Path())
+	if err := c.checkVacant(); err != nil {
+		return err
 	}
 	c.Semantics = model.Semantics
 	token := pki.NewToken()
@@ -33,6 +36,11 @@ func Found(dir string, c *Cluster, providers []string) error {
 		return err
 	}
 	if err := disk.MakeDir(c.Resolve(c.Credentials)); err != nil {
+		return err
+	}
+	draft := *c
+	draft.file = draftName
+	if err := draft.Save(); err != nil {
 		return err
 	}
 	clientConfig, err := c.makeKeys()
@@ -50,7 +58,45 @@ func Found(dir string, c *Cluster, providers []string) error {
 		return err
 	}
 	// The file comes last, so that a folder that has it has everything.
-	return c.Save()
+	return disk.RenamePath(draft.Path(), c.Path())
+}
+
+// checkVacant refuses a folder that has any part of a cluster, since its keys and its token may be the only copies.
+func (c *Cluster) checkVacant() error {
+	exists := func(path string) bool {
+		_, err := os.Lstat(path)
+		return err == nil
+	}
+	if exists(c.Path()) {
+		return fmt.Errorf("%s already exists; choose another folder", c.Path())
+	}
+	var found []string
+	for _, id := range c.NodesWithData() {
+		found = append(found, c.DataDir(id))
+	}
+	if !exists(filepath.Join(c.dir, draftName)) {
+		if keys, _ := os.ReadDir(c.Resolve(c.Credentials)); len(keys) > 0 {
+			found = append(found, c.Resolve(c.Credentials))
+		}
+		if exists(c.ClientPath()) {
+			found = append(found, c.ClientPath())
+		}
+	}
+	if len(found) > 0 {
+		return fmt.Errorf("%s is missing, but a new cluster would replace %s; put that file back, or choose another folder", c.Path(), found[len(found)-1])
+	}
+	return nil
+}
+
+// NodesWithData lists the nodes that have a folder among the cluster's data.
+func (c *Cluster) NodesWithData() (nodes []model.NodeID) {
+	folders, _ := os.ReadDir(c.Resolve(c.Data)) // Without the folder, there are none.
+	for _, folder := range folders {
+		if id, err := model.ParseNode(folder.Name()); err == nil {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
 }
 
 func (c *Cluster) makeKeys() (config client.Config, err error) {

@@ -76,17 +76,15 @@ func (c *Cluster) NextAuthorityStep() (step AuthorityStep, name string, err erro
 		return 0, "", err
 	}
 	key, err := os.ReadFile(c.credential(nextAuthorityKey))
-	if err == nil {
-		next, err := pki.LoadAuthority(pki.Pair{Cert: authority.Cert, Key: key})
-		if err != nil {
-			return 0, "", fmt.Errorf("%s: %w; delete it to begin again", c.credential(nextAuthorityKey), err)
-		}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, "", err
+	}
+	if next, err := pki.LoadAuthority(pki.Pair{Cert: authority.Cert, Key: key}); err == nil && authority.Superseded() && !next.Superseded() {
 		return IssueAnew, next.Name(), nil
 	}
 	switch {
-	case !errors.Is(err, fs.ErrNotExist):
-		return 0, "", err
-	case !authority.Bundled():
+	// A new authority that lacks its key or its certificate has issued nothing, so another can take its place.
+	case !authority.Bundled() || authority.Superseded():
 		return TrustNew, "", nil
 	case slices.ContainsFunc(c.certificates(), func(cert []byte) bool { return !authority.Signed(cert) }):
 		return IssueAnew, authority.Name(), nil // it was interrupted
@@ -118,13 +116,15 @@ func (c *Cluster) TakeAuthorityStep(step AuthorityStep) error {
 		if err != nil {
 			return err
 		}
-		if err := c.trust(authority.Bundle(next)); err != nil {
+		if err := disk.ReplacePath(c.credential(nextAuthorityKey), next.Key, 0o600); err != nil {
 			return err
 		}
-		return disk.WritePath(c.credential(nextAuthorityKey), next.Key, 0o600)
+		return c.trust(authority.Bundle(next))
 	case IssueAnew:
-		if err := os.Rename(c.credential(nextAuthorityKey), c.credential(authorityName+".key")); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		if authority.Superseded() {
+			if err := disk.RenamePath(c.credential(nextAuthorityKey), c.credential(authorityName+".key")); err != nil {
+				return err
+			}
 		}
 		return c.renew(c.issued("crt"), false)
 	default:
@@ -136,7 +136,7 @@ func (c *Cluster) trust(bundle []byte) error {
 	if err := c.editClient(func(config *client.Config) { config.CA = string(bundle) }); err != nil {
 		return err
 	}
-	return disk.WritePath(c.credential(authorityName+".crt"), bundle, 0o644)
+	return disk.ReplacePath(c.credential(authorityName+".crt"), bundle, 0o644)
 }
 
 // ReplaceSigningKey makes a new key for signing evidence. The operator's client configuration keeps the old one's public half.
@@ -154,7 +154,7 @@ func (c *Cluster) ReplaceSigningKey() error {
 	}); err != nil {
 		return err
 	}
-	return disk.WritePath(c.credential(signingKeyFile), text, 0o600)
+	return disk.ReplacePath(c.credential(signingKeyFile), text, 0o600)
 }
 
 func (c *Cluster) editClient(edit func(*client.Config)) error {

@@ -76,7 +76,10 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.AwaitReady(ctx)
+	if err := c.AwaitReady(ctx); err != nil {
+		return err
+	}
+	return c.noteStart()
 }
 
 // StartNode starts one node, unless it is running.
@@ -222,14 +225,12 @@ func (c *Cluster) Kill(id model.NodeID) error {
 	return nil
 }
 
-// Stop ends every node that runs from the folder, including any added since it was founded.
+// Stop ends every node that runs from the folder, including any added since it was founded, and any started before its data setting was edited.
 func (c *Cluster) Stop() error {
-	folders, _ := os.ReadDir(c.Resolve(c.Data))
-	var nodes []model.NodeID
-	for _, folder := range folders {
-		if id, err := model.ParseNode(folder.Name()); err == nil {
-			nodes = append(nodes, id)
-		}
+	former := c.asLastStarted()
+	nodes, formerNodes := c.NodesWithData(), former.NodesWithData()
+	if len(nodes)+len(formerNodes) == 0 && c.hasRun() {
+		return fmt.Errorf("cannot tell which nodes run, since %s has no node's folder; check `data` in %s", c.Resolve(c.Data), c.Path())
 	}
-	return c.stopAll(nodes)
+	return errors.Join(c.stopAll(nodes), former.stopAll(formerNodes))
 }

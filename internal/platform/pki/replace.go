@@ -44,6 +44,19 @@ func (a *Authority) Bundle(next *Authority) []byte { return slices.Concat(a.Alon
 // Bundled reports whether other authorities are trusted besides this one.
 func (a *Authority) Bundled() bool { return a.bundled }
 
+// Superseded reports whether its bundle has a later authority than this one.
+func (a *Authority) Superseded() bool {
+	certs, err := certificates(a.Cert)
+	return err == nil && !certs[len(certs)-1].Equal(a.parsed.Leaf)
+}
+
+// ShareAuthority reports whether two CA certificates trust one and the same authority.
+func ShareAuthority(a, b []byte) bool {
+	ours, _ := certificates(a) // One that cannot be read trusts none.
+	theirs, _ := certificates(b)
+	return slices.ContainsFunc(ours, func(cert *x509.Certificate) bool { return slices.ContainsFunc(theirs, cert.Equal) })
+}
+
 // Signed reports whether this authority issued a certificate.
 func (a *Authority) Signed(cert []byte) bool {
 	certs, err := certificates(cert)

@@ -17,7 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
-	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
@@ -51,10 +51,10 @@ type Options struct {
 	Release string
 	Log     *slog.Logger
 
-	keys *keyring
-
-	// meanwhile, if set, runs beside a journal node, which stops when it returns.
-	meanwhile func(context.Context, restore.Peers)
+	keys     *keyring
+	identity *identity.Record
+	// begun says that the archive shows the founding lanes to have begun.
+	begun bool
 }
 
 // Run runs the node until the context ends or the node fails.
@@ -88,18 +88,20 @@ func Run(ctx context.Context, o Options) error {
 			return err == nil
 		})
 	}
-	if o.AcceptLoss && o.ID.Role() == model.Journal {
-		if err := recoverJournal(ctx, o, credentials, fs); ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	return o.inOwnCluster(ctx, fs, func(ctx context.Context, o Options) error { return runRole(ctx, o, credentials, fs) })
+}
+
+func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs disk.FS) (err error) {
+	if o.begun, err = o.consultArchive(ctx); err != nil {
+		return err
 	}
 	switch members := o.members(fs); o.ID.Role() {
 	case model.Journal:
 		err = runJournal(ctx, o, credentials, members, fs)
 	case model.Worker:
-		err = runWorker(ctx, o, credentials, members, fs)
+		for err = runWorker(ctx, o, credentials, members, fs); errors.Is(err, worker.ErrRecovered); err = runWorker(ctx, o, credentials, members, fs) {
+			o.Log.Warn(err.Error() + "; starting its copies afresh")
+		}
 	default:
 		err = runAgent(ctx, o, credentials, members, fs)
 	}
@@ -112,7 +114,11 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func (o *Options) meshConfig(credentials *pki.Credentials, members *access.Members) live.Config {
-	return live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, Skew: o.Skew, Log: o.Log}
+	config := live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: o.allow(members), Skew: o.Skew, Log: o.Log}
+	if o.identity != nil {
+		config.Introducer = o.identity
+	}
+	return config
 }
 
 func wait(ctx context.Context, mesh *live.Node) error {

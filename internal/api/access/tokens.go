@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -31,6 +32,17 @@ const (
 // ErrRevoked is the cause with which a request's context ends when its token is revoked.
 var ErrRevoked = errors.New("the token has been revoked; ask an operator for a new one")
 
+// ErrUnconfirmed is the cause with which it ends when its node can no longer tell whether that is so.
+var ErrUnconfirmed = errors.New("this node has not heard from a majority that the token is still valid; try another")
+
+// Memory is what a node knows the operators by while it cannot reach a majority, also after a restart.
+type Memory interface {
+	// Keep is given all the operators' tokens that the grid holds, whenever they may have changed.
+	Keep([]*journalpb.Token)
+	// Recall shares those with the journal nodes that are up, and returns what all remember between them.
+	Recall() []*journalpb.Token
+}
+
 // Tokens is a node's copy of the grid's tokens. It is safe for concurrent use.
 type Tokens struct {
 	bootstrap pki.TokenHash
@@ -43,9 +55,14 @@ type Tokens struct {
 	loaded, changed time.Time
 	// next is the load that has yet to begin.
 	next *refresh
+	// memory may be nil. kept says that it has been given the grid's tokens.
+	memory Memory
+	kept   bool
 }
 
 type grant struct {
+	// token is nil for the bootstrap token, until the grid holds it.
+	token  *journalpb.Token
 	caller Caller
 	valid  context.Context
 	revoke context.CancelFunc
@@ -68,6 +85,30 @@ func NewTokens(bootstrap pki.TokenHash, load Load) *Tokens {
 	}
 	t.adopt(nil, false)
 	return t
+}
+
+// Remember gives the table a memory, before any request is served.
+func (t *Tokens) Remember(memory Memory) {
+	t.mu.Lock()
+	t.memory = memory
+	t.mu.Unlock()
+	t.Changed()
+}
+
+// Spread returns once the journal nodes that are up remember the operators' tokens as they are now, as far as it can see to that.
+func (t *Tokens) Spread(ctx context.Context) {
+	t.mu.Lock()
+	next, memory := t.next, t.memory
+	t.changed = time.Now()
+	t.request()
+	t.mu.Unlock()
+	select {
+	case <-next.done:
+		if memory != nil {
+			memory.Recall()
+		}
+	case <-ctx.Done():
+	}
 }
 
 // Bootstrap returns the configured token as the grid would hold it, or nil if there is none.
@@ -93,7 +134,7 @@ func (t *Tokens) request() {
 	}
 }
 
-// Run loads the tokens on demand until ctx ends, so an idle node loads nothing.
+// Run loads the tokens on demand until ctx ends, so a node with no open request loads nothing.
 func (t *Tokens) Run(ctx context.Context) {
 	for {
 		select {
@@ -115,9 +156,38 @@ func (t *Tokens) Run(ctx context.Context) {
 			t.request()
 		}
 		t.mu.Unlock()
+		if err == nil {
+			t.keep(!partial || slices.ContainsFunc(tokens, (*journalpb.Token).GetOperator))
+		}
 		close(current.done)
 		time.Sleep(refreshGap - time.Since(began))
 	}
+}
+
+func (t *Tokens) keep(changed bool) {
+	t.mu.Lock()
+	memory := t.memory
+	if memory == nil || t.kept && !changed {
+		t.mu.Unlock()
+		return
+	}
+	var operators []*journalpb.Token
+	for _, g := range t.grants {
+		if g.token.GetOperator() {
+			operators = append(operators, g.token)
+		}
+	}
+	t.kept = true
+	t.mu.Unlock()
+	memory.Keep(operators)
+}
+
+func newGrant(token *journalpb.Token) *grant {
+	g := &grant{caller: Caller{User: token.User, Operator: token.Operator}}
+	if g.valid, g.revoke = context.WithCancel(context.Background()); token.Revoked {
+		g.revoke()
+	}
+	return g
 }
 
 func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
@@ -125,15 +195,17 @@ func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
 	if !partial {
 		grants = make(map[pki.TokenHash]*grant, len(tokens)+1)
 	}
-	for _, token := range append([]*journalpb.Token{t.Bootstrap()}, tokens...) {
+	for i, token := range append([]*journalpb.Token{t.Bootstrap()}, tokens...) {
 		if len(token.GetHash()) != len(pki.TokenHash{}) {
 			continue
 		}
 		hash := pki.TokenHash(token.Hash)
 		g := t.grants[hash]
 		if g == nil {
-			g = &grant{caller: Caller{User: token.User, Operator: token.Operator}}
-			g.valid, g.revoke = context.WithCancel(context.Background())
+			g = newGrant(token)
+		}
+		if i > 0 {
+			g.token = token
 		}
 		if grants[hash] = g; token.Revoked {
 			g.revoke()
@@ -150,34 +222,42 @@ func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
 	t.grants = grants
 }
 
-// find returns a token's grant, or nil. Unless lastKnown is set, it trusts only a current table.
-func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown bool) (*grant, error) {
+// find returns a token's grant, or nil, and when that was last known to be so. Unless lastKnown is set, it trusts only a current table.
+func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown bool) (*grant, time.Time, error) {
 	t.mu.Lock()
-	g, age, next := t.grants[hash], time.Since(t.loaded), t.next
-	trusted := g != nil && age < trustAge && !t.changed.After(t.loaded)
-	if !trusted || age > refreshAge {
+	g, loaded, next, memory := t.grants[hash], t.loaded, t.next, t.memory
+	trusted := g != nil && time.Since(loaded) < trustAge && !t.changed.After(loaded)
+	if !trusted || time.Since(loaded) > refreshAge {
 		t.request()
 	}
 	t.mu.Unlock()
 	if trusted {
-		return g, nil
+		return g, loaded, nil
 	}
 	select {
 	case <-next.done:
 	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if next.err != nil && (g == nil || !lastKnown) {
-		return nil, next.err
+		return nil, loaded, ctx.Err()
 	}
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.grants[hash], nil
+	g = t.grants[hash]
+	t.mu.Unlock()
+	if next.err != nil && lastKnown && memory != nil {
+		for _, token := range memory.Recall() {
+			if bytes.Equal(token.Hash, hash[:]) && (g == nil || token.Revoked) {
+				g = newGrant(token)
+			}
+		}
+	}
+	if next.err != nil && (g == nil || !lastKnown) {
+		return nil, loaded, next.err
+	}
+	return g, time.Now(), nil
 }
 
 // Authenticate passes on the requests that carry a valid token, with their Caller, and
 // ends their contexts when it is revoked. A node that cannot reach a majority refuses
-// all requests, except that for the paths given it goes by the tokens that it last knew.
+// and ends all requests, except that for the paths given it goes by the tokens that it last knew.
 func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.Handler {
 	failures := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -196,7 +276,15 @@ func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.
 
 // Identify returns the context that Authenticate would pass on for those headers, and a function that ends it.
 func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown bool) (_ context.Context, done func(), _ error) {
-	g, caller, err := t.identify(ctx, header, lastKnown)
+	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, nil, connect.NewError(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
+	}
+	g, _, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown)
+	if err != nil {
+		return nil, nil, err
+	}
+	caller, err := callerOf(g, header)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -205,30 +293,22 @@ func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown boo
 	return ctx, func() { stop(); cancel(nil) }, nil
 }
 
-func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown bool) (*grant, Caller, error) {
-	refuse := func(code connect.Code, err error) (*grant, Caller, error) {
-		return nil, Caller{}, connect.NewError(code, err)
-	}
-	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return refuse(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
-	}
-	g, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown)
+// callerOf returns who acts with a grant, which may be nil.
+func callerOf(g *grant, header http.Header) (Caller, error) {
+	refuse := func(code connect.Code, err error) (Caller, error) { return Caller{}, connect.NewError(code, err) }
 	user, acting := header[UserHeader]
 	switch {
-	case err != nil:
-		return nil, Caller{}, err
 	case g == nil:
 		return refuse(connect.CodeUnauthenticated, errors.New("this cluster does not know the token; check client.json, or ask an operator for one"))
 	case g.valid.Err() != nil:
 		return refuse(connect.CodeUnauthenticated, ErrRevoked)
 	case !acting:
-		return g, g.caller, nil
+		return g.caller, nil
 	case !g.caller.Operator && user[0] != g.caller.User:
 		return refuse(connect.CodePermissionDenied, errors.New("only an operator may act for another; leave out "+UserHeader))
 	}
 	if err := CheckUser(UserHeader, user[0]); err != nil {
 		return refuse(connect.CodeInvalidArgument, err)
 	}
-	return g, Caller{User: user[0]}, nil
+	return Caller{User: user[0]}, nil
 }

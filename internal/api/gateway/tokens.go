@@ -26,6 +26,9 @@ func (g *Gateway) tokenLoader() access.Load {
 	}
 }
 
+// Remember gives the gateway what it knows operators by while it cannot reach a majority. Call it before Serve.
+func (g *Gateway) Remember(operators access.Memory) { g.tokens.Remember(operators) }
+
 // tokensWith returns every token, or given an id, perhaps no others. It adds the bootstrap token, which the grid holds only once it is revoked.
 func (g *Gateway) tokensWith(ctx context.Context, id string) ([]*journalpb.Token, error) {
 	if err := operatorOnly(ctx, "manage tokens"); err != nil {
@@ -88,7 +91,10 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 		return nil, refuse(connect.CodeAlreadyExists, "token %s is revoked or is another user's; make a new one", token.Id)
 	}
 	response.Info = g.tokenInfo(token)
-	return respond(response, g.control(ctx, grant(token)))
+	if err = g.control(ctx, grant(token)); err == nil && token.Operator {
+		g.tokens.Spread(ctx)
+	}
+	return respond(response, err)
 }
 
 // ListTokens returns every token's id and holder.
@@ -119,6 +125,8 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 	ctx = context.WithoutCancel(ctx)
 	// The grant is for the bootstrap token, and does nothing to any other.
 	err = g.control(ctx, grant(token), &journalpb.Control{Kind: &journalpb.Control_RevokeToken{RevokeToken: token.Id}})
-	g.tokens.Changed()
+	if g.tokens.Changed(); err == nil && token.Operator {
+		g.tokens.Spread(ctx)
+	}
 	return respond(&reprisev1.RevokeTokenResponse{}, err)
 }

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -65,6 +66,8 @@ type Archive struct {
 	mu sync.Mutex
 	// bucket is nil until the archive has been reached.
 	bucket *blob.Bucket
+	// found says that it has been seen to hold something, so that origin and parent are known.
+	found  bool
 	origin *historypb.Origin
 	parent *Archive
 	forks  map[model.LaneID][]*historypb.Fork
@@ -108,35 +111,76 @@ func (a *Archive) Close() error {
 	return err
 }
 
-// connect opens the bucket and reads where the archive's history begins.
+// connect opens the bucket, and reads where the archive's history begins. It looks again
+// each time while the archive is empty, since it may be a folder that is not mounted yet.
 func (a *Archive) connect(ctx context.Context) error {
 	a.mu.Lock()
-	connected := a.bucket != nil
+	opened, found := a.bucket != nil, a.found
 	a.mu.Unlock()
-	if connected {
+	if found {
 		return nil
 	}
-	bucket, err := a.openBucket(ctx)
-	if err != nil {
-		return a.unreadable(err)
+	if !opened {
+		if err := a.open(ctx); err != nil {
+			return a.unreadable(err)
+		}
+	}
+	if found, err := a.inUse(ctx); !found {
+		return err
 	}
 	var parent *Archive
 	origin := new(historypb.Origin)
-	if err = readMessage(ctx, bucket, originKey, origin); err == nil {
+	err := readMessage(ctx, a.bucket, originKey, origin)
+	if err == nil {
 		parent, err = openParent(origin)
 	} else if errors.Is(err, ErrMissing) {
 		origin, err = nil, nil
 	}
+	if err != nil {
+		return a.unreadable(err)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err != nil {
-		return errors.Join(a.unreadable(err), bucket.Close())
+	if !a.found {
+		a.found, a.origin, a.parent = true, origin, parent
+		clear(a.forks) // Those of the empty folder were none.
 	}
+	return nil
+}
+
+func (a *Archive) open(ctx context.Context) error {
+	bucket, err := a.openBucket(ctx)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if a.bucket != nil {
 		return bucket.Close()
 	}
-	a.bucket, a.origin, a.parent = bucket, origin, parent
+	a.bucket = bucket
 	return nil
+}
+
+// inUse reports whether the archive has any of the objects with which one begins.
+func (a *Archive) inUse(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for _, key := range []string{ownerKey, originKey, segmentID{}.stem() + receiptSuffix} {
+		if exists, err := a.bucket.Exists(ctx, key); err != nil {
+			return false, a.unreadable(err)
+		} else if exists {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// lineage returns the archive's origin and the archive that it names, or nil and nil.
+func (a *Archive) lineage() (*historypb.Origin, *Archive) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.origin, a.parent
 }
 
 // openParent opens the archive that a cluster was restored from, as it was then.
@@ -156,6 +200,11 @@ func (a *Archive) create() error {
 	return os.MkdirAll(a.folder, 0o700)
 }
 
+func (a *Archive) folderIsMissing() bool {
+	_, err := os.Stat(a.folder)
+	return a.folder != "" && errors.Is(err, fs.ErrNotExist)
+}
+
 func (a *Archive) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	if a.folder == "" {
 		return blob.OpenBucket(ctx, a.location)
@@ -163,17 +212,20 @@ func (a *Archive) openBucket(ctx context.Context) (*blob.Bucket, error) {
 	return fileblob.OpenBucket(a.folder, &fileblob.Options{DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 }
 
+func (id segmentID) stem() string { return fmt.Sprintf("lane-%d/%012d.", id.lane, id.number) }
+
 // place returns the archive that a segment belongs in, which is this one or one that the
 // cluster was restored from, and what the names of its objects there begin with.
 func (a *Archive) place(ctx context.Context, id segmentID) (holder *Archive, stem string, err error) {
 	if err := a.connect(ctx); err != nil {
 		return nil, "", err
 	}
-	if inherited := a.origin.GetSegments(); int(id.lane) < len(inherited) && id.number < inherited[id.lane] {
-		return a.parent.place(ctx, id)
+	origin, parent := a.lineage()
+	if inherited := origin.GetSegments(); int(id.lane) < len(inherited) && id.number < inherited[id.lane] {
+		return parent.place(ctx, id)
 	}
 	forks, err := a.forksOf(ctx, id.lane, false)
-	stem = fmt.Sprintf("lane-%d/%012d.", id.lane, id.number)
+	stem = id.stem()
 	if fork, _ := forkHolding(forks, id.number); fork > 0 {
 		stem += fmt.Sprintf("fork-%d.", fork)
 	}
@@ -188,7 +240,8 @@ func (a *Archive) Origin(ctx context.Context) (*historypb.Origin, error) {
 	if err := a.connect(ctx); err != nil {
 		return nil, err
 	}
-	return a.origin, nil
+	origin, _ := a.lineage()
+	return origin, nil
 }
 
 // SetOrigin makes an empty archive continue another. Nothing else may be using it.
@@ -208,7 +261,7 @@ func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error
 		if err != nil {
 			return err
 		}
-		a.origin, a.parent = stored, parent
+		a.found, a.origin, a.parent = true, stored, parent
 	}
 	if !proto.Equal(a.origin, origin) {
 		return fmt.Errorf("archive %s belongs to a cluster restored from %s at epoch %d; use that restore's --from and configuration, or a new archive",
@@ -222,7 +275,7 @@ func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error
 var reading = &blob.ReaderOptions{BeforeRead: func(as func(any) bool) error {
 	var options *[]func(*s3.Options)
 	if as(&options) {
-		*options = append(*options, func(o *s3.Options) { o.DisableLogOutputChecksumValidationSkipped = true })
+		*options = append(*options, promptly, func(o *s3.Options) { o.DisableLogOutputChecksumValidationSkipped = true })
 	}
 	return nil
 }}
@@ -269,7 +322,7 @@ func (a *Archive) putMessage(ctx context.Context, key string, msg, stored proto.
 	defer cancel()
 	data := model.Marshal(msg)
 	data = binary.LittleEndian.AppendUint32(data, index.Checksum(data))
-	if err := a.createWhole(ctx, key, data, replace); err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition {
+	if err := a.createWhole(ctx, key, data, replace); err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if err := a.sync(key); err != nil {
@@ -296,6 +349,15 @@ func (a *Archive) createWhole(ctx context.Context, key string, data []byte, repl
 	}
 	if _, err = object.Write(data); err == nil && a.folder != "" {
 		err = temporary.Sync()
+	}
+	if err == nil && a.folder != "" && !replace {
+		// Fileblob looks and then renames, so of two processes each could read back its own.
+		// A file system that has no links is left with that.
+		if linked := os.Link(temporary.Name(), filepath.Join(a.folder, key)); linked == nil || errors.Is(linked, fs.ErrExist) {
+			discard()
+			object.Close()
+			return linked
+		}
 	}
 	if err != nil {
 		discard()

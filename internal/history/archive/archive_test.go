@@ -47,6 +47,7 @@ type replicaOptions struct {
 	era uint64
 	// Under semantics 2 the replica derives no bodies.
 	semantics uint32
+	cluster   Cluster
 }
 
 func startReplica(t *testing.T, location string, script *historytest.Script, o replicaOptions) *replica {
@@ -68,7 +69,7 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 		},
 	})
 	r.Archiver = &Archiver{
-		Archive: kept, Self: model.NodeOf(model.Journal, o.number+1), Index: lane, KeepLocal: o.keepLocal,
+		Archive: kept, Self: model.NodeOf(model.Journal, o.number+1), Index: lane, KeepLocal: o.keepLocal, Cluster: o.cluster,
 		Await: func(context.Context, model.Epoch) (history.Head, error) {
 			return history.Head{Divergences: historytest.Divergences}, nil
 		},

@@ -41,7 +41,12 @@ type Archiver struct {
 	// Term returns the Raft term of an entry in the log.
 	Term      func(lane model.LaneID, index uint64) (uint64, error)
 	KeepLocal time.Duration
+	// Cluster, if set, must own the archive.
+	Cluster Cluster
 
+	// standing is as the archive was last found, and owned says that it has been.
+	standing Standing
+	owned    bool
 	// archived and released count the segments that are known to be in the
 	// archive, and those that the log has let go.
 	archived, released uint64
@@ -120,12 +125,21 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 			return false, err
 		}
 	}
+	if !a.owned {
+		if err := a.checkOwner(ctx); errors.Is(err, history.ErrBehind) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		a.owned = true
+	}
 	if err := a.leaveAbandoned(ctx); err != nil && !errors.Is(err, errDamaged) {
 		return false, err
 	}
 	if busy = a.archived < lane.Closed(); busy {
 		if err = a.archive(ctx, a.archived); err == nil {
 			a.archived++
+			err = a.nameOwn(ctx)
 		}
 	}
 	return busy, errors.Join(err, a.noteEpoch(), a.compact(ctx))
@@ -155,8 +169,11 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	if err != nil {
 		return err
 	}
+	if err := a.checkOwner(ctx); err != nil {
+		return err
+	}
 	// A folder that has held segments and is gone is more likely unmounted than new.
-	if number == 0 {
+	if number == 0 && a.Cluster == nil {
 		if err := a.Archive.create(); err != nil {
 			return err
 		}

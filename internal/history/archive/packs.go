@@ -48,8 +48,8 @@ func (a *Archive) ReadPack(ctx context.Context, lane model.LaneID, p *journalpb.
 	if data, err := packDecoder().DecodeAll(object.Bytes(), make([]byte, 0, p.Size)); err == nil && packs.Verify(p, data) == nil {
 		return data, nil
 	}
-	if a.parent != nil {
-		return a.parent.ReadPack(ctx, lane, p)
+	if _, parent := a.lineage(); parent != nil {
+		return parent.ReadPack(ctx, lane, p)
 	}
 	return nil, fmt.Errorf("archive %s, object %s: %w", a.location, packKey(lane, p), packs.ErrLost)
 }
@@ -103,7 +103,7 @@ func (a *Archiver) securePack(ctx context.Context, p *journalpb.Pack) error {
 	data, err := a.Index.Packs.Read(ctx, packs.Whole(p))
 	if errors.Is(err, packs.ErrLost) {
 		a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
-		return nil
+		return a.Archive.createMessage(ctx, packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
 	} else if err != nil {
 		return err
 	}

@@ -71,6 +71,9 @@ func (a *Archiver) secure(ctx context.Context, segment *historypb.Summary) error
 	if err != nil {
 		return err
 	}
+	if err := a.checkOwner(ctx); err != nil {
+		return err
+	}
 	err = a.Archive.compare(ctx, a.Index, segment, head.Divergences)
 	if errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
 		if err = a.upload(ctx, segment, head, err); err == nil {
@@ -134,6 +137,13 @@ func (a *Archive) compare(ctx context.Context, lane *index.Lane, segment *histor
 
 // upload writes a segment that the archive lacks, or holds damaged, as the cause says.
 func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head history.Head, cause error) error {
+	// The archive may have gone while this replica waited for its turn.
+	if err := a.checkOwner(ctx); err != nil {
+		return err
+	}
+	if err := a.checkHistory(ctx, segment); err != nil {
+		return err
+	}
 	forks, err := a.Archive.forksOf(ctx, a.Index.Lane, false)
 	if err != nil {
 		return err

@@ -7,20 +7,35 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 )
 
 // Grid visits the outcome of each epoch in a range, waiting for those that are not yet sealed.
 func Grid(ctx context.Context, src history.Source, from, through model.Epoch, visit func(model.Seal, *grid.Outcome) error) error {
+	_, err := runGrid(ctx, src, from, through, visit)
+	return err
+}
+
+// Tokens returns all that the grid holds at the end of an epoch.
+func Tokens(ctx context.Context, src history.Source, epoch model.Epoch) ([]*journalpb.Token, error) {
+	g, err := runGrid(ctx, src, epoch, epoch, func(model.Seal, *grid.Outcome) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return g.Query(&journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}}).GetTokens(), nil
+}
+
+func runGrid(ctx context.Context, src history.Source, from, through model.Epoch, visit func(model.Seal, *grid.Outcome) error) (*grid.Grid, error) {
 	saved, checkpoint, err := src.Checkpoint(ctx, model.ControlLane, 0, max(from, 1)-1)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	g, err := grid.Load(checkpoint.GetState())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return src.Tape(ctx, model.Grid, saved+1, through, func(inputs []byte) error {
+	return g, src.Tape(ctx, model.Grid, saved+1, through, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {
 			if in.Kind != model.KindSeal {
 				g.Apply(in)

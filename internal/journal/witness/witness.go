@@ -140,6 +140,20 @@ func load(files disk.FS) (*journalpb.WitnessFile, error) {
 	return saved, err
 }
 
+// Remembers reports whether a witness has saved anything on a disk.
+func Remembers(files disk.FS) bool {
+	_, err := disk.ReadFile(files, fileName)
+	return err == nil
+}
+
+// Forget deletes what a witness has saved, which must be of another cluster than its node now serves.
+func Forget(files disk.FS) error {
+	if err := files.Remove(fileName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // Receive implements actor.Actor.
 func (w *Witness) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {

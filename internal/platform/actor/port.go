@@ -27,6 +27,8 @@ const (
 	PortLogSpare
 	// PortWitness remembers how far the lanes have got, on journal nodes and workers.
 	PortWitness
+	// PortOperators shares what a journal node remembers of the operators' tokens.
+	PortOperators
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
@@ -31,9 +33,11 @@ const (
 	readBuffer = 64 << 10
 	// Encoding a frame of more than largeFrame bytes may outlast a heartbeat.
 	largeFrame = 1 << 20
+	// refusedFor is how long a link lingers unread after its introductions, so that the peer reads its own and does not dial at once.
+	refusedFor = time.Second
 )
 
-var errDistrusted = errors.New("the authority that vouched for this connection has been replaced")
+var errDistrusted = errors.New("the peer's certificate has been revoked, or its authority replaced")
 
 // link is one connection to a peer.
 type link struct {
@@ -55,6 +59,8 @@ type link struct {
 	claimed bool
 	spare   []wire.Frame
 	buf     []byte
+	// introduced is the latest introduction that was sent.
+	introduced proto.Message
 }
 
 // establish shakes hands, and starts the link's goroutines. It takes over conn.
@@ -69,6 +75,11 @@ func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Co
 	}
 	l.socket.in, l.socket.gathering = bufio.NewReaderSize(readerOf(conn), readBuffer), true
 	l.peer, l.began = n.peer(l.identity.Node), time.Now()
+	if err := l.introduce(l.socket.flush); err != nil {
+		l.stop(err)
+		return err
+	}
+	n.launch(func() { l.stop(l.watchTrust()) })
 	if !l.peer.adopt(l) {
 		// The peer may have written here before it saw the better link, so read until it closes.
 		n.launch(func() { l.stop(l.read()) })
@@ -105,6 +116,50 @@ func (l *link) shakeHands() (err error) {
 	return err
 }
 
+// introduce sends the node's introduction, unless the peer has it.
+func (l *link) introduce(flush func() error) error {
+	introducer := l.peer.node.config.Introducer
+	if introducer == nil || introducer.Introduction() == l.introduced {
+		return nil
+	}
+	l.introduced = introducer.Introduction()
+	frame, err := wire.NewFrame(0, 0, l.introduced).Append(nil)
+	if err != nil {
+		return err
+	}
+	return l.transmit(frame, flush)
+}
+
+// watchTrust returns once the peer's certificate is refused. It runs apart, since a link may be only read, or written without a pause.
+func (l *link) watchTrust() error {
+	ticker := time.NewTicker(heartbeat)
+	defer ticker.Stop()
+	for l.peer.node.config.TLS.Trusts(&l.state) {
+		select {
+		case <-l.ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+	return errDistrusted
+}
+
+// meet passes on what may be an introduction.
+func (l *link) meet(f wire.Frame) error {
+	n := l.peer.node
+	if f.To != 0 || n.config.Introducer == nil {
+		return nil
+	}
+	err := n.config.Introducer.Meet(l.identity.Node, f.Message)
+	if err != nil {
+		select {
+		case <-l.ctx.Done():
+		case <-time.After(refusedFor):
+		}
+	}
+	return err
+}
+
 func (l *link) read() error {
 	n, from := l.peer.node, l.identity.Node
 	if from == n.id {
@@ -119,6 +174,12 @@ func (l *link) read() error {
 		}
 		if f.Message == nil {
 			continue
+		}
+		if err := l.meet(f); err != nil {
+			return err
+		}
+		if f.To == 0 {
+			continue // No actor is there.
 		}
 		n.framesReceived.Add(1)
 		n.bytesReceived.Add(uint64(wire.HeaderSize + f.Size))
@@ -141,9 +202,6 @@ func (l *link) write() error {
 		case <-l.ctx.Done():
 			return nil
 		case <-ticker.C:
-			if !l.peer.node.config.TLS.Trusts(&l.state) {
-				return errDistrusted
-			}
 			if !l.spoke.Swap(false) {
 				l.peer.enqueue(wire.Frame{}, nil, 0)
 			}
@@ -161,6 +219,9 @@ func (l *link) write() error {
 func (l *link) writeQueue(flush func() error) (err error) {
 	n := l.peer.node
 	batch, buf := l.peer.take(l, l.spare), l.buf[:0]
+	if err := l.introduce(flush); err != nil {
+		return err
+	}
 	for i, f := range batch {
 		if f.Message == nil {
 			buf = wire.AppendHeartbeat(buf)

@@ -46,10 +46,21 @@ type Config struct {
 	Pinned map[model.NodeID]string
 	// Allow, if set, sees each message from another node, and drops it by returning an error.
 	Allow func(from pki.Identity, to actor.Port, msg proto.Message) error
+	// Introducer, if set, decides whether two nodes that trust each other's certificates may talk.
+	Introducer Introducer
 	// Skew, if set, is added to the wall clock that actors see, to rehearse a wrong one.
 	Skew func() time.Duration
 	// Log defaults to slog.Default.
 	Log *slog.Logger
+}
+
+// Introducer keeps apart the nodes of two clusters that share an authority. A node of an earlier release neither
+// introduces itself nor reads an introduction. Both methods are called concurrently.
+type Introducer interface {
+	// Introduction returns what each link begins with. Once it returns another value, that is sent ahead of all else.
+	Introduction() proto.Message
+	// Meet sees each message for port 0, where introductions go. An error ends the link before any more is read.
+	Meet(from model.NodeID, msg proto.Message) error
 }
 
 // Stats counts a node's traffic with others.

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"context"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journal/operators"
+	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// startOperators returns what a journal node knows the operators by while it has no majority.
+func (o *Options) startOperators(mesh *live.Node, journal *server.Node, history *keeper.Keeper, fs disk.FS) *operators.Book {
+	book := operators.Open(operators.Config{
+		Disk: fs, Mesh: mesh, Topology: journal.Topology, Log: o.Log,
+		Derive: func(ctx context.Context) ([]*journalpb.Token, error) {
+			return history.Tokens(ctx, journal.Log().State(model.ControlLane).Commit)
+		},
+	})
+	mesh.Spawn(actor.PortOperators, book.Start)
+	return book
+}

@@ -55,7 +55,7 @@ func checkAgentInput(from pki.Identity, in *model.Input) error {
 		return err
 	}
 	switch kind := control.Kind.(type) {
-	case *journalpb.Control_DevicesDown, *journalpb.Control_DevicesUp:
+	case *journalpb.Control_DevicesDown, *journalpb.Control_DevicesUp, *journalpb.Control_Heard:
 		// The grid takes these only for devices that the agent's start announced.
 		return nil
 	case *journalpb.Control_AgentStart:

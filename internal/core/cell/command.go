@@ -53,7 +53,9 @@ func (c *Cell) issue(handle uint64, cmd *command) {
 		}
 		return
 	}
-	c.refuseCommand(handle, handle, cmd, refusal)
+	if !c.lendLate(handle, cmd, refusal) {
+		c.refuseCommand(handle, handle, cmd, refusal)
+	}
 }
 
 // refuseCommand logs that a command was never sent, and gives it its outcome.
@@ -98,7 +100,7 @@ func (c *Cell) dispatch(r *reservation, cmd *command) {
 	c.logSent(&reprisev1.Sent{
 		To: &reprisev1.Sent_Reservation{Reservation: r.id}, Number: cmd.number, Tag: int64(cmd.id), Fingerprint: xxhash.Sum64String(cmd.json),
 	})
-	c.env.Sink.Output(c.output(r, cmd))
+	c.launch(r, cmd)
 }
 
 func (c *Cell) output(r *reservation, cmd *command) *meshpb.Output {
@@ -106,24 +108,6 @@ func (c *Cell) output(r *reservation, cmd *command) *meshpb.Output {
 		Address: model.AgentAddress(r.window.agent), Cell: uint64(c.id), Epoch: uint64(cmd.epoch), Reservation: r.id,
 		Number: cmd.number, Tag: int64(cmd.id), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: cmd.json}},
 	}
-}
-
-// AppendCommands adds the commands that were sent and have no outcome yet.
-func (c *Cell) AppendCommands(outputs []*meshpb.Output) []*meshpb.Output {
-	if c.openCommands == 0 {
-		return outputs
-	}
-	for id, r := range c.reservations.entries {
-		if id != r.id || r.pending() {
-			continue
-		}
-		for _, cmd := range r.commands {
-			if cmd.number != 0 { // or it is borrowed
-				outputs = append(outputs, c.output(r, cmd))
-			}
-		}
-	}
-	return outputs
 }
 
 // failCommands gives every open command of a reservation an error as its outcome.
@@ -218,10 +202,11 @@ func (c *Cell) resultMessage(agent model.NodeID, item *model.Item) (*message, en
 }
 
 func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte, format encoding) {
-	cmd := r.commands[index]
+	cmd, flying := r.commands[index], len(r.flight())
 	copy(r.commands[1:], r.commands[:index]) // it is nearly always the first
 	r.commands[0], r.commands = nil, r.commands[1:]
 	c.openCommands--
+	c.refillFlight(r, flying-1)
 	m.handle, m.last = r.handle, true
 	if refusal := c.fill(m, content, format); refusal != noReason {
 		m.reason = refusal

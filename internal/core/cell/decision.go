@@ -38,6 +38,10 @@ func (c *Cell) decide(in *model.Input) {
 			c.share(d.Shared)
 		case *journalpb.Decision_Agent:
 			c.agents.add(model.NodeID(d.Agent))
+		case *journalpb.Decision_Succession:
+			c.succeed(d.Succession)
+		case *journalpb.Decision_Missed:
+			c.missed(d.Missed)
 		case *journalpb.Decision_Refused:
 			c.refused(d.Refused)
 		case *journalpb.Decision_Waiting:

@@ -93,6 +93,11 @@ func (c *Cell) end(e ending) {
 	if e.failure != nil {
 		c.tell(&journalpb.Request{Kind: &journalpb.Request_Escalate{Escalate: e.failure}})
 	}
+	for id, r := range c.reservations.entries {
+		if id == r.id {
+			c.leaveUnanswered(r)
+		}
+	}
 	request, kind := releaseAll(), reprisev1.ReservationEvent_KIND_RELEASED
 	if e.byFault {
 		request.Kind = &journalpb.Request_Forfeit{Forfeit: request.GetRelease()}

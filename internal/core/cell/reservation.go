@@ -270,7 +270,10 @@ func (c *Cell) moved(m *journalpb.Moved) {
 	if r == nil || r.state != granted {
 		return
 	}
-	r.window.start, r.window.end = model.Time(m.Start), model.Time(m.End)
+	wasNear := c.near(r)
+	if r.window.start, r.window.end = model.Time(m.Start), model.Time(m.End); !wasNear {
+		c.refillFlight(r, 0)
+	}
 	c.logReservation(reprisev1.ReservationEvent_KIND_MOVED, r, noReason, 0)
 	c.timers.set(r, max(r.window.end, c.now))
 }
@@ -335,6 +338,7 @@ func (c *Cell) release(r *reservation) {
 	if r == nil || !r.held() {
 		return
 	}
+	c.leaveUnanswered(r)
 	c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{r.id}}}})
 	c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, noReason, 0)
 	c.conclude(r, over, reprisev1.Reason_REASON_CANCELLED)
@@ -347,6 +351,7 @@ func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 		c.earnCredit(r.device())
 	}
 	if fault.Reason == reprisev1.Reason_REASON_AGENT_RESTART {
+		c.leaveUnanswered(r)
 		c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
 	}
 	c.conclude(r, revoked, reprisev1.Reason_REASON_RESERVATION_REVOKED)
@@ -355,6 +360,9 @@ func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 // conclude ends a reservation and tells its holder. Without a reason it has run
 // its time, and its commands may still get their outcomes.
 func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1.Reason) {
+	if state == revoked {
+		c.leaveUnanswered(r)
+	}
 	mayHaveOpened := r.state == granted && (r.want.movable || r.awaited || r.window.start < c.now+commandGrace)
 	if r.state = state; r.loss != kept {
 		c.setLoss(r, notLost)

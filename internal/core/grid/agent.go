@@ -17,9 +17,11 @@ type agent struct {
 	provider    string
 	// devices are those on offer, in order of name.
 	devices []*device
+	tenure
 
 	// What the agent has yet to hear of this epoch.
 	changed bool
+	leased  bool
 	added   []*reservation
 	removed []windowName
 }
@@ -37,13 +39,15 @@ type Agent struct {
 	Incarnation uint64
 	// Up names its devices that are not down.
 	Up []string
+	// Outdated says that it ran before leases began, and has not shown since that it keeps them.
+	Outdated bool
 }
 
 // Agents lists every agent that has ever started, by node.
 func (g *Grid) Agents() []Agent {
 	var agents []Agent
 	for _, a := range g.agents.Values() {
-		agents = append(agents, Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false)})
+		agents = append(agents, Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false), Outdated: a.switched != 0})
 	}
 	return agents
 }
@@ -52,19 +56,22 @@ func (g *Grid) Agents() []Agent {
 func (g *Grid) Schedule(node model.NodeID) *journalpb.Schedule {
 	a, known := g.agents.Get(node)
 	if !known {
-		return &journalpb.Schedule{Agent: uint32(node)}
+		return &journalpb.Schedule{Agent: uint32(node), Leased: g.Rules().LeasesWindows()}
 	}
 	var held []*reservation
 	for _, d := range a.devices {
 		held = d.appendStarting(held, 0, g.announced)
 	}
-	return a.schedule(held)
+	return a.schedule(held, g.Rules().LeasesWindows())
 }
 
 // announcedAt returns the time before which agents know of every window. It leaves
 // far ones out, so that no schedule grows with the calendar.
 func announcedAt(seal model.Seal) model.Time {
-	if !rules.Of(seal).AnnouncesNearWindows() {
+	switch set := rules.Of(seal); {
+	case set.LeasesWindows():
+		return model.LeaseEnd(seal.Time)
+	case !set.AnnouncesNearWindows():
 		return never
 	}
 	return seal.Time - seal.Time%sweepInterval + announceAhead
@@ -101,20 +108,22 @@ func (d *device) appendStarting(windows []*reservation, from, before model.Time)
 	return windows
 }
 
-func (a *agent) schedule(reservations []*reservation) *journalpb.Schedule {
+func (a *agent) schedule(reservations []*reservation, leased bool) *journalpb.Schedule {
 	s := &journalpb.Schedule{
 		Agent: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Down: a.deviceNames(true),
+		Leased: leased, Confirm: uint64(a.awaitedEpoch()),
 	}
 	for _, r := range reservations {
 		if r.status == granted {
-			s.Added = append(s.Added, r.window())
+			w := r.window()
+			w.Movable, s.Added = r.movable && leased, append(s.Added, w)
 		}
 	}
 	return s
 }
 
 func (a *agent) takeChanges() *journalpb.Schedule {
-	s := a.schedule(a.added)
+	s := a.schedule(a.added, a.leased)
 	for _, r := range a.added {
 		r.listed = false
 	}
@@ -139,7 +148,7 @@ func (a *agent) deviceNames(down bool) []string {
 
 func (g *Grid) touchAgent(a *agent) {
 	if !a.changed {
-		a.changed = true
+		a.changed, a.leased = true, g.Rules().LeasesWindows()
 		g.out.agents = append(g.out.agents, a)
 	}
 }
@@ -165,6 +174,8 @@ func (g *Grid) fromAgent(in *input) reprisev1.Reason {
 			g.bringUp(d)
 		}
 		return reason
+	case *journalpb.Control_Heard:
+		return g.heard(in.ordinal, a, kind.Heard)
 	default:
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	}
@@ -181,11 +192,17 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		a = &agent{node: node}
 		g.agents.Set(node, a)
 	}
-	g.succeed(a, start.Provider)
+	succeeds := g.succeed(a, start.Provider)
 	if in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start)
 	}
+	if a.incarnation != in.source {
+		g.renewTenure(a)
+	}
 	a.incarnation, a.appliedSeq, a.provider = in.source, in.seq, start.Provider
+	if succeeds && g.Rules().LeasesWindows() {
+		g.tellSuccession(a)
+	}
 	g.touchAgent(a)
 
 	for _, d := range a.devices {
@@ -240,7 +257,7 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart)
 		case !kept:
 			more = g.beginOutage(d, &outage{fault: in.ordinal, until: never, over: true})
 		case a.incarnation != in.source:
-			more = d.appendStarting(nil, 0, g.now()+Lead+1)
+			more = d.appendStarting(nil, 0, g.mayHaveRun(a))
 			if len(more) > 0 && g.Rules().FollowsOutages() {
 				g.addOutage(d, &outage{fault: in.ordinal, over: true})
 			}

@@ -34,6 +34,9 @@ type device struct {
 	// lookAt is the soonest that a window can be due to move, and left the latest gap that was left idle.
 	lookAt model.Time
 	left   spans.Span
+	doubt  doubt
+	// past has the windows that ended last, in order.
+	past []pastWindow
 
 	// The rest is overlay.
 	// down lists the faults that keep the device down.

@@ -74,6 +74,7 @@ func (g *Grid) expire(d *device) model.Time {
 		}
 		g.preserve(first.Value.part)
 		first.Value.unhold()
+		g.remember(first.Value)
 	}
 }
 

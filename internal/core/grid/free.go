@@ -2,12 +2,10 @@ package grid
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // freeTime is the time on a device that no window holds.
@@ -72,18 +70,23 @@ func (g *Grid) source(r *reservation, d *device) *spans.Set {
 func (d *device) earliest(free *spans.Set, from, least, most model.Time) (spans.Span, bool) {
 	for {
 		window, found := free.Earliest(from, least, most)
-		clash := slices.IndexFunc(d.maintenance, func(m *journalpb.Maintenance) bool { return window.Overlaps(spanOf(m)) })
-		if !found || clash < 0 {
+		clash := false
+		for closed := range d.closedSpans {
+			if clash = found && window.Overlaps(closed); clash {
+				from = closed.End
+				break
+			}
+		}
+		if !clash {
 			return window, found
 		}
-		from = model.Time(d.maintenance[clash].End)
 	}
 }
 
 // beforeMaintenance cuts a span short where it first meets maintenance.
 func (d *device) beforeMaintenance(s spans.Span) spans.Span {
-	for _, m := range d.maintenance {
-		if closed := spanOf(m); closed.Overlaps(s) {
+	for closed := range d.closedSpans {
+		if closed.Overlaps(s) {
 			s.End = max(s.Start, closed.Start)
 		}
 	}
@@ -111,7 +114,7 @@ func (g *Grid) release(r *reservation) {
 	default: // a movable loan may lie in both sets
 		d.calendar.Add(freed, 0)
 	}
-	g.refund(r, freed.Length())
+	g.refund(r.part.job, r.payment, freed.Length())
 	g.recordReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, accepted)
 }
 

@@ -232,7 +232,7 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	case *journalpb.Control_Share:
 		return g.share(kind.Share)
 	case *journalpb.Control_DevicesDown:
-		return g.devicesDown(in.ordinal, nil, kind.DevicesDown)
+		return g.silenced(in.ordinal, kind.DevicesDown)
 	case *journalpb.Control_Divergence:
 		g.divergence(in.ordinal, kind.Divergence)
 	case *journalpb.Control_GrantToken:
@@ -295,6 +295,8 @@ func (g *Grid) executeCalendarRequest(in *input, p *part, request *journalpb.Req
 	switch set := g.Rules(); {
 	case request.GetKeep() != nil && set.FollowsOutages():
 		g.keep(p, request.GetKeep().Ids)
+	case request.GetUnanswered() != 0 && set.LeasesWindows():
+		g.unanswered(p, request.GetUnanswered())
 	case request.GetAwait() != 0 && set.SharesFreedTime():
 		g.await(p, request.GetAwait())
 	case request.GetAdvance() != 0 && set.SharesFreedTime():

@@ -96,7 +96,9 @@ func (g *Grid) load(state *journalpb.GridState) error {
 func (g *Grid) loadDevices(state *journalpb.GridState) error {
 	for _, a := range state.Agents {
 		node := model.NodeID(a.Node)
-		g.agents.Set(node, &agent{node: node, incarnation: a.Incarnation, appliedSeq: a.AppliedSeq, provider: a.Provider})
+		g.agents.Set(node, &agent{node: node, incarnation: a.Incarnation, appliedSeq: a.AppliedSeq, provider: a.Provider, tenure: tenure{
+			switched: model.Epoch(a.Switched), toldUntil: model.Time(a.ToldUntil), earlierLease: model.Time(a.EarlierLease), madeGood: model.Time(a.MadeGood),
+		}})
 	}
 	for _, saved := range state.Devices {
 		a, known := g.agents.Get(model.NodeID(saved.Agent))
@@ -107,10 +109,16 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 			name: saved.Name, domain: saved.Domain, size: saved.Size, agent: a, retired: saved.Retired,
 			down: saved.Down, maintenance: saved.Maintenance,
 			freeTime: freeTime{calendar: unpackSpans(saved.Calendar), spare: unpackSpans(saved.Spare), voided: unpackSpans(saved.Voided)},
-			lookAt:   model.Time(saved.LookAt), left: spans.Span{Start: model.Time(saved.LeftStart), End: model.Time(saved.LeftEnd)},
+			lookAt:   model.Time(saved.LookAt), left: spanBetween(saved.LeftStart, saved.LeftEnd),
 		}
 		if err := errors.Join(d.spare.Unpack(saved.PackedSpare), d.voided.Unpack(saved.PackedVoided)); err != nil {
 			return err
+		}
+		d.doubt = doubt{spanBetween(saved.Doubt.GetStart(), saved.Doubt.GetEnd()), model.Epoch(saved.Doubt.GetEpoch())}
+		for _, w := range saved.Past {
+			d.past = append(d.past, pastWindow{
+				windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), payment{w.Charged, w.ChargedSince}, model.Time(w.Expired),
+			})
 		}
 		for _, o := range saved.Outages {
 			g.addOutage(d, &outage{
@@ -124,6 +132,10 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		}
 	}
 	return nil
+}
+
+func spanBetween(start, end int64) spans.Span {
+	return spans.Span{Start: model.Time(start), End: model.Time(end)}
 }
 
 func unpackSpans(packed []int64) (l spans.Set) {
@@ -209,7 +221,7 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
 			stated: flags&flagStated != 0, awaited: flags&flagAwaited != 0, kept: flags&flagKept != 0, delayed: flags&flagDelayed != 0,
 			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),
-			charged: fields[fieldCharged], chargedSince: fields[fieldChargedSince],
+			payment: payment{fields[fieldCharged], fields[fieldChargedSince]}, unanswered: flags&flagUnanswered != 0,
 		}
 		if flags&flagAsked != 0 {
 			var n int

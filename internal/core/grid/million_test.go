@@ -142,17 +142,23 @@ func TestJobsThatEndWithVeryManyWindowsGiveThemUpInSteps(t *testing.T) {
 func TestAgentsHearOfWindowsAsTheyComeNear(t *testing.T) {
 	c, node := newFullCalendar(t, 1000), model.NodeOf(model.Agent, 1)
 	heard := c.Schedule(node).Added
-	if len(heard) > 100 {
+	if len(heard) > 0 {
 		t.Fatalf("the agent knows %d windows", len(heard))
 	}
-	for range 200 {
-		for _, change := range c.seal(55 * second).Schedules {
-			heard = append(heard, change.Added...)
-			if soonest := model.Time(change.Added[0].Start); soonest < c.now+600*second {
-				t.Fatalf("at %d the agent heard of a window at %d", c.now, soonest)
+	for i := range 1000 {
+		// Seals come just before each window is a lease away, and just after.
+		start := 100*second + model.Time(i)*11*second
+		if early := c.seal(start - model.Lease - c.now).Schedules; len(early) > 0 {
+			t.Fatalf("at %d the agent heard %v", c.now, early)
+		}
+		for _, change := range c.seal(100 * ms).Schedules {
+			if heard = append(heard, change.Added...); model.Time(change.Added[0].Start) != start {
+				t.Fatalf("at %d the agent heard %v", c.now, change)
 			}
 		}
-		c.reload(t)
+		if i%5 == 0 {
+			c.reload(t)
+		}
 	}
 	if len(heard) != 1000 {
 		t.Errorf("the agent heard of %d windows", len(heard))

@@ -100,8 +100,8 @@ func (g *Grid) gapBefore(r *reservation, from model.Time) spans.Span {
 		}
 	}
 	gap = gap.After(from)
-	for _, m := range d.maintenance {
-		if closed := spanOf(m); closed.Overlaps(gap) {
+	for closed := range d.closedSpans {
+		if closed.Overlaps(gap) {
 			gap = gap.After(closed.End)
 		}
 	}

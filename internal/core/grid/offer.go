@@ -120,7 +120,7 @@ func (g *Grid) advance(p *part, id uint64) {
 	if hole, found := d.earliest(g.source(r, d), from, r.Length(), r.Length()); found && !p.job.apart {
 		start = min(start, hole.Start)
 	}
-	if r.eager() && start < r.Start {
+	if r.eager() && start < r.Start && g.mayMove(r) {
 		d.lookAt = 0
 		g.move(r, start)
 	}

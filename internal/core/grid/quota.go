@@ -116,13 +116,13 @@ func (g *Grid) pay(r *reservation, paid model.Time) {
 }
 
 // refund returns time to the period that paid for it, unless that is over, and returns how much.
-func (g *Grid) refund(r *reservation, freed model.Time) (amount int64) {
-	project := g.projectOf(r.part.job)
+func (g *Grid) refund(j *job, paid payment, freed model.Time) (amount int64) {
+	project := g.projectOf(j)
 	if project != nil && g.Rules().SharesFreedTime() {
 		g.turnPeriod(project)
 	}
-	if project != nil && project.Since == r.chargedSince {
-		amount = min(r.charged, int64(freed), project.Used)
+	if project != nil && project.Since == paid.chargedSince {
+		amount = min(paid.charged, int64(freed), project.Used)
 		project.Used -= amount
 	}
 	return amount

@@ -17,20 +17,28 @@ func refundIndex(project *journalpb.GridProject, j model.JobID) (int, bool) {
 
 // refundForFault refunds what is left of a window that a fault has interrupted.
 func (g *Grid) refundForFault(r *reservation) {
-	amount := g.refund(r, r.After(g.now()).Length())
-	if amount == 0 {
-		return
+	if g.refundInName(r.fault, r.part.job, r.payment, r.After(g.now()).Length()) > 0 {
+		r.charged = 0
 	}
-	project, j := g.projectOf(r.part.job), r.part.job.id
-	i, listed := refundIndex(project, j)
+}
+
+// refundInName refunds time that a fault has cost a job, and returns how much.
+func (g *Grid) refundInName(fault uint64, j *job, paid payment, lost model.Time) int64 {
+	amount := g.refund(j, paid, lost)
+	if amount == 0 {
+		return 0
+	}
+	project := g.projectOf(j)
+	i, listed := refundIndex(project, j.id)
 	if !listed {
-		project.Refunds = slices.Insert(project.Refunds, i, &journalpb.GridRefund{Job: uint64(j)})
+		project.Refunds = slices.Insert(project.Refunds, i, &journalpb.GridRefund{Job: uint64(j.id)})
 	}
 	refund := project.Refunds[i]
-	r.charged, project.Refunded, refund.Amount = 0, project.Refunded+amount, refund.Amount+amount
-	if at, known := slices.BinarySearch(refund.Faults, r.fault); !known && r.fault != 0 {
-		refund.Faults = slices.Insert(refund.Faults, at, r.fault)
+	project.Refunded, refund.Amount = project.Refunded+amount, refund.Amount+amount
+	if at, known := slices.BinarySearch(refund.Faults, fault); !known && fault != 0 {
+		refund.Faults = slices.Insert(refund.Faults, at, fault)
 	}
+	return amount
 }
 
 // othersRefunds returns how much of a project's room a job that takes no freed time must leave alone.

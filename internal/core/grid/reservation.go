@@ -23,6 +23,9 @@ const (
 	suspended
 )
 
+// payment is what a project paid for a window, in the period that began at chargedSince.
+type payment struct{ charged, chargedSince int64 }
+
 type reservation struct {
 	spans.Span
 	part                 *part
@@ -36,8 +39,9 @@ type reservation struct {
 	kept bool
 	// listed says that it is among its agent's changes of this epoch.
 	listed bool
-	// charged is what the project paid, in the period that began at chargedSince.
-	charged, chargedSince int64
+	// unanswered says that its cell has stopped waiting for commands that its agent may have.
+	unanswered bool
+	payment
 
 	// The rest is overlay.
 	status status
@@ -120,7 +124,11 @@ func (g *Grid) unshare(r *reservation, revoked bool) {
 
 // takeBack ends the holder's right to a window, and tells the agent if it knew of it.
 func (g *Grid) takeBack(r *reservation) {
-	if a := r.device.agent; r.status == granted && r.epoch != g.Epoch() {
+	known := r.epoch != g.Epoch()
+	if g.Rules().LeasesWindows() {
+		known = r.Start < g.announced
+	}
+	if a := r.device.agent; r.status == granted && known {
 		a.removed = append(a.removed, windowName{r.part.cell, r.id})
 		g.touchAgent(a)
 	}
@@ -133,6 +141,7 @@ func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 		if r, held := p.held.Get(id); held {
 			g.unshare(r, false)
 			g.takeBack(r)
+			g.castDoubt(r)
 			r.unhold()
 			r.device.lookAt = 0
 			dispose(r)

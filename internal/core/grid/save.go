@@ -32,6 +32,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	for _, a := range g.agents.Values() {
 		head.Agents = append(head.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
+			Switched: uint64(a.switched), ToldUntil: int64(a.toldUntil), EarlierLease: int64(a.earlierLease), MadeGood: int64(a.madeGood),
 		})
 	}
 	now(head)
@@ -119,6 +120,14 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 	if d.offered != nil {
 		saved.Offered = int64(d.offered.Start)
 	}
+	if d.doubt != (doubt{}) {
+		saved.Doubt = &journalpb.GridDoubt{Start: int64(d.doubt.Start), End: int64(d.doubt.End), Epoch: uint64(d.doubt.epoch)}
+	}
+	for _, w := range d.past {
+		saved.Past = append(saved.Past, &journalpb.GridPastWindow{
+			Cell: uint64(w.cell), Id: w.id, Start: int64(w.Start), End: int64(w.End), Charged: w.charged, ChargedSince: w.chargedSince, Expired: int64(w.expired),
+		})
+	}
 	for _, o := range d.outages {
 		saved.Outages = append(saved.Outages, &journalpb.GridOutage{
 			Fault: o.fault, Until: int64(o.until), Reached: int64(o.reached), Restored: int64(o.restored), Extent: int64(o.extent), Over: o.over,
@@ -190,6 +199,7 @@ const (
 	flagDelayed
 	// flagAsked says that one more varint follows.
 	flagAsked
+	flagUnanswered
 	flagsEnd
 	statusMask = 3
 )
@@ -224,7 +234,7 @@ func (w *reservationPacker) pack(p *part) []byte {
 		}
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
-			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked)
+			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}

@@ -1,6 +1,10 @@
 package grid
 
 import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -24,16 +28,50 @@ func (g *Grid) removeAgents(removed *journalpb.RemovedAgents) reprisev1.Reason {
 func (a *agent) gone() bool { return a.incarnation == 0 }
 
 // succeed gives a starting agent the devices of its provider's removed one, which makes its start a restart.
-func (g *Grid) succeed(a *agent, provider string) {
+func (g *Grid) succeed(a *agent, provider string) (succeeds bool) {
 	for _, before := range g.agents.Values() {
 		if before == a || before.provider != provider {
 			continue
 		}
 		for _, d := range before.devices {
-			d.agent = a
-			a.added = append(a.added, d.allHeld()...)
+			if d.agent = a; !g.Rules().LeasesWindows() {
+				a.added = append(a.added, d.allHeld()...)
+			}
 		}
-		a.devices = append(a.devices, before.devices...)
-		before.devices, before.added, before.provider = nil, nil, ""
+		a.devices, a.tenure, succeeds = append(a.devices, before.devices...), before.tenure, true
+		before.devices, before.added, before.provider, before.tenure = nil, nil, "", tenure{}
+	}
+	return succeeds
+}
+
+// tellSuccession names an agent to every part that holds a window on its devices, or shares one.
+// The results of those windows then wait for this epoch, before which their lanes would refuse them.
+func (g *Grid) tellSuccession(a *agent) {
+	var holders btree.Map[model.CellID, *part]
+	for _, d := range a.devices {
+		for _, r := range d.allHeld() {
+			g.preserve(r.part)
+			holders.Set(r.part.cell, r.part)
+			if r.status != granted {
+				continue
+			}
+			if r.epoch = g.Epoch(); r.spread {
+				g.tellSharers(r, &journalpb.Shared{End: int64(r.End)})
+			}
+			g.announce(r)
+			g.introduce(r)
+		}
+	}
+	news := &journalpb.Succession{Provider: a.provider, Agent: uint32(a.node)}
+	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Succession{Succession: news}}, holders.Values()...)
+}
+
+// mendSuccessions tells the parts of successions under rules that told none. Nothing says whose those were.
+func (g *Grid) mendSuccessions() {
+	agents := g.agents.Values()
+	if slices.ContainsFunc(agents, func(a *agent) bool { return a.provider == "" }) {
+		for _, a := range agents {
+			g.tellSuccession(a)
+		}
 	}
 }

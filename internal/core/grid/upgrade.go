@@ -8,6 +8,9 @@ import (
 
 // adopt brings state that earlier rules made under those of the present seal.
 func (g *Grid) adopt(before rules.Set) {
+	if g.Rules().LeasesWindows() && !before.LeasesWindows() {
+		g.beginLeases()
+	}
 	if g.Rules().FollowsOutages() && !before.FollowsOutages() {
 		for _, d := range g.devices.Values() {
 			for _, id := range d.down { // each has revoked all that it could

@@ -47,6 +47,9 @@ func (g *Governed) long(fuel int64) {
 func (g *Governed) depart(sl *slot, fuel int64, brief bool) {
 	g.fuel += turnFuel
 	g.noteTrip(sl)
+	if sl.flightsDue {
+		g.noteFlights(sl)
+	}
 	t := &trip{set: g, slot: sl, fuel: fuel, brief: brief, yield: g.env.Yield, long: g.env.Long}
 	t.place = g.stepAside(sl)
 	t.env.Sink, t.env.Yield, t.env.Long = t, t.yieldAway, t.longAway

@@ -38,6 +38,7 @@ type slot struct {
 	saving
 	governed
 	computing
+	flying
 }
 
 func (sl *slot) spend(fuel int64) {

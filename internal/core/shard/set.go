@@ -7,7 +7,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 // Sink takes what a Set produces. Its methods are called from within Run. They
@@ -54,6 +53,9 @@ func New(programs *cell.Programs, sink Sink) *Set {
 
 // Observe reports the cause of every record from now on. It changes no output.
 func (s *Set) Observe(observer cell.Observer) { s.env.Observer = observer }
+
+// PaceCommands has cells hand over only the commands that an agent can soon use. The caller must then poll Flights.
+func (s *Set) PaceCommands() { s.env.Paces = true }
 
 // SkipCheckpoints spares a caller that wants no checkpoints the cost of them.
 func (s *Set) SkipCheckpoints() { s.checkpoints.skip = true }
@@ -174,19 +176,6 @@ func (s *Set) Backlog() int { return s.backlog }
 
 // Fuel returns what Run has spent since New or Load.
 func (s *Set) Fuel() int64 { return s.fuel }
-
-// Commands returns the device commands that still lack an outcome.
-func (s *Set) Commands() []*meshpb.Output {
-	var commands []*meshpb.Output
-	for _, sl := range s.slots {
-		if sl.image != nil {
-			commands = append(commands, sl.image.commands...)
-		} else if sl.resume == nil && !sl.away {
-			commands = sl.cell.AppendCommands(commands)
-		}
-	}
-	return commands
-}
 
 // Keep drops every other cell, and ignores their inputs from now on. Call it
 // before the first Push.

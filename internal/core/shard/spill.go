@@ -8,7 +8,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 const (
@@ -23,8 +22,7 @@ type image struct {
 	bytecode string
 	state    stored.Bytes
 	hash     uint64
-	// commands still lack an outcome.
-	commands []*meshpb.Output
+	flights  []filedFlight
 	// unread marks a cell of a checkpoint. Only its bytecode and state are known, so it is loaded before the next one.
 	unread bool
 }
@@ -91,7 +89,7 @@ func (g *Governed) spill(sl *slot) (left bool) {
 		if sl.unwritable = saved == nil; !sl.unwritable {
 			sl.account.Close()
 			sl.cell, sl.account, sl.granted, sl.asking = cell.New(sl.id, g.env), nil, 0, false
-			sl.image, sl.savedBytes = saved, saved.state.Size()
+			sl.image, sl.savedBytes, sl.flying = saved, saved.state.Size(), flying{}
 			g.spilled++
 		}
 		if sl.unwritable || sl.at == nil || g.closed {
@@ -118,10 +116,12 @@ func write(c *cell.Cell, file stored.File) *image {
 		piece, last = saver.Next(spillPieceBytes)
 		saver.Spill(piece)
 	}
-	if failure != nil {
+	state := stored.Section(file, 0, file.Size())
+	flights, err := fileFlights(c, file)
+	if cmp.Or(failure, err) != nil || !saver.Loadable() {
 		return nil
 	}
-	return &image{bytecode: c.Program().Bytecode(), state: file, hash: hash.Sum64(), commands: c.AppendCommands(nil)}
+	return &image{bytecode: c.Program().Bytecode(), state: state, hash: hash.Sum64(), flights: flights}
 }
 
 // recall starts to load a cell that has work, or has it wait for room.

@@ -105,7 +105,7 @@ func (g *Governed) stepAside(sl *slot) place {
 	g.charge(sl, g.fuel-sl.chargedAt)
 	p := place{g.stack, g.env, g.running, g.weighing}
 	if g.env, g.spareEnv = g.spareEnv, nil; g.env == nil {
-		g.env = &cell.Env{Programs: p.env.Programs, Sink: g.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long}
+		g.env = &cell.Env{Programs: p.env.Programs, Sink: g.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long, Paces: p.env.Paces}
 	}
 	g.env.TakeBlocks(p.env)
 	p.stack.owner, g.turn, g.running, g.weighing = sl, nil, nil, false

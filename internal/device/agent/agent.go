@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/stall"
 )
 
 const (
@@ -70,8 +71,9 @@ type Agent struct {
 	inCharge bool
 	applied  uint64
 
-	queuedBytes int  // of commands waiting for their turn
-	due         bool // something has happened that the devices should see
+	lease lease
+	pool  pool
+	due   bool // something has happened that the devices should see
 	// alarmAt is the uptime of the earliest pending alarm, or 0.
 	alarmAt   time.Duration
 	stopped   bool
@@ -83,12 +85,12 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
 		env: env, driver: driver, started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
-		byName: map[string]*device{}, windows: map[windowID]*window{},
+		byName: map[string]*device{}, windows: map[windowID]*window{}, pool: pool{byJob: map[model.JobID]int{}},
 	}
 	a.listener, _ = driver.(Listener)
 	provider, devices := driver.Describe()
 	for i, description := range devices {
-		d := &device{index: i, name: description.GetName()}
+		d := newDevice(i, description.GetName())
 		a.devices, a.byName[d.name] = append(a.devices, d), d
 	}
 	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{
@@ -103,6 +105,7 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 	if a.stopped {
 		return
 	}
+	a.watchForSleep()
 	if a.inCharge && a.env.Uptime()-a.watchedAt > doubtAfter {
 		a.wokeAt = a.now()
 	}
@@ -118,6 +121,8 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case heartbeat:
 		a.heartbeat()
+	case stall.Ask:
+		a.env.Send(from, a.Progress())
 	case alarm:
 		if m.due == a.alarmAt {
 			a.alarmAt, a.due = 0, true
@@ -164,6 +169,7 @@ func (a *Agent) Flush() {
 	// Until the first schedule, the clock may be far out, and the driver must not see it.
 	if a.due && a.epoch != 0 {
 		a.due = false
+		a.confirm()
 		a.runDevices()
 	}
 	a.outbox.producer.Flush()

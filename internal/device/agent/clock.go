@@ -13,6 +13,9 @@ const plausibleLag = time.Second
 // longestStandstill is more than a new leader can be behind the time that its predecessor told. A larger step back is to another history.
 const longestStandstill = 10 * time.Second
 
+// shortestSleep is within the error that an agent's time may have.
+const shortestSleep = 50 * time.Millisecond
+
 // clock is logical time as the agent knows it. Windows are stated in that, so the agent's wall clock is only its first guess.
 type clock struct {
 	// Once it is set, offset is logical time less the uptime.
@@ -22,6 +25,22 @@ type clock struct {
 	asking bool
 	// floor is where time stands until it has made up for a step back. A window that has ended must not open again.
 	floor model.Time
+	// told says that a leader has answered, which those of the first release never do.
+	told bool
+	// wall is the wall clock less the uptime, at the last look. slept is the uptime at which that last jumped forward, until the time is known again.
+	wall  model.Time
+	slept time.Duration
+}
+
+// watchForSleep notices a machine that was suspended. Its uptime, and so its logical time, leave that out.
+func (a *Agent) watchForSleep() {
+	uptime := a.env.Uptime()
+	wall := a.env.Now() - model.Time(uptime)
+	if a.clock.set && time.Duration(wall-a.clock.wall) > shortestSleep {
+		a.clock.slept, a.clock.asking = uptime, false
+		a.askTime()
+	}
+	a.clock.wall = wall
 }
 
 // now is the time by which windows open and end.
@@ -57,12 +76,25 @@ func (a *Agent) setTime(m *meshpb.Time) {
 		offset = a.env.Now() - model.Time(a.env.Uptime())
 	}
 	least, most := model.Time(m.GetTime())-model.Time(a.env.Uptime()), model.Time(m.GetTime()-m.GetQuestion().GetAsked())
-	next := clock{set: true, offset: min(max(offset, least), most)}
+	next := clock{set: true, told: true, offset: min(max(offset, least), most), wall: a.clock.wall}
+	if time.Duration(m.GetQuestion().GetAsked()) < a.clock.slept {
+		next.slept = a.clock.slept
+	}
 	if back := time.Duration(a.now()-next.offset) - a.env.Uptime(); a.clock.set && back <= longestStandstill {
 		next.floor = a.now()
 	}
+	a.due = a.due || next.offset != offset || next.slept != a.clock.slept
 	a.clock = next
-	a.due = a.due || a.clock.offset != offset
+}
+
+// catchUp keeps the clock from being behind a seal, as it is after a sleep or a jump of logical time.
+func (a *Agent) catchUp(sealed model.Time) {
+	if behind := sealed - a.now(); behind > 0 {
+		a.clock.offset, a.due = sealed-model.Time(a.env.Uptime()), true
+	}
+	if !a.clock.told { // no leader will say more
+		a.clock.slept = 0
+	}
 }
 
 // mayBegin reports whether the clock is good enough to take up a first schedule. Journal nodes of the first release

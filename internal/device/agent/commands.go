@@ -10,10 +10,29 @@ import (
 const (
 	// maxCommandsAhead bounds the commands that wait in one window.
 	maxCommandsAhead = 1024
-	// maxQueuedBytes bounds those that wait in all. It never keeps out the next
-	// command of an open window, so a full queue cannot stall a device.
+	// maxQueuedBytes bounds those that wait in all, and maxJobBytes one job's. Neither keeps out
+	// the next command of a device's present or next window, so a full queue cannot stall a device.
 	maxQueuedBytes = 128 << 20
+	maxJobBytes    = maxQueuedBytes / 8
 )
+
+// pool counts the bytes of the commands that wait for their turn.
+type pool struct {
+	bytes int
+	byJob map[model.JobID]int
+}
+
+func (p *pool) fits(c *Command) bool {
+	return p.bytes+c.size() <= maxQueuedBytes && p.byJob[c.Window.Cell.Job()]+c.size() <= maxJobBytes
+}
+
+func (p *pool) add(c *Command, sign int) {
+	job := c.Window.Cell.Job()
+	p.bytes += sign * c.size()
+	if p.byJob[job] += sign * c.size(); p.byJob[job] == 0 {
+		delete(p.byJob, job)
+	}
+}
 
 func (a *Agent) receiveOutputs(relay model.NodeID, m *meshpb.Outputs) {
 	outputs, lost := a.relays.Take(a.env, relay, m)
@@ -43,16 +62,18 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 		return
 	}
 	command := &Command{Window: &w.Window, Number: number, Tag: output.GetTag(), Payload: output.GetPayload()}
-	urgent := number == w.nextCommand && w == a.devices[w.Device].acquired
-	if !urgent && a.queuedBytes+command.size() > maxQueuedBytes {
+	d := a.devices[w.Device]
+	urgent := number == w.nextCommand && (w == d.acquired || w == d.next())
+	if !urgent && !a.pool.fits(command) {
 		return
 	}
 	if w.queued == nil {
 		w.queued = map[uint64]*Command{}
 	}
 	w.queued[number] = command
-	a.queuedBytes += command.size()
-	a.activate(a.devices[w.Device])
+	a.pool.add(command, 1)
+	w.commanded = true
+	a.activate(d)
 	a.due = true
 }
 
@@ -75,7 +96,7 @@ func (a *Agent) startCommand(now model.Time, w *window) {
 		return
 	}
 	delete(w.queued, command.Number)
-	a.queuedBytes -= command.size()
+	a.pool.add(command, -1)
 	w.running = command
 	w.nextCommand++
 	a.driver.Start(now, command)
@@ -83,7 +104,7 @@ func (a *Agent) startCommand(now model.Time, w *window) {
 
 func (a *Agent) dropCommands(w *window) {
 	for _, command := range w.queued {
-		a.queuedBytes -= command.size()
+		a.pool.add(command, -1)
 	}
 	w.queued = nil
 }

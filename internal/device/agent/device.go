@@ -1,9 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/tidwall/btree"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -17,15 +20,29 @@ type device struct {
 	// reported is the Seq of the latest control input about this device.
 	reported uint64
 
-	// Both lists are in order of start. begun holds the windows that have not
+	// Both are in order of start. begun holds the windows that have not
 	// been closed: a driver may still be holding their results.
-	upcoming, begun []*window
+	upcoming *btree.BTreeG[*window]
+	begun    []*window
 	// fedStart is the start of the latest window that has had a result.
 	fedStart model.Time
 	// acquired is the window that the driver has open, if any.
 	acquired *window
 	// active says that it is among the agent's active devices.
 	active bool
+}
+
+func newDevice(index int, name string) *device {
+	earlier := func(a, b *window) bool {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Reservation, b.Reservation)) < 0
+	}
+	return &device{index: index, name: name, upcoming: btree.NewBTreeGOptions(earlier, btree.Options{NoLocks: true})}
+}
+
+// next returns the first window that has not begun, or nil.
+func (d *device) next() *window {
+	w, _ := d.upcoming.Min()
+	return w
 }
 
 // window is a Window with its progress.
@@ -37,6 +54,10 @@ type window struct {
 	cause model.Epoch
 	// closing says that cause has been raised for the closing item.
 	begun, closing bool
+	// opened says that the driver has had it, commanded that a command has come for it, and removed that it has left the schedule.
+	opened, commanded, removed bool
+	// movable says that the grid may move it until just before its start.
+	movable bool
 
 	nextCommand uint64
 	queued      map[uint64]*Command // by number
@@ -109,7 +130,7 @@ func (a *Agent) rests(d *device) bool {
 func (a *Agent) runDevices() {
 	now := a.now()
 	congested := a.outbox.unsavedBytes() > maxUnsavedBytes
-	starting := !congested && a.wokeAt == 0
+	starting := !congested && a.wokeAt == 0 && a.current(now)
 	if now >= a.restUntil {
 		a.restUntil = math.MaxInt64
 		for _, d := range a.devices {
@@ -118,8 +139,8 @@ func (a *Agent) runDevices() {
 	}
 	for _, d := range a.active {
 		a.switchWindows(now, d)
-		if d.acquired != nil && starting && !a.outbox.backedUp(d.acquired) {
-			a.startCommand(now, d.acquired)
+		if w := d.acquired; w != nil && starting && !a.outbox.backedUp(w) && a.stays(w) {
+			a.startCommand(now, w)
 		}
 	}
 	var progress Progress
@@ -134,12 +155,12 @@ func (a *Agent) runDevices() {
 		a.offerResults(d, min(progress.Through, now))
 		if w := d.acquired; w != nil {
 			a.restUntil = min(a.restUntil, w.until)
-			if starting && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) {
+			if starting && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) && a.stays(w) {
 				wake = now
 			}
 		}
-		if len(d.upcoming) > 0 && a.runnable(d) {
-			a.restUntil = min(a.restUntil, d.upcoming[0].Start)
+		if w := d.next(); w != nil && a.runnable(d) && a.current(now) {
+			a.restUntil = min(a.restUntil, a.prepare(now, w))
 		}
 		d.active = !a.rests(d)
 		return !d.active
@@ -152,9 +173,8 @@ func (a *Agent) switchWindows(now model.Time, d *device) {
 	if w := d.acquired; w != nil && (now >= w.until || !a.runnable(d)) {
 		a.release(now, d)
 	}
-	for a.runnable(d) && len(d.upcoming) > 0 && d.upcoming[0].Start <= now {
-		w := d.upcoming[0]
-		d.upcoming[0], d.upcoming = nil, d.upcoming[1:]
+	for w := d.next(); w != nil && w.Start <= now && a.runnable(d) && a.current(now); w = d.next() {
+		d.upcoming.Delete(w)
 		d.begin(w)
 		if w.contains(now) {
 			// Late news of a move can put it ahead of a window that has already had results.
@@ -162,7 +182,7 @@ func (a *Agent) switchWindows(now model.Time, d *device) {
 				a.offerJobsResults(d.begun, w.Cell.Job())
 			}
 			a.release(now, d)
-			d.acquired = w
+			d.acquired, w.opened = w, true
 			a.driver.Acquire(now, &w.Window)
 		}
 	}

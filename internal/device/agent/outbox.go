@@ -58,6 +58,9 @@ func (o *outbox) stream(lane model.LaneID) *stream {
 // add numbers and offers an input, and returns its Seq.
 func (o *outbox) add(in model.Input, contents offered) uint64 {
 	s := o.stream(in.Cell.Lane())
+	if in.Kind == model.KindResults && s.saved == 0 && len(s.unsaved) == 0 {
+		o.producer.Suspect(in.Cell.Lane()) // A new leader names itself only to those that have asked before.
+	}
 	if contents.bulk > 0 {
 		contents.at, s.bulk.flying = o.env.Uptime(), s.bulk.flying+contents.bulk
 	}
@@ -68,6 +71,7 @@ func (o *outbox) add(in model.Input, contents offered) uint64 {
 }
 
 func (o *outbox) control(control *journalpb.Control) (seq uint64) {
+	control.Leased = true
 	return o.add(model.Input{Kind: model.KindControl, Cell: model.Grid, Body: model.Marshal(control)}, offered{})
 }
 

@@ -61,6 +61,12 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 	w.results++
 	d := r.devices[w.Device]
 	d.fedStart = max(d.fedStart, w.Start)
+	r.batched(w, out)
+}
+
+// batched follows each item that is added. A batch that stays is so small that the largest item fits into its input.
+func (r reporter) batched(w *window, out *outlet) {
+	d := r.devices[w.Device]
 	r.activate(d)
 	if len(out.batch) >= batchBytes {
 		// A cell gets one device's results in order, and its job's earlier windows may still hold some.

@@ -28,6 +28,7 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 	if a.epoch == 0 && !a.mayBegin(model.Time(update.GetTime())) {
 		return
 	}
+	a.noteNews(update)
 	a.epoch = epoch
 	if schedule := update.GetSchedule(); schedule != nil || update.GetWhole() {
 		a.updateWindows(schedule, update.GetWhole(), model.Time(update.GetTime()))
@@ -47,11 +48,16 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 // forgetClosed drops the closed windows that no update can name any more. The further
 // the schedule lags the more there are to look through, so this is not done for each update.
 func (a *Agent) forgetClosed() {
+	if a.lease.lapsedAt != 0 {
+		return // its report names them
+	}
 	a.closed = slices.DeleteFunc(a.closed, func(w *window) bool {
-		if w.End <= a.gridTime {
+		// Updates come in order, and the grid never grants an id twice.
+		gone := w.End <= a.gridTime || w.removed
+		if gone {
 			delete(a.windows, w.id())
 		}
-		return w.End <= a.gridTime
+		return gone
 	})
 }
 
@@ -107,9 +113,12 @@ func (a *Agent) updateWindows(schedule *journalpb.Schedule, whole bool, sealed m
 	}
 	if whole {
 		for _, d := range a.devices {
-			for _, w := range slices.Concat(d.begun, d.upcoming) {
+			for _, w := range slices.Concat(d.begun, d.upcoming.Items()) {
 				removed = append(removed, w.id())
 			}
+		}
+		for _, w := range a.closed {
+			removed = append(removed, w.id())
 		}
 	}
 	for _, id := range removed {
@@ -125,6 +134,7 @@ func (a *Agent) updateWindows(schedule *journalpb.Schedule, whole bool, sealed m
 func (a *Agent) addWindow(granted *journalpb.Window) {
 	start, end := model.Time(granted.GetStart()), model.Time(granted.GetEnd())
 	if known := a.windows[idOf(granted)]; known != nil {
+		known.movable = granted.GetMovable()
 		a.changeWindow(known, start, end)
 		return
 	}
@@ -139,10 +149,10 @@ func (a *Agent) addWindow(granted *journalpb.Window) {
 			Device: d.index, Cell: model.CellID(granted.GetCell()), Reservation: granted.GetId(),
 			Start: start, End: end, Fence: a.outbox.source,
 		},
-		until: end, cause: model.Epoch(granted.GetEpoch()), nextCommand: 1, outlets: outletsOf(granted),
+		until: end, cause: model.Epoch(granted.GetEpoch()), nextCommand: 1, outlets: outletsOf(granted), movable: granted.GetMovable(),
 	}
 	a.windows[w.id()] = w
-	d.upcoming = insertByStart(d.upcoming, w)
+	d.upcoming.Set(w)
 }
 
 func outletsOf(w *journalpb.Window) []outlet {
@@ -164,22 +174,17 @@ func (a *Agent) changeWindow(w *window, start, end model.Time) {
 		return
 	}
 	d := a.devices[w.Device]
-	d.unqueue(w)
+	d.upcoming.Delete(w)
 	w.Start, w.End = start, end
-	d.upcoming = insertByStart(d.upcoming, w)
-}
-
-func (d *device) unqueue(w *window) {
-	if i := slices.Index(d.upcoming, w); i >= 0 {
-		d.upcoming = slices.Delete(d.upcoming, i, i+1)
-	}
+	d.upcoming.Set(w)
 }
 
 // removeWindow handles a window that was revoked, released or has expired.
 func (a *Agent) removeWindow(w *window, sealed model.Time) {
 	d := a.devices[w.Device]
-	if !w.begun {
-		d.unqueue(w)
+	// The grid may yet announce a window that was far, which only a wrong clock could have begun.
+	if w.removed = w.Start < model.LeaseEnd(sealed); !w.begun {
+		d.upcoming.Delete(w)
 		if !a.inCharge || w.Start > sealed {
 			a.dropCommands(w)
 			delete(a.windows, w.id())

@@ -15,5 +15,5 @@ func (r reporter) Settings(of *Window, json []byte) {
 	}
 	holder := &w.outlets[w.Cell.Part()%len(w.outlets)]
 	holder.batch = model.SettingsItem(w.Reservation, json).Append(holder.batch)
-	r.activate(r.devices[w.Device])
+	r.batched(w, holder)
 }

@@ -1,9 +1,12 @@
 package gridhost
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	reprisev1 "github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -13,7 +16,7 @@ import (
 
 const (
 	// SilenceLimit is how long an agent may go unheard by every control replica before its devices count as down.
-	SilenceLimit = 5 * time.Second
+	SilenceLimit = time.Duration(grid.Silence)
 	// Silence is counted in ticks of a leader whose epochs advance, so that a
 	// pause or an election on this side is never blamed on an agent.
 	silentTicks = int(SilenceLimit / copies.TickEvery)
@@ -29,12 +32,16 @@ type schedules struct {
 	// tickEpoch was the epoch at the last tick on which it had changed.
 	tickEpoch  model.Epoch
 	stuckTicks int
+	// leaseEnd is that of the latest seal.
+	leaseEnd model.Time
 }
 
 type agentWatch struct {
 	addr    actor.Addr
 	expires time.Duration
 	silent  int
+	// outdated says that its heartbeats do not count. Once its devices are down it reports them up, and is told why that is refused.
+	outdated bool
 	// changes are the latest updates, which together lead from the Since of the first to now.
 	changes []*meshpb.ScheduleUpdate
 	// changed is the epoch from which the schedule is known to have stayed the same.
@@ -71,12 +78,27 @@ func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 			h.env.Send(a.addr, update)
 		}
 	}
+	if end := model.LeaseEnd(h.seal.Time); end != h.schedules.leaseEnd && h.grid.Rules().LeasesWindows() {
+		h.schedules.leaseEnd = end
+		h.renewLeases()
+	}
+}
+
+// renewLeases tells the agents whose schedules have not changed, so that none waits for its next heartbeat.
+func (h *Host) renewLeases() {
+	for _, node := range slices.Sorted(maps.Keys(h.schedules.agents)) {
+		if a := h.schedules.agents[node]; a.changed != h.seal.Epoch && h.env.Uptime() < a.expires {
+			h.env.Send(a.addr, h.update(a.changed, nil))
+		}
+	}
 }
 
 func (h *Host) watchSchedule(from actor.Addr, have model.Epoch) {
 	a := h.agent(from.Node)
 	now := h.env.Uptime()
-	a.addr, a.expires, a.silent = from, now+watchLease, 0
+	if a.addr, a.expires = from, now+watchLease; !a.outdated {
+		a.silent = 0
+	}
 	if have >= h.seal.Epoch {
 		return
 	}
@@ -103,6 +125,7 @@ func (h *Host) reportSilentAgents() {
 	counting := h.leading() && s.stuckTicks <= int(time.Second/copies.TickEvery)
 	for _, agent := range h.grid.Agents() {
 		a := h.agent(agent.Node)
+		a.outdated = agent.Outdated
 		if a.silent++; !counting || len(agent.Up) == 0 {
 			a.silent = 0
 		}
@@ -113,11 +136,14 @@ func (h *Host) reportSilentAgents() {
 			continue
 		}
 		a.silent = 0
+		detail := agent.Node.String() + " has been silent for " + SilenceLimit.String()
+		if a.outdated {
+			detail += ", or runs a release that cannot keep the rules now in force"
+		}
 		down := model.Input{
 			Kind: model.KindControl, Source: model.SourceOf(h.env.Self().Node, 0),
 			Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
-				Devices: agent.Up, Reason: reprisev1.Reason_REASON_AGENT_SILENT,
-				Detail: agent.Node.String() + " has been silent for " + SilenceLimit.String(),
+				Devices: agent.Up, Reason: reprisev1.Reason_REASON_AGENT_SILENT, Detail: detail,
 			}}}),
 		}
 		h.toLeader(&meshpb.Offer{Inputs: down.Append(nil)})
@@ -136,7 +162,7 @@ func (h *Host) tellHeard(to model.NodeID, agent uint32) {
 }
 
 func (h *Host) heardElsewhere(m *meshpb.AgentHeard) {
-	if a := h.schedules.agents[model.NodeID(m.Agent)]; a != nil {
+	if a := h.schedules.agents[model.NodeID(m.Agent)]; a != nil && !a.outdated {
 		a.silent = min(a.silent, int(time.Duration(m.Ago)/copies.TickEvery))
 	}
 }

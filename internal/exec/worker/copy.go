@@ -19,8 +19,6 @@ const (
 	// sliceFuel is about half a millisecond: the longest that an output or a new
 	// input waits for the cells that are running.
 	sliceFuel = 500_000
-	// resendCommandsEvery covers a command that neither copy's relay delivered.
-	resendCommandsEvery = 500 * time.Millisecond
 	// keptCrossings is the most room that a copy makes for its next batch, by the size of the last.
 	keptCrossings = 1024
 	// loadPeriod is the time over which a copy's share of a core is measured.
@@ -62,8 +60,10 @@ type shardCopy struct {
 	undelivered      undelivered
 	running, leaving bool
 
-	resendAt, loadSince, busy time.Duration
-	millicores                int
+	commands commandSender
+
+	loadSince, busy time.Duration
+	millicores      int
 }
 
 type sent struct {
@@ -165,6 +165,9 @@ func (c *shardCopy) Flush() {
 	if report || len(c.ready.crossings) > 0 {
 		c.handOver(complete)
 	}
+	if c.commands.due() {
+		c.sendCommands()
+	}
 	c.sendOutputs()
 	if report {
 		c.telemetry.Flush(c.env)
@@ -208,14 +211,7 @@ func (c *shardCopy) tick() {
 	c.reviewReplies()
 	c.subscriber.Upload(c.orders.uploader, c.complete())
 	now := c.env.Uptime()
-	if now >= c.resendAt && c.cells.Complete() >= c.subscriber.News.Verified {
-		c.resendAt = now + resendCommandsEvery
-		for _, command := range c.cells.Commands() {
-			if model.CellID(command.Cell) != c.orders.quarantined {
-				c.ready.outputs = append(c.ready.outputs, command)
-			}
-		}
-	}
+	c.sendCommands()
 	if elapsed := now - c.loadSince; elapsed >= loadPeriod {
 		c.millicores, c.busy, c.loadSince = int(1000*c.busy/elapsed), 0, now
 	}
@@ -240,6 +236,8 @@ func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
 	c.closeCells()
 	cells, err := shard.Open(state, c.programs, c)
 	if err == nil {
+		cells.PaceCommands()
+		c.commands = commandSender{}
 		c.cells = cells.Govern(&c.governor)
 		c.throttle()
 	}
@@ -250,6 +248,7 @@ func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
 
 func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.outbox.advance(marker)
+	c.commands.markedAt = marker.Time
 	return c.cells.Push(in)
 }
 
@@ -276,6 +275,7 @@ func (c *shardCopy) Output(out *meshpb.Output) {
 	if c.sends(out) {
 		to := c.destination(model.CellID(out.Cell))
 		to.outputs = append(to.outputs, out)
+		c.commands.note(out, c.env.Uptime())
 	}
 }
 

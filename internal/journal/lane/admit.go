@@ -171,9 +171,17 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest 
 		case ledger.Foreign:
 			l.env.Send(from, &meshpb.OfferReply{
 				Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: fmt.Sprintf("%s never had a window for %s", from.Node, in.Cell),
+				RefusedCell: uint64(in.Cell),
 			})
 			return nil
 		case ledger.Next:
+			if !l.streams.HasRoom(in) {
+				l.env.Send(from, &meshpb.OfferReply{
+					Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY,
+					Detail: fmt.Sprintf("job %d has had too many new sessions in ten minutes; keep one session for many messages", in.Cell.Job()),
+				})
+				return nil
+			}
 		}
 		l.streams.Note(in)
 		if in.Kind.ForMachines() && !active {
@@ -243,5 +251,5 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 			return errors.New("a checkpoint's chunk is malformed")
 		}
 	}
-	return nil
+	return l.keepsRules(node, in)
 }

@@ -279,10 +279,31 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 	case reply.Status == meshpb.OfferReply_STATUS_NOT_LEADER, reply.Status == meshpb.OfferReply_STATUS_GAP:
 		// The next tick is soon enough, and keeps two confused nodes from spinning.
 		s.refused = true
+	case reply.Status == meshpb.OfferReply_STATUS_INVALID && reply.RefusedCell != 0:
+		p.env.Log().Warn("the journal refused one job's results, which are dropped", "reason", reply.Detail)
+		p.dropResults(s, model.CellID(reply.RefusedCell))
 	case reply.Status == meshpb.OfferReply_STATUS_INVALID:
 		p.env.Fail(fmt.Errorf("the journal refused this node's inputs: %s", reply.Detail))
 	}
 	s.retire()
+}
+
+// dropResults empties the results for one cell in all offers, and has those sent again. Each keeps its
+// number, in an input for no job, so that the other jobs' inputs in the stream go on.
+func (p *Producer) dropResults(s *stream, cell model.CellID) {
+	for i := range s.offers {
+		o := &s.offers[i]
+		var kept []byte
+		for in := range model.Inputs(o.msg.Inputs) {
+			if in.Kind == model.KindResults && in.Cell == cell {
+				in.Cell, in.Body = model.CellID(cell.Lane()), nil
+			}
+			kept = in.Append(kept)
+		}
+		p.buffered += len(kept) - len(o.msg.Inputs)
+		o.msg = &meshpb.Offer{Id: o.msg.Id, Inputs: kept, Yields: o.msg.Yields}
+	}
+	s.refused = true
 }
 
 // end leaves the offer in its place, without its inputs, until those ahead of it have ended too.

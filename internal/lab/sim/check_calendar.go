@@ -17,6 +17,7 @@ const (
 
 // checkCalendar demands that a fault revokes no window beyond its reach, and that only its scope gets the time that it frees.
 func (w *world) checkCalendar(p *past) {
+	w.checkRuns(p)
 	watch, details := heirs.New(), map[uint64]string{}
 	for _, b := range p.blocks {
 		if b.Cell != model.Grid {

@@ -34,6 +34,9 @@ type deviceLog struct {
 	started      map[commandID]bool
 	// opened lists windows, each as its command 0.
 	opened []commandID
+	// fences has the incarnation that opened each.
+	fences map[commandID]uint64
+	runs   []run
 }
 
 type commandID struct {
@@ -67,9 +70,7 @@ func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
 	return fmt.Sprintf("p%d", d.provider), devices
 }
 
-func (d *driver) Acquire(_ model.Time, window *agent.Window) {
-	d.world.devices.opened = append(d.world.devices.opened, commandID{cell: window.Cell, reservation: window.Reservation})
-}
+func (d *driver) Acquire(_ model.Time, window *agent.Window) { d.world.noteOpened(window) }
 
 func (*driver) Release(model.Time, *agent.Window) {}
 
@@ -83,16 +84,9 @@ func (*driver) Control(model.Time, *reprisev1.ControlDeviceRequest) error {
 	return errors.New("these devices follow the seed alone")
 }
 
-func (d *driver) Start(_ model.Time, command *agent.Command) {
-	log := &d.world.devices
-	id := commandID{command.Window.Cell, command.Window.Reservation, command.Number}
-	if log.started[id] {
-		d.world.violated(Delivery, "command %d of reservation %d of %s ran twice", id.number, id.reservation, id.cell)
-	}
-	if log.started == nil {
-		log.started = map[commandID]bool{}
-	}
-	log.started[id], d.commands = true, append(d.commands, command)
+func (d *driver) Start(now model.Time, command *agent.Command) {
+	d.world.noteStarted(now, command)
+	d.commands = append(d.commands, command)
 }
 
 func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {

@@ -54,6 +54,7 @@ type Coverage struct {
 	Jobs         int `json:"jobs"`
 	Inputs       int `json:"inputs_checked"`
 	Outputs      int `json:"outputs_checked"`
+	Commands     int `json:"commands_run"`
 	Epochs       int `json:"epochs_replayed"`
 	DeviceFaults int `json:"faults_deleted"`
 	Outsiders    int `json:"outsiders_compared"`
@@ -78,6 +79,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Jobs += other.Jobs
 	c.Inputs += other.Inputs
 	c.Outputs += other.Outputs
+	c.Commands += other.Commands
 	c.Epochs += other.Epochs
 	c.DeviceFaults += other.DeviceFaults
 	c.Outsiders += other.Outsiders
@@ -107,6 +109,7 @@ func (w *world) run() (result Result) {
 	}()
 	w.start()
 	w.scheduleFaults()
+	w.scheduleTwins()
 	w.net.Run(faultsFor)
 	if w.heal(); w.grows() {
 		w.growth.run()

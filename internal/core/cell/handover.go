@@ -1,0 +1,36 @@
+package cell
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// leaveUnanswered comes before a window is given up. An agent that has yet to hear
+// of that may still start its commands, so the grid must not hand the time on at once.
+func (c *Cell) leaveUnanswered(r *reservation) {
+	sent := func(cmd *command) bool { return cmd.number != 0 }
+	if c.rules.LeasesWindows() && r.state != over && slices.ContainsFunc(r.commands, sent) {
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Unanswered{Unanswered: r.id}})
+	}
+}
+
+// succeed follows a provider's windows to its new agent.
+func (c *Cell) succeed(s *journalpb.Succession) {
+	agent, prefix := model.NodeID(s.Agent), s.Provider+"/"
+	c.agents.add(agent)
+	for r := range c.reservations.all {
+		if r.state == granted && r.window.agent != lender && strings.HasPrefix(r.window.device, prefix) {
+			r.window.agent = agent
+		}
+	}
+}
+
+// missed ends a window that no agent will close.
+func (c *Cell) missed(id uint64) {
+	if r := c.current(id); r != nil && r.state >= granted {
+		c.closed(r)
+	}
+}

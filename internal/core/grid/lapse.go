@@ -1,0 +1,128 @@
+package grid
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// A device stands idle while news does not reach its agent. That time is over when the grid learns of it,
+// so there is nothing to revoke: a fault lists the jobs that lost it, and they are refunded.
+
+// These values are part of the semantics.
+const (
+	// Silence is how long an agent may go unheard by every control replica before its devices count as down.
+	Silence = model.Time(5 * time.Second)
+	// A device remembers so many of its windows for so long after they are let go.
+	maxPastWindows = 4096
+	pastRetention  = 2 * Silence
+)
+
+// pastWindow is what a lapse needs to know of a window that is over. It is blind state.
+type pastWindow struct {
+	windowName
+	spans.Span
+	payment
+	expired model.Time
+}
+
+// remember keeps a window that has just expired.
+func (g *Grid) remember(r *reservation) {
+	if !g.Rules().LeasesWindows() {
+		return
+	}
+	d := r.device
+	for len(d.past) >= maxPastWindows || len(d.past) > 0 && d.past[0].expired+pastRetention <= g.now() {
+		d.past = d.past[1:]
+	}
+	d.past = append(d.past, pastWindow{windowName{r.part.cell, r.id}, r.Span, r.payment, g.now()})
+}
+
+// loss is a window that has lost time.
+type loss struct {
+	windowName
+	job    *job
+	device *device
+	// missed says that it is over, and was never opened.
+	missed bool
+}
+
+// makeGood refunds the time that an agent's windows lost in a span, in the name of a fault. The windows
+// that it had open lost what it says, and any other all of its time in that span.
+func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[windowName]model.Time) (losses []loss) {
+	visit := func(d *device, name windowName, window spans.Span, paid *payment) {
+		j, overlap := g.job(name.cell.Job()), window.Within(span)
+		lost, wasOpen := opened[name]
+		if !wasOpen {
+			lost = overlap.Length()
+		}
+		missed := !wasOpen && window.End <= span.End
+		if j == nil || overlap.Length() == 0 || lost < Lead && !missed {
+			return
+		}
+		paid.charged -= g.refundInName(fault, j, *paid, min(lost, overlap.After(a.madeGood).Length()))
+		losses = append(losses, loss{name, j, d, missed})
+	}
+	for _, d := range a.devices {
+		for i := range d.past {
+			w := &d.past[i]
+			visit(d, w.windowName, w.Span, &w.payment)
+		}
+		for _, r := range d.appendStarting(nil, 0, span.End) {
+			g.preserve(r.part)
+			visit(d, windowName{r.part.cell, r.id}, r.Span, &r.payment)
+		}
+	}
+	a.madeGood = max(a.madeGood, span.End)
+	return losses
+}
+
+// lapsed raises the fault of an agent that says it lacked news, if any window lost time by that.
+func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
+	span := spans.Span{Start: max(model.Time(lapse.Start), 0), End: min(max(model.Time(lapse.End), 0), g.now())}
+	opened := map[windowName]model.Time{}
+	for _, w := range lapse.Opened {
+		opened[windowName{model.CellID(w.Cell), w.Id}] = model.Time(w.Lost)
+	}
+	losses := g.makeGood(id, a, span, opened)
+	if len(losses) == 0 || id == g.omitted {
+		return
+	}
+	f := g.newFault(id, reprisev1.Reason_REASON_AGENT_SILENT, fmt.Sprintf(
+		"news did not reach %s for %d ms; the device time that was lost is refunded", a.node, span.Length()/model.Time(time.Millisecond)))
+	for _, l := range losses {
+		f.info.Devices = append(f.info.Devices, l.device.name)
+	}
+	f.info.Devices = slices.Compact(f.info.Devices)
+	slices.SortStableFunc(losses, func(a, b loss) int { return cmp.Compare(a.job.id, b.job.id) })
+	for _, l := range losses {
+		if !f.scope[uint64(l.job.id)] {
+			f.info.Affected = append(f.info.Affected, &reprisev1.Affected{Job: uint64(l.job.id)})
+			g.enterScope(f, l.job)
+		}
+		if p := g.parts[l.cell]; p != nil && l.missed {
+			g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Missed{Missed: l.id}}, p)
+		}
+	}
+	g.record(f.record())
+}
+
+// silenced is devicesDown for an agent that has gone silent, and may never say what it missed meanwhile.
+func (g *Grid) silenced(id uint64, down *journalpb.DevicesDown) reprisev1.Reason {
+	var losses []loss
+	if devices, _ := g.ownDevices(nil, down.Devices); len(devices) > 0 && g.Rules().LeasesWindows() {
+		a := devices[0].agent
+		losses = g.makeGood(id, a, spans.Span{Start: max(g.now()-Silence+model.Lease, a.madeGood), End: g.now()}, nil)
+	}
+	reason := g.devicesDown(id, nil, down)
+	for _, l := range losses {
+		g.widenScope(id, l.job, l.device, false)
+	}
+	return reason
+}

@@ -1,0 +1,130 @@
+package grid
+
+import (
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// A command belongs to one window id, an agent runs only the windows that its schedule has had, and a new incarnation
+// revokes all those that were announced before it. So no two incarnations can run one command, whatever their clocks say.
+//
+// An agent may still act on a schedule until that seal's lease ends. Time in which it could then start a command that has been
+// given up is in doubt: it stays closed until the agent confirms that it has heard, or until the lease is over.
+
+// tenure is what the grid knows of the schedules that an agent's incarnations hold. It is blind state.
+type tenure struct {
+	// switched is the epoch in which leases began, until the incarnation confirms it. Earlier rules have told it of the windows before toldUntil.
+	switched  model.Epoch
+	toldUntil model.Time
+	// earlierLease is when the incarnations before this one, which can confirm nothing, start no more commands.
+	earlierLease model.Time
+	// madeGood is the end of the latest lapse that has been refunded.
+	madeGood model.Time
+}
+
+// doubt is time on a device that is closed to new windows. It is blind state.
+type doubt struct {
+	spans.Span
+	// epoch is the one whose confirmation opens it, or 0 if only its end does.
+	epoch model.Epoch
+}
+
+// beginLeases leaves with each running incarnation the windows that it has been told of.
+func (g *Grid) beginLeases() {
+	for _, a := range g.agents.Values() {
+		a.switched, a.toldUntil = g.Epoch(), g.announced
+		g.touchAgent(a)
+	}
+	g.announced = min(g.announced, announcedAt(g.seal))
+	g.mendSuccessions()
+}
+
+// mayHaveRun returns the time before which an earlier incarnation than one that starts now may have opened any window.
+func (g *Grid) mayHaveRun(a *agent) model.Time {
+	if !g.Rules().LeasesWindows() {
+		return g.now() + Lead + 1
+	}
+	return max(g.now()+Lead+1, g.announced, a.toldUntil)
+}
+
+// renewTenure follows the start of a new incarnation.
+func (g *Grid) renewTenure(a *agent) {
+	if g.Rules().LeasesWindows() && len(a.devices) > 0 {
+		a.tenure = tenure{earlierLease: g.announced, madeGood: a.madeGood}
+	} else {
+		a.tenure = tenure{}
+	}
+}
+
+// unanswered notes that the agent may hold commands of a window which is about to be given up.
+func (*Grid) unanswered(p *part, id uint64) {
+	if r, held := p.held.Get(id); held {
+		r.unanswered = true
+	}
+}
+
+// castDoubt closes as much of a window that is given up as its agent could use on old news.
+func (g *Grid) castDoubt(r *reservation) {
+	d, span := r.device, r.Within(spans.Span{Start: g.now(), End: g.announced})
+	if !r.unanswered || span.Length() == 0 {
+		return
+	}
+	if d.doubt.End > g.now() {
+		span = spans.Span{Start: min(span.Start, d.doubt.Start), End: max(span.End, d.doubt.End)}
+	}
+	d.doubt = doubt{span, g.Epoch()}
+	g.touchAgent(d.agent)
+}
+
+// mayMove reports whether a window's agent is sure not to start a command at its present time unless it
+// stays there. In a movable window, an agent waits for a schedule from when it is too late to move.
+func (g *Grid) mayMove(r *reservation) bool {
+	return r.movable || r.Start >= g.announced || !g.Rules().LeasesWindows()
+}
+
+// awaitedEpoch returns the latest epoch that an agent has yet to confirm, or 0.
+func (a *agent) awaitedEpoch() model.Epoch {
+	epoch := a.switched
+	for _, d := range a.devices {
+		epoch = max(epoch, d.doubt.epoch)
+	}
+	return epoch
+}
+
+// heard takes an agent's confirmation.
+func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reason {
+	epoch := model.Epoch(heard.Epoch)
+	if epoch >= g.Epoch() {
+		return reprisev1.Reason_REASON_MALFORMED
+	}
+	if epoch >= a.switched {
+		a.switched, a.toldUntil = 0, 0
+	}
+	for _, d := range a.devices {
+		if d.doubt.epoch == 0 || epoch < d.doubt.epoch {
+			continue
+		}
+		left := d.doubt.Within(spans.Span{Start: g.now(), End: a.earlierLease})
+		if d.doubt, d.lookAt = (doubt{}), 0; left.Length() > 0 {
+			d.doubt.Span = left
+		}
+	}
+	if heard.Lapse != nil {
+		g.lapsed(id, a, heard.Lapse)
+	}
+	return accepted
+}
+
+// closedSpans yields the spans in which no window may be placed, although they may be free.
+func (d *device) closedSpans(yield func(spans.Span) bool) {
+	for _, m := range d.maintenance {
+		if !yield(spanOf(m)) {
+			return
+		}
+	}
+	if d.doubt.Length() > 0 {
+		yield(d.doubt.Span)
+	}
+}

@@ -1,0 +1,131 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// lateNews is how long after a window's start the agent may hear of it, before that counts as a lapse.
+const lateNews = model.Time(250 * time.Millisecond)
+
+// lease is how far the agent may trust its schedule, and what it owes the grid for that.
+type lease struct {
+	// inForce says that the grid's rules have leases. Under earlier ones a schedule is good for ever.
+	inForce bool
+	// wanted is the latest epoch that the grid wants confirmed, and confirmed the latest that it has been sent.
+	wanted, confirmed model.Epoch
+	// seq is that of the latest confirmation.
+	seq uint64
+	// lapsedAt is the time of the last schedule before a lapse that is yet to be reported, or 0.
+	lapsedAt model.Time
+}
+
+// current reports whether the agent may open a window or start a command.
+func (a *Agent) current(now model.Time) bool {
+	return a.clock.slept == 0 && (!a.lease.inForce || now < model.LeaseEnd(a.gridTime))
+}
+
+// noteNews comes before an update is applied.
+func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
+	a.catchUp(model.Time(update.GetTime()))
+	now, schedule := a.now(), update.GetSchedule()
+	switch sealed := model.Time(update.GetTime()); {
+	case !schedule.GetLeased():
+	case !a.inCharge:
+		// What it has been told so far was meant for another incarnation.
+		a.forgetFrom(0, sealed)
+		a.lease.inForce = true
+	case !a.lease.inForce:
+		// Earlier rules announced far windows. The grid does so again, perhaps to a successor.
+		a.forgetFrom(model.LeaseEnd(sealed), sealed)
+		a.lease.inForce, a.gridTime = true, sealed
+	}
+	a.lease.wanted = max(a.lease.wanted, model.Epoch(schedule.GetConfirm()))
+	late := func(w *journalpb.Window) bool {
+		known := a.windows[idOf(w)]
+		return model.Time(w.GetStart())+lateNews < now && (known == nil || known.Start != model.Time(w.GetStart()))
+	}
+	lapsed := now >= model.LeaseEnd(a.gridTime)
+	if a.lease.inForce && a.inCharge && a.lease.lapsedAt == 0 && (lapsed || slices.ContainsFunc(schedule.GetAdded(), late)) {
+		a.lease.lapsedAt = a.gridTime
+	}
+	// A device may be waiting for this update, whether or not it changes the schedule.
+	if !a.current(now) || a.lease.lapsedAt != 0 {
+		a.due, a.restUntil = true, 0
+	}
+	a.due = a.due || len(a.active) > 0
+}
+
+// forgetFrom drops the windows that start at or after some time.
+func (a *Agent) forgetFrom(start, sealed model.Time) {
+	for _, d := range a.devices {
+		for w, ok := d.upcoming.Max(); ok && w.Start >= start; w, ok = d.upcoming.Max() {
+			a.removeWindow(w, sealed)
+		}
+	}
+}
+
+// confirm journals that the agent has caught up, if the grid waits for that or windows may have lost time.
+func (a *Agent) confirm() {
+	var lapse *journalpb.Lapse
+	if now := a.now(); a.lease.lapsedAt != 0 && a.current(now) && a.epoch >= a.newest {
+		lapse, a.lease.lapsedAt = a.describeLapse(now), 0
+	}
+	if a.inCharge && (lapse != nil || a.lease.wanted > a.lease.confirmed) {
+		a.sendHeard(lapse)
+	}
+}
+
+func (a *Agent) sendHeard(lapse *journalpb.Lapse) {
+	a.lease.confirmed = a.epoch
+	a.lease.seq = a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{Epoch: uint64(a.epoch), Lapse: lapse}}})
+}
+
+func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
+	lapse := &journalpb.Lapse{Start: int64(a.lease.lapsedAt), End: int64(now)}
+	windows := slices.Clone(a.closed)
+	for _, d := range a.devices {
+		windows = append(windows, d.begun...)
+	}
+	for _, w := range windows {
+		if !w.opened || w.End <= a.lease.lapsedAt {
+			continue
+		}
+		opened := &journalpb.Lapse_Opened{Cell: uint64(w.Cell), Id: w.Reservation}
+		// A device that runs freely, or is still at work on a command, has lost nothing.
+		if w.commanded && w.running == nil {
+			opened.Lost = int64(max(0, min(now, w.End)-model.LeaseEnd(a.lease.lapsedAt)))
+		}
+		lapse.Opened = append(lapse.Opened, opened)
+	}
+	return lapse
+}
+
+// stays reports whether a window is known not to move any more. If a command waits for that,
+// it asks for news: the grid answers a confirmation in the next epoch, even while it is idle.
+func (a *Agent) stays(w *window) bool {
+	if !w.movable || a.gridTime >= w.Start-grid.Handover {
+		return true
+	}
+	if w.ready() != nil && a.applied >= a.lease.seq {
+		a.sendHeard(nil)
+	}
+	return false
+}
+
+// prepare returns when a device's next window needs a look. One that may move asks ahead, so that its first command need not wait.
+func (a *Agent) prepare(now model.Time, w *window) model.Time {
+	if !w.movable || w.ready() == nil {
+		return w.Start
+	}
+	if now < w.Start-grid.Handover {
+		return w.Start - grid.Handover
+	}
+	a.stays(w)
+	return w.Start
+}

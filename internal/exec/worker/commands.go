@@ -1,0 +1,110 @@
+package worker
+
+import (
+	"maps"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
+)
+
+const (
+	// A window whose first open command has had no outcome for resendAfter is sent resendBytes again, in case neither
+	// copy's relay delivered them. It is more likely that the device is at work, so a larger command waits longer each time.
+	resendAfter = 500 * time.Millisecond
+	resendBytes = 256 << 10
+	// lookEvery is the most logical time between two looks at the flights. An idle cluster's marker does not wait for a tick.
+	lookEvery = model.Lease / 3
+)
+
+// commandSender decides when a copy sends its cells' commands.
+type commandSender struct {
+	windows map[windowKey]*sentCommands
+	// markedAt is the time of the latest marker, and lookedAt what that was at the last look.
+	markedAt, lookedAt model.Time
+}
+
+type windowKey struct{ cell, reservation uint64 }
+
+// sentCommands is what has been sent of one window.
+type sentCommands struct {
+	// Those from first through last have gone at least once.
+	first, last uint64
+	// head was the first without an outcome at the last look.
+	head     uint64
+	resendAt time.Duration
+	open     bool
+}
+
+func (s *commandSender) due() bool { return s.markedAt-s.lookedAt >= lookEvery }
+
+// note records that an output is being sent.
+func (s *commandSender) note(out *meshpb.Output, now time.Duration) {
+	if out.Reservation == 0 {
+		return
+	}
+	if w := s.of(out, now); out.Number == w.last+1 {
+		w.last++
+	}
+}
+
+func (s *commandSender) of(out *meshpb.Output, now time.Duration) *sentCommands {
+	key := windowKey{out.Cell, out.Reservation}
+	if s.windows == nil {
+		s.windows = map[windowKey]*sentCommands{}
+	}
+	if s.windows[key] == nil {
+		s.windows[key] = &sentCommands{first: out.Number, last: out.Number - 1, head: out.Number, resendAt: now + resendAfter}
+	}
+	return s.windows[key]
+}
+
+// look returns the commands to send now, and forgets the windows that have none open.
+func (s *commandSender) look(flights []cell.Flight, now time.Duration) (outputs []*meshpb.Output) {
+	s.lookedAt = s.markedAt
+	for _, flight := range flights {
+		outputs = s.of(flight.Commands[0], now).appendDue(outputs, flight.Commands, now)
+	}
+	maps.DeleteFunc(s.windows, func(_ windowKey, w *sentCommands) bool {
+		open := w.open
+		w.open = false
+		return !open
+	})
+	return outputs
+}
+
+func (w *sentCommands) appendDue(outputs, flight []*meshpb.Output, now time.Duration) []*meshpb.Output {
+	if head := flight[0].Number; head != w.head {
+		w.head, w.resendAt = head, now+resendAfter
+	}
+	resending, resent := now >= w.resendAt, 0
+	for _, command := range flight {
+		switch {
+		case command.Number < w.first || command.Number > w.last:
+		case resending && resent < resendBytes:
+			resent += replies.Size(command)
+		default:
+			continue
+		}
+		outputs = append(outputs, command)
+	}
+	if resending {
+		w.resendAt = now + resendAfter*time.Duration(max(1, resent/resendBytes))
+	}
+	w.first, w.last, w.open = min(w.first, w.head), max(w.last, flight[len(flight)-1].Number), true
+	return outputs
+}
+
+// sendCommands waits until the cells have caught up, or it would send commands that have long had their outcomes.
+func (c *shardCopy) sendCommands() {
+	if c.cells.Complete() < c.subscriber.News.Verified {
+		return
+	}
+	for _, command := range c.commands.look(c.cells.Flights(), c.env.Uptime()) {
+		if model.CellID(command.Cell) != c.orders.quarantined {
+			c.ready.outputs = append(c.ready.outputs, command)
+		}
+	}
+}

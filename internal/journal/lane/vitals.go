@@ -148,7 +148,7 @@ func (l *Lane) nameShard(shard int) string {
 
 func (l *leader) whyNoEpochs() string {
 	data, isData := l.duties.(*dataDuties)
-	switch waiting := l.raft.Waiting(); {
+	switch waiting := l.waiting(); {
 	case waiting != "":
 		return waiting
 	case l.commitWait() >= slowCommit:

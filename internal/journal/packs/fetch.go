@@ -125,7 +125,7 @@ func (f *fetcher) sources(w *want) (sources []actor.Addr) {
 // ask begins transfers and asks for as many pieces as may be in flight. Those that an upload waits for go first, and then the newest, which copies start from.
 func (f *fetcher) ask() {
 	now := f.env.Uptime()
-	if !f.idle && len(f.transfers) < packsAtOnce && f.log.Writable() {
+	if !f.idle && len(f.transfers) < packsAtOnce && !f.log.Exhausted() {
 		for _, shard := range f.shards {
 			for _, p := range shard.hold.GetPacks() {
 				if w := f.wants[IDOf(p)]; w != nil && now < w.holdEnds {
@@ -136,7 +136,7 @@ func (f *fetcher) ask() {
 		for i := len(f.queue) - 1; i >= 0 && len(f.transfers) < packsAtOnce; i-- {
 			f.begin(f.queue[i])
 		}
-		f.idle = len(f.transfers) < packsAtOnce
+		f.idle = len(f.transfers) < packsAtOnce && f.log.Writable()
 	}
 	for _, t := range f.transfers {
 		for ; t.flying < piecesInFlight && t.asked < len(t.have); t.asked++ {
@@ -148,7 +148,13 @@ func (f *fetcher) ask() {
 	}
 }
 
+// mayKeep lets lasting packs use the disk's reserve, since a node needs them before it can compact.
+func (f *fetcher) mayKeep(w *want) bool { return f.log.Writable() || w.lasting && !f.log.Exhausted() }
+
 func (f *fetcher) begin(w *want) {
+	if !f.mayKeep(w) {
+		return
+	}
 	now := f.env.Uptime()
 	if len(f.transfers) == packsAtOnce || w.gone || now < w.restUntil || slices.ContainsFunc(f.transfers, func(t *transfer) bool { return t.want == w }) {
 		return

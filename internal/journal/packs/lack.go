@@ -66,7 +66,7 @@ func (s *Store) supply(m Supply) {
 	case w == nil:
 	case m.Data == nil:
 		w.unarchived = true
-	case s.log.Writable():
+	case s.fetcher.mayKeep(w):
 		if err := s.add(w, m.Data); err != nil {
 			s.env.Log().Warn("cannot keep a pack of a checkpoint from the archive", "lane", s.files.Lane, "error", err)
 			return

@@ -79,6 +79,9 @@ func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.Con
 func (g *Gateway) lastBorrowable(ctx context.Context, job *reprisev1.Job, owner, requestID string) (model.Epoch, error) {
 	if requestID != "" {
 		earlier, err := g.admitted(ctx, &journalpb.Submit{Owner: owner, RequestId: requestID})
+		if err == nil && earlier == nil { // The grid forgets request ids after a while.
+			earlier, err = g.earlierJob(ctx, &journalpb.Submit{Owner: owner, RequestId: requestID}, "")
+		}
 		if err != nil || earlier.GetSpec().GetContinues() == job.Id {
 			return model.Epoch(earlier.GetSpec().GetContinuesThrough()), err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
 )
 
@@ -87,15 +88,51 @@ func TestALateRetryToAnEndedJobIsNotSavedAgain(t *testing.T) {
 	}
 }
 
+// onlyInCatalog is a history that has a job for any request id.
+type onlyInCatalog struct {
+	ahead.Saved
+	job uint64
+}
+
+func (h onlyInCatalog) Catalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {
+	for _, name := range query.GetRequestIds().GetNames() {
+		return &journalpb.Answer{Jobs: []*reprisev1.Job{{Id: h.job, Owner: name.Owner, RequestId: name.RequestId}}}, nil
+	}
+	return h.Saved.Catalog(ctx, query, atLeast)
+}
+
+func TestALateRetryOfContinueBorrowsAsFarAsTheFirstAttempt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g, running := c.gateways[0], submit(t, c.operator, echoProgram)
+	first := must(c.operator.Continue(t.Context(), &reprisev1.ContinueRequest{Rerun: &reprisev1.RerunRequest{Job: running.Id, Source: echoProgram}}, nil)).Job
+	want := model.Epoch(first.Spec.ContinuesThrough)
+	must(g.history.Await(t.Context(), want+1))
+	g.history = onlyInCatalog{g.history, first.Id}
+	through, err := whenAvailable(t, func() (model.Epoch, error) {
+		through, err := g.lastBorrowable(c.asOperator(g), running, first.Owner, "forgotten by the grid")
+		return through, public(t.Context(), err)
+	})
+	if through != want || err != nil {
+		t.Errorf("the first attempt borrowed through epoch %d, and the retry through %d: %v", want, through, err)
+	}
+}
+
+func (c *testCluster) asOperator(g *Gateway) context.Context {
+	return must(whenAvailable(c.t, func() (context.Context, error) {
+		ctx, done, err := g.tokens.Identify(c.t.Context(), map[string][]string{"Authorization": {"Bearer " + c.token}}, false)
+		if err == nil {
+			c.t.Cleanup(done)
+		}
+		return ctx, err
+	}))
+}
+
 func TestLargeEarlyMessagesWaitAtTheGateway(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	g := c.gateways[0]
-	ctx, done, err := g.tokens.Identify(t.Context(), map[string][]string{"Authorization": {"Bearer " + c.token}}, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer done()
+	ctx := c.asOperator(g)
 	after := g.uplink.Jobs.Epoch() + epochSlack
 	if err := g.awaitEpoch(ctx, after, 100); err != nil {
 		t.Errorf("a small message: %v", err)

@@ -118,8 +118,10 @@ func (all *awaiting) replied(q Question, reply *reprisev1.Reply, origin Origin) 
 		}
 		return counts
 	})
-	if all.questions[q] = others; len(others) == 0 {
+	if len(others) == 0 {
 		delete(all.questions, q)
+	} else {
+		all.questions[q] = others
 	}
 }
 

@@ -42,3 +42,11 @@ func TestAListenerVouchesForNoEpochThatItStillHolds(t *testing.T) {
 		}
 	}
 }
+
+// Relays go on sending what an earlier run of the node had listened for.
+func TestAReplyMayComeBeforeAnyCallHasWaited(t *testing.T) {
+	var all awaiting
+	if all.replied(Question{1, 2}, largeReply(1), PushedOrLogged); len(all.questions) > 0 {
+		t.Errorf("it waits for %v", all.questions)
+	}
+}

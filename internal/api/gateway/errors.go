@@ -77,6 +77,8 @@ func public(ctx context.Context, err error) error {
 		return nil
 	case errors.Is(context.Cause(ctx), access.ErrRevoked):
 		return connect.NewError(connect.CodeUnauthenticated, access.ErrRevoked)
+	case errors.Is(context.Cause(ctx), access.ErrUnconfirmed):
+		return connect.NewError(connect.CodeUnavailable, access.ErrUnconfirmed)
 	case errors.Is(context.Cause(ctx), errEvicted):
 		return overloaded(busyHint, errEvicted)
 	case ctx.Err() != nil:

@@ -160,6 +160,8 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 			// Until it stops, the node passes this code on to its own clients, which must try another node.
 			refuseHTTP(w, r, refuse(connect.CodeUnavailable, "%s has been removed from the cluster", peer.Node))
 		default:
+			r, done := access.While(r, func() bool { return g.node.Credentials().Trusts(r.TLS) && (g.removed == nil || !g.removed(peer.Node)) })
+			defer done()
 			claim(w, r, nil)
 			service.ServeHTTP(w, r)
 		}

@@ -30,9 +30,28 @@ The same pauses now lose none. With all of `corvane` ×0.3 on one core, where ro
 The four were not traced: the benchmark does not count notices of loss, and gives up after 10 s without a reply. The simulator demands every reply at each agent that has not restarted or been told of a loss, and catches a planted receiver that never asks again.
 
 It then found one more way, in one seed of 500: both copies used one relay, which confirmed their replies and died before the agent had them. A relay now lets
-a copy forget only what its listeners have confirmed, waiting up to 5 s. Our first guess at that seed was wrong, but real too: a listener that first reaches a relay late. The relay now remembers whom it had replies for.
+a copy forget only what its listeners have confirmed, waiting some seconds. Our first guess at that seed was wrong, but real too: a listener that first reaches a relay late. The relay now remembers whom it had replies for.
+
+## When every holder fails
+
+That left two silent losses: both copies went after their epochs were verified, or a relay let go of what a silent listener lacked and then restarted.
+
+| Option | Verdict |
+|---|---|
+| Verify only what is delivered | Adds up to a second to every hash, and six while a listener is deaf |
+| Upload only checkpoints whose replies are delivered | Built, and taken out: a busy shard has one each second and keeps two, so replies that nobody listens for would have kept all from the lane |
+| Count every silent relay as a loss | One dead node would end every stream |
+| Each holder answers for a reply until another does (chosen) | See below |
+
+- **A copy** reports at most 1,000 epochs past a reply that its relay has not let go of. So a new copy has only the last 1,000 verified epochs to worry about. Copies leave word of how far they have
+  delivered at the relay beside their leader. Without such word, a new copy sends those replies again, and tells of a loss if its checkpoint lies among them. The notice has an age, so that it ends no stream that opened later.
+- **A relay** lets go of an unconfirmed reply after 6 s, and only if a majority of the control lane's replicas has heard it throughout. That includes replies for which it has no listener.
+- **A listener** is sure of a relay while it has all that the relay has, or a majority of those replicas calls the relay silent. After a gap of 5.5 s, only the same run of the relay can reassure it.
+  It tells of a loss if another run answers, or if none does within 5 s while other relays do.
+
+A gateway that is sure of every relay has therefore had all replies up to 1,000 epochs before the verified one, and says so in `through_epoch`. The Go session forgets which of those it has seen, and reads logs only from there.
 
 ## What remains
 
-A reply can still go unannounced if all who hold it fail before its listener has it: both copies die or move, and send nothing again for verified epochs; or the listener is
-silent for 5 s, and then the relays of both copies die or restart. A second of silence is enough if both workers restart too. Holding verification back for confirmations would close the first, and add a round trip to every hash.
+A notice may come although nothing was lost: when one link between a listener and a relay stays cut, or everything restarts soon after a checkpoint.
+While nodes of an earlier release run, the earlier losses remain possible.

@@ -1,0 +1,11 @@
+# A session that was closed from its callback
+
+**How it showed.** `Close` from `onReply` never returned.
+
+**Cause.** It waited for the goroutine that had called it.
+
+**Fix.** It looks at its own stack, and waits unless it is within a callback. Not to wait while any callback runs would have let other callers go on beside one.
+
+**Tests.** `TestASessionCanBeClosedFromItsCallbacks`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# Retries that returned another reply, or none
+
+**How it showed.** A retry with `wait_ms` returned whichever reply the job pushed next. One to 200 jobs never returned.
+
+**Cause.** Pushes raced the log. Each job's log was opened at once, past the caller's limit, and never again after the refusal.
+
+**Fix.** A retry takes its replies from the log alone. Sixteen logs are read at a time, and again after a passing error.
+
+**Tests.** `TestARetryReturnsTheFirstOfManyReplies`, `TestARetryToMoreJobsThanLogsCanBeOpenReturnsTheirReplies`.
+
+**Cost.** A retry waits until its reply is verified. A first attempt still takes the first push, which is a later reply only if the job sent several and both copies' pushes of the first were lost.

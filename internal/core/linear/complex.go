@@ -91,6 +91,14 @@ func (z Complex) Sqrt() Complex {
 	return Complex{math.Abs(z.Im) / larger / 2, math.Copysign(larger, z.Im)}
 }
 
+// FineSqrt is Sqrt that is also right for numbers so small that halving them loses digits.
+func (z Complex) FineSqrt() Complex {
+	if max(math.Abs(z.Re), math.Abs(z.Im)) < 0x1p-1000 {
+		return z.Scale(0x1p200).Sqrt().Scale(0x1p-100)
+	}
+	return z.Sqrt()
+}
+
 // Sin returns the sine.
 func (z Complex) Sin() Complex {
 	return Complex{float64(detmath.Sin(z.Re) * detmath.Cosh(z.Im)), float64(detmath.Cos(z.Re) * detmath.Sinh(z.Im))}

@@ -22,3 +22,12 @@ func (s Set) HasShortCuts() bool { return s.Version() >= 2 }
 
 // GroupsDigits reports whether a format may have a comma between thousands, and the verb for percentages.
 func (s Set) GroupsDigits() bool { return s.Version() >= 2 }
+
+// FormatsAsPython reports whether a format's zero, precision and conversion mean what they do in Python, whatever they are combined with.
+func (s Set) FormatsAsPython() bool { return s.Version() >= 3 }
+
+// KeepsTinyDigits reports whether round to very many digits, and cmath.sqrt of a subnormal number, are right. Before, they gave 0.
+func (s Set) KeepsTinyDigits() bool { return s.Version() >= 3 }
+
+// ThawsMessages reports whether a message holds copies of frozen lists, dicts, sets and arrays. Before, only one to another part did.
+func (s Set) ThawsMessages() bool { return s.Version() >= 3 }

@@ -181,7 +181,13 @@ func cmathFunctions() []definition {
 		}}
 	}
 	return []definition{
-		function("exp", linear.Complex.Exp), function("log", linear.Complex.Log), function("sqrt", linear.Complex.Sqrt),
+		function("exp", linear.Complex.Exp), function("log", linear.Complex.Log),
+		{"sqrt", "z", func(m *Machine, c *Call) Value {
+			if m.charge(4 * fuelElementary); m.rules.KeepsTinyDigits() {
+				return m.newComplex(c.scalar(0).FineSqrt())
+			}
+			return m.newComplex(c.scalar(0).Sqrt())
+		}},
 		function("sin", linear.Complex.Sin), function("cos", linear.Complex.Cos),
 		{"phase", "z", func(m *Machine, c *Call) Value {
 			m.charge(2 * fuelElementary)

@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"strconv"
@@ -9,10 +10,18 @@ import (
 )
 
 func (p *printer) convert(c conversion, v Value) {
-	if c.verb == 0 && c.precision >= 0 && (v.isFloat() || v.is(KindComplex)) {
-		c.verb = 'g'
+	asPython, number := p.m.rules.FormatsAsPython(), v.isScalar()
+	if asPython {
+		number = number && c.verb != 's' && c.verb != 'r' && (c.verb != 'c' || !c.percent)
+		c.asPython(number)
 	}
-	if c.width == 0 && c.sign == 0 && !c.grouped && (c.precision < 0 || v.isNumber() && p.m.rules.HasShortCuts()) {
+	if c.verb == 0 && c.precision >= 0 && (v.isFloat() || v.is(KindComplex)) {
+		if c.verb = 'g'; asPython && v.isFloat() {
+			c.verb = verbPlainFloat
+		}
+	}
+	padsDigits := asPython && c.precision > 0 && radixOf(c.verb) != 0
+	if c.width == 0 && c.sign == 0 && !c.grouped && (c.precision < 0 || number && !padsDigits && v.isNumber() && p.m.rules.HasShortCuts()) {
 		p.convertBare(c, v)
 		return
 	}
@@ -23,7 +32,7 @@ func (p *printer) convert(c conversion, v Value) {
 	var room [64]byte
 	sign, text := []byte{c.sign}[:0], appendBulk(p.m, room[:0], p.buf[start:]...)
 	p.buf = p.buf[:start]
-	if v.isScalar() {
+	if number {
 		if text[0] == '-' || text[0] == '+' {
 			sign, text = text[:1], text[1:]
 		} else if c.sign != 0 {
@@ -32,10 +41,19 @@ func (p *printer) convert(c conversion, v Value) {
 	} else if c.precision >= 0 {
 		text = text[:len(firstRunes(ownedText(text), c.precision))]
 	}
+	if padsDigits {
+		text = withZeros(text, c.precision-len(text))
+	}
 	if c.grouped {
+		if asPython && c.align == '=' && number && isDigit(text[0]) {
+			// Of each four places before the point, one is for a comma.
+			digits := leadingDigits(text)
+			places := c.width - len(sign) - len(text) + digits
+			text = withZeros(text, places-(places-1)/4-digits)
+		}
 		text = withCommas(c, v, text)
 	}
-	if c.align == 0 && c.verb != 'r' && !v.isScalar() {
+	if c.align == 0 && (c.verb != 'r' || asPython) && !number {
 		c.align = '<'
 	}
 	padding := max(0, c.width-len(sign)-utf8.RuneCount(text))
@@ -72,14 +90,40 @@ func withCommas(c conversion, v Value, text []byte) []byte {
 	if !v.isNumber() || strings.IndexByte("boxXcsr", c.verb) >= 0 {
 		raise(CodeValue, "a comma in a format needs a number, shown in decimal")
 	}
-	digits := 0
-	for digits < len(text) && isDigit(text[digits]) {
-		digits++
-	}
-	for at := digits - 3; at > 0; at -= 3 {
+	for at := leadingDigits(text) - 3; at > 0; at -= 3 {
 		text = slices.Insert(text, at, ',')
 	}
 	return text
+}
+
+func leadingDigits(text []byte) (digits int) {
+	for digits < len(text) && isDigit(text[digits]) {
+		digits++
+	}
+	return digits
+}
+
+func withZeros(text []byte, n int) []byte {
+	return append(bytes.Repeat([]byte("0"), max(n, 0)), text...)
+}
+
+// verbPlainFloat stands for a precision without a verb. That is as g, but a number without an exponent keeps a digit after its point.
+const verbPlainFloat = '.'
+
+func (p *printer) plainFloat(f float64, precision int) {
+	precision = max(precision, 1)
+	mantissa, exponent, finite := bytes.Cut(p.m.formatFloat(nil, f, 'e', precision-1), []byte("e"))
+	if power, _ := strconv.Atoi(string(exponent)); finite && power >= precision-1 {
+		if precision > 1 {
+			mantissa = bytes.TrimSuffix(bytes.TrimRight(mantissa, "0"), []byte("."))
+		}
+		p.putBytes(slices.Concat(mantissa, []byte("e"), exponent))
+		return
+	}
+	text := p.m.formatFloat(nil, f, 'g', precision)
+	if p.putBytes(text); finite && !bytes.ContainsAny(text, ".e") {
+		p.put(".0")
+	}
 }
 
 func firstRunes(s string, n int) string {
@@ -110,6 +154,8 @@ func (p *printer) convertBare(c conversion, v Value) {
 		p.complex(v.scalar(), verb, c.precision)
 	case verb == 'c' || !v.isNumber():
 		raise(CodeType, "format %c cannot show %s", verb, v)
+	case verb == verbPlainFloat:
+		p.plainFloat(v.float(), c.precision)
 	case verb == '%':
 		c.verb = 'f'
 		p.convertBare(c, Float(float64(100*v.number())))
@@ -280,6 +326,9 @@ func stringFormat(m *Machine, c *Call) Value {
 		if converted {
 			if converter != "r" && converter != "s" {
 				c.reject(CodeValue, "unknown conversion %s; use !r or !s", String(converter))
+			}
+			if conv.verb != 0 && conv.verb != 's' && m.rules.FormatsAsPython() {
+				c.reject(CodeValue, "!%s makes text, which format %c cannot show", converter, conv.verb)
 			}
 			conv.verb = converter[0]
 		}

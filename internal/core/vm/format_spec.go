@@ -14,6 +14,8 @@ type conversion struct {
 	align     byte   // '<', '>', '^', '=' for padding after the sign, or 0
 	sign      byte   // for a number that is not negative, or 0
 	grouped   bool   // commas part the thousands
+	zero      bool   // the width starts with a 0
+	percent   bool   // it follows a %
 	verb      byte
 	width     int
 	precision int // -1 if not given
@@ -53,7 +55,8 @@ func (r *specReader) number() int {
 
 // body reads [+ or space][0][width][,][.precision].
 func (r *specReader) body(c *conversion, mayGroup bool) {
-	if c.sign = r.oneOf("+ "); r.oneOf("0") != 0 && c.align == 0 {
+	c.sign = r.oneOf("+ ")
+	if c.zero = r.oneOf("0") != 0; c.zero && c.align == 0 {
 		c.fill, c.align = "0", '='
 	}
 	c.width, c.precision = max(0, r.number()), -1
@@ -75,6 +78,7 @@ func (m *Machine) percentSpec(s string) (c conversion, length int) {
 		c.align = '<'
 	}
 	r.body(&c, false)
+	c.percent = true
 	if c.verb = r.oneOf("fdsrioxXeEFgGc"); c.verb == 0 {
 		r.fail()
 	}
@@ -97,4 +101,23 @@ func (m *Machine) formatSpec(s string) (c conversion) {
 		r.fail()
 	}
 	return c
+}
+
+// asPython settles what a conversion's parts mean together, for a number or for text.
+func (c *conversion) asPython(number bool) {
+	switch {
+	case c.percent && !number && c.align == '=':
+		c.fill, c.align = "", '>'
+	case c.percent:
+	case !number && c.align == '=':
+		c.align = '<'
+	case c.zero && c.fill == "":
+		c.fill = "0"
+	}
+	if !c.percent && c.precision >= 0 && radixOf(c.verb) != 0 {
+		raise(CodeValue, "format %c takes no precision; for leading zeros, write a width that starts with 0", c.verb)
+	}
+	if c.verb == 'c' {
+		c.precision = -1
+	}
 }

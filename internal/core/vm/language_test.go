@@ -38,6 +38,7 @@ var expectation = regexp.MustCompile(`(?m)^[^#\n]+### (\w+): (.*)`)
 func TestLanguage(t *testing.T) {
 	checkPrograms(t, rules.Set{}, languagePrograms(t))
 	checkPrograms(t, rules.Latest(), append(languagePrograms(t), laterPrograms(t)...))
+	checkPrograms(t, rules.Latest(), programsIn(t, "testdata/semantics3.star"))
 }
 
 func checkPrograms(t *testing.T, set rules.Set, sources []string) {

@@ -331,6 +331,10 @@ func builtinRound(m *Machine, c *Call) Value {
 	if x.isInt() || math.Abs(c.float(0)) >= 1<<53 || x.n == detmath.NaNBits {
 		return x
 	}
+	if m.rules.KeepsTinyDigits() {
+		const telling = 400 // No further digit tells one float from another, and the text stays short enough to read.
+		digits = min(digits, telling)
+	}
 	f, _ := m.parseFloat(string(m.formatFloat(nil, x.float(), 'f', int(digits)))) // always a valid number
 	return Float(f)
 }

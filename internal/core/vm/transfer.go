@@ -23,9 +23,9 @@ func (m *Machine) Pack(v Value) (Message, error) { return m.pack(v, true) }
 func (m *Machine) pack(v Value, copied bool) (message Message, err error) {
 	defer catch(&err)
 	m.enter()
-	encoded := m.encodeInScratch(v)
+	encoded, frozen := m.encodeInScratch(v)
 	if copied {
-		v = m.copyGraph(v.or(None))
+		v = m.copyGraph(v.or(None), frozen && m.rules.ThawsMessages())
 	}
 	return Message{v, xxhash.Sum64(encoded), len(encoded)}, nil
 }
@@ -34,18 +34,19 @@ func (m *Machine) pack(v Value, copied bool) (message Message, err error) {
 func (m *Machine) Fingerprint(v Value) (fingerprint uint64, err error) {
 	defer catch(&err)
 	m.enter()
-	return xxhash.Sum64(m.encodeInScratch(v)), nil
+	encoded, _ := m.encodeInScratch(v)
+	return xxhash.Sum64(encoded), nil
 }
 
 // maxScratchBytes is the largest buffer that a machine keeps between calls.
 const maxScratchBytes = 64 << 10
 
-func (m *Machine) encodeInScratch(v Value) []byte {
-	encoded := m.appendValue(m.buffer[:0], v)
+func (m *Machine) encodeInScratch(v Value) (encoded []byte, frozen bool) {
+	encoded, frozen = m.appendValue(m.buffer[:0], v)
 	if cap(encoded) <= maxScratchBytes {
 		m.buffer = encoded
 	}
-	return encoded
+	return encoded, frozen
 }
 
 // Copy returns a value that shares nothing mutable with v, for another thread
@@ -53,23 +54,30 @@ func (m *Machine) encodeInScratch(v Value) []byte {
 func (m *Machine) Copy(v Value) (_ Value, err error) {
 	defer catch(&err)
 	m.enter()
-	return m.copyGraph(v), nil
+	return m.copyGraph(v, false), nil
 }
 
-func (m *Machine) copyGraph(v Value) Value {
-	if v.immutable() {
+// copyGraph shares all that is frozen, unless it is to thaw that too.
+func (m *Machine) copyGraph(v Value, thaw bool) Value {
+	if v.immutable() && !thaw {
 		return v
 	}
 	m.copies = m.copies[:0]
-	v = m.copyObject(m.newWalk(), v, 0)
+	v = m.copyObject(m.newWalk(), v, 0, thaw)
 	if clear(m.copies); cap(m.copies) > maxScratchBytes/valueBytes {
 		m.copies = nil
 	}
 	return v
 }
 
-func (m *Machine) copyObject(w walk, v Value, depth int) Value {
-	if v.immutable() {
+// changeable reports whether a value is of a kind that a program can change, unless it is frozen.
+func (v Value) changeable() bool {
+	kind := v.Kind()
+	return kind == KindList || kind == KindDict || kind == KindSet || v.isArray()
+}
+
+func (m *Machine) copyObject(w walk, v Value, depth int, thaw bool) Value {
+	if v.immutable() && (!thaw || !v.changeable() && !v.Kind().hasElems()) {
 		return v
 	}
 	m.chargeVisit()
@@ -82,12 +90,12 @@ func (m *Machine) copyObject(w walk, v Value, depth int) Value {
 	case kind.hasElems():
 		elems := c.seq().elems
 		for i, e := range elems {
-			elems[i] = m.copyObject(w, e, deeper(depth))
+			elems[i] = m.copyObject(w, e, deeper(depth), thaw)
 		}
 	case kind == KindDict || kind == KindSet:
 		for i := range c.dict().entries {
 			e := &c.dict().entries[i]
-			e.key, e.value = m.copyObject(w, e.key, deeper(depth)), m.copyObject(w, e.value, deeper(depth))
+			e.key, e.value = m.copyObject(w, e.key, deeper(depth), false), m.copyObject(w, e.value, deeper(depth), thaw)
 		}
 	}
 	return c
@@ -132,20 +140,23 @@ func (m *Machine) shallowCopy(v Value) Value {
 func (m *Machine) AppendValue(dst []byte, v Value) (_ []byte, err error) {
 	defer catch(&err)
 	m.enter()
-	return m.appendValue(dst, v), nil
+	dst, _ = m.appendValue(dst, v)
+	return dst, nil
 }
 
 type valueEncoder struct {
 	writer
 	m   *Machine
 	end int // the greatest length that buf may reach
+	// frozen says that it has met a changeable value that is frozen.
+	frozen bool
 }
 
-func (m *Machine) appendValue(dst []byte, v Value) []byte {
-	e := valueEncoder{writer{dst}, m, len(dst) + MaxEncodedBytes}
+func (m *Machine) appendValue(dst []byte, v Value) (_ []byte, frozen bool) {
+	e := valueEncoder{writer: writer{dst}, m: m, end: len(dst) + MaxEncodedBytes}
 	e.value(v, 0)
 	e.fit(0)
-	return e.buf
+	return e.buf, e.frozen
 }
 
 // room pays for n more bytes.
@@ -169,6 +180,7 @@ func (e *valueEncoder) value(v Value, depth int) {
 	kind := v.Kind()
 	if e.byte(byte(kind)); kind >= KindString {
 		e.m.chargeVisit()
+		e.frozen = e.frozen || v.changeable() && v.immutable()
 	}
 	switch kind {
 	case KindNone, KindBool, KindInt, KindFloat, KindRange:

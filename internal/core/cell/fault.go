@@ -116,7 +116,7 @@ func (c *Cell) restart(victims []*process, handler int, culprit *process, err er
 		}
 		c.logEscalation(event)
 		if m := p.handed; m != nil && p.wait == waitMessage {
-			p.mailbox.pushFront(m)
+			p.mailbox.insert(m, p.awaited)
 		} else if m != nil {
 			c.reject(p.pid, m, reprisev1.Reason_REASON_LATE)
 		}
@@ -195,7 +195,7 @@ func (c *Cell) faulted(fault *journalpb.FaultNotice) {
 		c.end(ending{state: reprisev1.JobState_JOB_STATE_TERMINATED, reason: fault.Reason, fault: fault.Fault, byFault: true})
 		return
 	}
-	c.notify(fault, lost)
+	told := c.notify(fault, lost)
 	keep, forfeit := c.keepPlaces(fault)
 	for _, r := range lost {
 		if r.held() { // the list may repeat an id
@@ -204,42 +204,9 @@ func (c *Cell) faulted(fault *journalpb.FaultNotice) {
 	}
 	c.forfeit(forfeit...)
 	c.keep(keep...)
-}
-
-// notify tells each process in a fault's scope: all of them, or those below the
-// supervisors of the processes that hold time on the devices.
-func (c *Cell) notify(fault *journalpb.FaultNotice, lost []*reservation) {
-	var handlers []int
-	if fault.WholeJob {
-		handlers = append(handlers, 0)
-	}
-	for r := range c.holdings {
-		if slices.Contains(fault.Devices, r.window.device) && r.state != granted {
-			handlers = append(handlers, r.supervisor)
+	if c.rules.SparesBystanders() {
+		if err := c.m.Alloc(int64(told) * messageBytes); err != nil {
+			c.failJob(c.mainPID(), err)
 		}
-	}
-	var devices, handles []vm.Value
-	for _, r := range lost {
-		handlers = append(handlers, r.supervisor)
-		handles = append(handles, vm.Int(int64(r.handle)))
-	}
-	for _, device := range fault.Devices {
-		devices = append(devices, c.m.String(device))
-	}
-	// It is immutable, so the processes can share it.
-	value := c.m.Struct(faultShape, vm.Int(int64(fault.Fault)), c.m.Tuple(devices...), c.m.Tuple(handles...))
-	inside := c.subtrees(handlers...)
-	for p := range c.processes.all {
-		if !inside[p.supervisor] {
-			continue
-		}
-		handler := p.supervisor
-		for handler != 0 && inside[c.supervisors[handler-1].parent] {
-			handler = c.supervisors[handler-1].parent
-		}
-		c.logEscalation(&reprisev1.Escalation{
-			Process: p.pid, Fault: fault.Fault, Action: reprisev1.Action_ACTION_NOTIFY, Reason: fault.Reason, Supervisor: uint64(handler),
-		})
-		c.post(p.pid, c.newMessage(message{kind: kindFault, reason: fault.Reason, sender: fault.Fault, value: value}))
 	}
 }

@@ -89,11 +89,15 @@ func (b *mailbox) push(m *message) {
 	b.tail = m
 }
 
-func (b *mailbox) pushFront(m *message) {
-	if b.head == nil {
+// insert puts a message behind so many others.
+func (b *mailbox) insert(m *message, behind uint64) {
+	link := &b.head
+	for ; behind > 0 && *link != nil; behind-- {
+		link = &(*link).next
+	}
+	if m.next, *link = *link, m; m.next == nil {
 		b.tail = m
 	}
-	m.next, b.head = b.head, m
 }
 
 // take removes the message after the given one, or with nil, the first.
@@ -120,8 +124,16 @@ func (c *Cell) findMail(p *process) *message {
 			return p.mailbox.take(before)
 		}
 		c.spend(fuelVisit)
+		c.passOver(p)
 	}
 	return nil
+}
+
+// passOver counts a message that is older than the one for which a recv waits.
+func (c *Cell) passOver(p *process) {
+	if c.rules.RestoresMailInPlace() {
+		p.awaited++
+	}
 }
 
 // post puts a message in a process's mailbox, or wakes the process with it.
@@ -130,11 +142,14 @@ func (c *Cell) post(pid uint64, m *message) {
 	switch p := c.processes.get(pid); {
 	case p == nil:
 		c.reject(pid, m, reprisev1.Reason_REASON_NO_SUCH_PROCESS)
-	case p.state == stateWaiting && p.wait == waitMessage && p.wants(m):
+	case p.state != stateWaiting || p.wait != waitMessage:
+		p.mailbox.push(m)
+	case p.wants(m):
 		p.handed = m
 		c.makeReady(p)
 	default:
 		p.mailbox.push(m)
+		c.passOver(p)
 	}
 }
 

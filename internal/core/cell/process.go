@@ -47,7 +47,7 @@ type process struct {
 	wait   waitKind
 	warm   bool // see warmReady
 	filter reprisev1.MessageKind
-	// awaited is the reservation, call ticket or command that it waits for.
+	// awaited is the reservation, call ticket or command that it waits for. In a recv, it counts the messages that were passed over.
 	awaited uint64
 	timer
 

@@ -57,6 +57,8 @@ type standing struct {
 	party        party
 	// stalled says that it waits for its device, and that the rest of its party has given up their places.
 	stalled bool
+	// refunded says that its latest request waits for its device, and that the grid has been asked to refund it meanwhile.
+	refunded bool
 }
 
 // wish is what a program asked for.
@@ -237,7 +239,7 @@ func (c *Cell) renumber(r *reservation) {
 	if r.id != r.handle {
 		c.reservations.remove(r.id)
 	}
-	if r.id, r.stalled = c.lastReservation, false; !r.restOnly() {
+	if r.id, r.stalled, r.refunded = c.lastReservation, false, false; !r.restOnly() {
 		r.window = window{}
 	}
 	c.timers.cancel(&r.timer)
@@ -247,11 +249,7 @@ func (c *Cell) renumber(r *reservation) {
 func (c *Cell) granted(g *journalpb.Granted) {
 	c.agents.add(model.NodeID(g.Agent))
 	r := c.current(g.Id)
-	if r == nil || !r.pending() {
-		return
-	}
-	if r.stalled {
-		c.retry(r)
+	if r == nil || !r.pending() || c.declines(r, g) {
 		return
 	}
 	r.state, r.waitingSince = granted, 0
@@ -317,7 +315,7 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 			c.creditFor(w.target()).refused = true
 		}
 		c.askAgain(r, false)
-	case w.dodged > 0 && refusal.Reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE:
+	case c.dodgedInVain(r, refusal.Reason):
 		c.stopDodging(r, true)
 		c.askAgain(r, false)
 	default:

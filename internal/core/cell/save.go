@@ -229,8 +229,11 @@ func (c *Cell) walkState(k *codec, r *reservation) {
 	if r.standing != (standing{}) {
 		state += hasStanding
 	}
-	bounded(k, &state, drafted, revoked+hasStanding)
-	if r.state = state % hasStanding; state < hasStanding {
+	if r.refunded { // The second rules had no room for this flag.
+		state += hasStanding
+	}
+	bounded(k, &state, drafted, revoked+2*hasStanding)
+	if r.state, r.refunded = state%hasStanding, state >= 2*hasStanding; state < hasStanding {
 		return
 	}
 	k.flags(&r.pinned, &r.awaited, &r.takesRest, &r.stalled)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -27,8 +28,8 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 	if follows && anyDevice {
 		r.waitingSince = cmp.Or(r.waitingSince, c.now)
 	}
-	// A request that has the rest of a window comes back to that device if no other is free soon enough.
-	if anyDevice && !w.patient && len(w.avoid) < maxAvoided && (!r.takesRest || !slices.Contains(w.avoid, notice.Device)) {
+	// A request that keeps its place comes back to that device if no other is free soon enough.
+	if anyDevice && !w.patient && len(w.avoid) < maxAvoided && (!c.dodgesInPlace(r) || !slices.Contains(w.avoid, notice.Device)) {
 		c.dodge(r, notice)
 		return
 	}
@@ -41,14 +42,20 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 	}
 	if r.stalled = r.party.size > 0; notice.Paid {
 		c.keep(r.id)
+		r.refunded = c.rules.PaysForKeptWindows()
 	}
 	if anyDevice && w.at == 0 { // another device may come back first
 		c.timers.set(r, c.now+min(max(c.now-r.waitingSince, firstRetry), lastRetry))
 	}
 }
 
+// dodgesInPlace reports whether a request keeps its window while it tries other devices.
+func (c *Cell) dodgesInPlace(r *reservation) bool {
+	return r.takesRest || r.want.at != 0 && r.party.size == 0 && c.rules.WeighsDodging()
+}
+
 func (c *Cell) dodge(r *reservation, notice *journalpb.Waiting) {
-	if !r.takesRest {
+	if !c.dodgesInPlace(r) {
 		c.logReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, noReason, notice.Fault)
 		c.forfeit(r.id)
 	}
@@ -58,7 +65,45 @@ func (c *Cell) dodge(r *reservation, notice *journalpb.Waiting) {
 		member.want.avoid = append(member.want.avoid, down...)
 		member.want.dodged += len(down)
 	}
-	c.askAgain(r, false)
+	if c.dodgesInPlace(r) && !r.takesRest {
+		c.askInstead(r, false, &journalpb.Resume{Id: r.id})
+	} else {
+		c.askAgain(r, false)
+	}
+}
+
+// dodgedInVain reports whether a refusal may not have come if the request had not avoided devices that are down.
+func (c *Cell) dodgedInVain(r *reservation, reason reprisev1.Reason) bool {
+	return r.want.dodged > 0 && (reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE || reason == reprisev1.Reason_REASON_TIME_TAKEN && c.rules.WeighsDodging())
+}
+
+// declines reports whether it has asked again instead of taking a window that has been granted.
+func (c *Cell) declines(r *reservation, g *journalpb.Granted) bool {
+	switch {
+	case r.stalled:
+		c.retry(r)
+	case r.refunded:
+		c.deviceReturned(r.id)
+	case c.dodgedTooFar(r, model.Time(g.Start)):
+		var given []uint64
+		for _, member := range c.partyOf(r) {
+			given = append(given, member.id)
+		}
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: given}}})
+		c.stopDodging(r, true)
+		c.askAgain(r, false)
+	default:
+		return false
+	}
+	return true
+}
+
+// dodgedTooFar reports whether a device that is down may well be back long before a window on another. The longer it stays down, the less so.
+func (c *Cell) dodgedTooFar(r *reservation, start model.Time) bool {
+	if r.want.dodged == 0 || r.want.at != 0 || r.takesRest || r.restOnly() || r.waitingSince == 0 || !c.rules.WeighsDodging() {
+		return false
+	}
+	return start > c.now+max(soonEnough, dodgeFactor*(c.now-r.waitingSince))
 }
 
 // stopDodging lets a request have the devices again that were found to be down.

@@ -14,3 +14,14 @@ func (s Set) BooksTogether() bool { return s.Version() >= 2 }
 // AnnouncesNearWindows says that an agent hears of a window only when it is near. No hash covers
 // schedules, but an agent joins the changes from all replicas, so they must begin this together.
 func (s Set) AnnouncesNearWindows() bool { return s.Version() >= 2 }
+
+// PaysForKeptWindows says that a cell asks again for a window that was granted while its request to keep the place was on its way.
+// Before, it used the window, which that request then refunded.
+func (s Set) PaysForKeptWindows() bool { return s.Version() >= 3 }
+
+// WeighsDodging says that a booking of a domain comes back to a device that is down if no other is free at its
+// stated time, or soon enough. Before, it was refused, or took a window however far away.
+func (s Set) WeighsDodging() bool { return s.Version() >= 3 }
+
+// FillsGapsBeforeMaintenance says that a window which may be shortened can end where maintenance begins. Before, it went behind that.
+func (s Set) FillsGapsBeforeMaintenance() bool { return s.Version() >= 3 }

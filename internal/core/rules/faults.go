@@ -1,0 +1,20 @@
+package rules
+
+// SweepsGroupsOnce says that a fault which reaches a group takes only the members that have not been told to end, and logs
+// each in a record of its own. Before, every fault listed and told them all, which cost a failing group the square of its size.
+func (s Set) SweepsGroupsOnce() bool { return s.Version() >= 3 }
+
+// FailsOnce says that only a job's first failure raises a fault, which is forgotten with its jobs if it has freed no time,
+// and that a job whose part 0 fails shows that error. Before, each part raised a fault, which was kept for ten minutes.
+func (s Set) FailsOnce() bool { return s.Version() >= 3 }
+
+// ShortensNotices says that an order to terminate names no devices, and that any other notice names only so many
+// on which its part has lost nothing. Before, every part got the names of all on which its job had lost a window.
+func (s Set) ShortensNotices() bool { return s.Version() >= 3 }
+
+// SparesBystanders says that a process gets no more notices of other processes' losses while it has some to take, and that
+// notices count as memory. Before, an outage sent every process one for each window that it reached.
+func (s Set) SparesBystanders() bool { return s.Version() >= 3 }
+
+// RestoresMailInPlace says that a restart puts a message that a process had not woken for back in its place. Before, it went first.
+func (s Set) RestoresMailInPlace() bool { return s.Version() >= 3 }

@@ -55,11 +55,18 @@ func (g *Grid) share(s *journalpb.Share) reprisev1.Reason {
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.info.Spec.SharedWith, s.With))))
-	if !namesFit(names) {
+	charge := priceOfNames(names) - priceOfNames(j.info.Spec.SharedWith)
+	if !namesFit(names) || charge > 0 && j.live() && !g.hasRoom(j.account, charge) {
 		return reprisev1.Reason_REASON_LIMIT
 	}
 	if !slices.Equal(names, j.info.Spec.SharedWith) {
 		g.preserveJob(j)
+		if j.live() {
+			j.account.add(charge)
+			g.drawFreed(j)
+		} else if g.Rules().CountsBytes() {
+			j.weight, g.endedBytes = j.weight+charge, g.endedBytes+charge
+		}
 		// Earlier outcomes and answers share the old message.
 		j.info.Spec = proto.CloneOf(j.info.Spec)
 		j.info.Spec.SharedWith = names

@@ -101,6 +101,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	g.enrol(j, s.Spec.Serves != "")
 	g.setState(j, reprisev1.JobState_JOB_STATE_RUNNING, 0)
 	start.Heir = g.inherit(j)
+	g.drawFreed(j)
 	g.start(j, start, g.sharedProgram(start, seenBefore))
 	g.easeIn(j)
 }
@@ -151,6 +152,9 @@ func (g *Grid) admit(s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
 	if holder := g.services[s.Spec.Serves]; holder != nil && (holder.info.Owner != s.Owner || holder.info.Id != s.Spec.Replaces) {
 		return refuse(reprisev1.Reason_REASON_NAME_TAKEN,
 			"another job serves %q; choose another name, or if that job is yours, name it as the one that this replaces", s.Spec.Serves)
+	}
+	if r = g.checkRoom(s); r != nil {
+		return r
 	}
 	start.Links, r = g.resolveLinks(s)
 	return r

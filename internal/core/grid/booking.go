@@ -83,7 +83,7 @@ func (g *Grid) check(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	switch least := leastOf(book); {
 	case least <= 0 || least > length || at != 0 && r.movable:
 		return reprisev1.Reason_REASON_MALFORMED
-	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld:
+	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld || !g.hasRoom(r.part.job.account, windowBytes):
 		return reprisev1.Reason_REASON_LIMIT
 	case at != 0 && at < g.now()+r.lead():
 		return reprisev1.Reason_REASON_LATE
@@ -115,12 +115,25 @@ func (g *Grid) search(r *reservation, book *journalpb.Book) reprisev1.Reason {
 func (g *Grid) choose(r *reservation, book *journalpb.Book, devices []*device, from model.Time) {
 	r.device = nil
 	for _, d := range devices {
-		window, found := d.earliest(g.source(r, d), from, leastOf(book), model.Time(book.Duration))
+		window, found := g.firstWindow(r, book, d, from)
 		found = found && window.Start <= cmp.Or(model.Time(book.At), g.now()+Horizon)
 		if found && (r.device == nil || window.Start < r.Start) {
 			r.device, r.Span = d, window
 		}
 	}
+}
+
+// firstWindow finds the first window that a device has for a booking.
+func (g *Grid) firstWindow(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
+	free, least, most := g.source(r, d), leastOf(book), model.Time(book.Duration)
+	if least == most || !g.Rules().FillsGapsBeforeMaintenance() {
+		return d.earliest(free, from, least, most)
+	}
+	window, found := d.earliest(free, from, least, least)
+	if found {
+		window, _ = free.Earliest(window.Start, least, most)
+	}
+	return d.beforeMaintenance(window), found
 }
 
 // occupy takes a reservation's window from the free time.
@@ -131,6 +144,7 @@ func (g *Grid) occupy(r *reservation) {
 	}
 	d.queued(g.now())
 	g.hold(r)
+	g.drawFreed(r.part.job)
 	if r.borrowed {
 		g.noteLoan(r, r.Span)
 	}

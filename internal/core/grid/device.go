@@ -111,7 +111,7 @@ func spanOf(m *journalpb.Maintenance) spans.Span {
 // setMaintenance closes a span to new reservations. Windows that were granted
 // stay. An empty span removes the entry
 // with that request id.
-func (g *Grid) setMaintenance(m *journalpb.Maintenance) reprisev1.Reason {
+func (g *Grid) setMaintenance(m *journalpb.Maintenance, seen uint64) reprisev1.Reason {
 	devices := g.devicesOf(m.Device)
 	if len(devices) == 0 {
 		return reprisev1.Reason_REASON_NO_SUCH_DEVICE
@@ -119,6 +119,12 @@ func (g *Grid) setMaintenance(m *journalpb.Maintenance) reprisev1.Reason {
 	if m.Start < 0 || m.End < 0 || len(m.RequestId) > maxName {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
+	change := g.changeOf(m.Device, m.RequestId, seen, m)
+	if provider, _, _ := strings.Cut(m.Device, "/"); g.overtaken(change, m.Device) || g.overtaken(change, provider) {
+		return reprisev1.Reason_REASON_LATE
+	}
+	devices = slices.DeleteFunc(devices, func(d *device) bool { return g.overtaken(change, d.name) })
+	g.noteChange(change)
 	for _, d := range devices {
 		d.maintenance = slices.DeleteFunc(d.maintenance, func(old *journalpb.Maintenance) bool {
 			return old.RequestId == m.RequestId || model.Time(old.End) <= g.now()

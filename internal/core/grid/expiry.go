@@ -35,6 +35,7 @@ type holding struct {
 }
 
 func (p *part) count(d *device, change int) {
+	p.job.account.add(int64(change) * windowBytes)
 	i := slices.IndexFunc(p.devices, func(h holding) bool { return h.device == d })
 	if i < 0 {
 		i, _ = slices.BinarySearchFunc(p.devices, d.name, func(h holding, name string) int { return strings.Compare(h.device.name, name) })
@@ -102,4 +103,4 @@ func (h *expiryHeap) Push(x any) {
 	*h = append(*h, expiry{never, d})
 }
 
-func (*expiryHeap) Pop() any { panic("grid: devices are never forgotten") }
+func (*expiryHeap) Pop() any { panic("grid: devices are forgotten only together") }

@@ -48,15 +48,22 @@ func (g *Grid) revokeMore(id uint64, lost []*reservation) {
 	if !known {
 		return
 	}
-	g.touchFault(f)
 	f.info.Revoked += uint32(len(lost))
+	hits := g.hitsOf(lost)
+	g.strikeMore(f, hits)
+	g.sweepGroups(f, hits)
+}
+
+// strikeMore is strike for a fault that has been logged. Each job gets a record of its own.
+func (g *Grid) strikeMore(f *fault, hits []*hit) {
+	g.touchFault(f)
 	// Snapshots share the list and its entries.
 	f.info.Affected = slices.Clone(f.info.Affected)
 	places := make(map[uint64]int, len(f.info.Affected))
 	for i, a := range f.info.Affected {
 		places[a.Job] = i
 	}
-	for _, h := range g.hitsOf(lost) {
+	for _, h := range hits {
 		h.job.hit = nil
 		more := &reprisev1.Affected{Job: uint64(h.job.id), Action: h.action, Revoked: uint32(len(h.lost)), ThroughJob: uint64(h.through)}
 		if i, listed := places[more.Job]; listed {
@@ -65,7 +72,7 @@ func (g *Grid) revokeMore(id uint64, lost []*reservation) {
 		} else {
 			f.info.Affected = append(f.info.Affected, more)
 		}
-		change := &reprisev1.ScopeChange{Fault: id, Job: more.Job, Affected: more}
+		change := &reprisev1.ScopeChange{Fault: f.info.Id, Job: more.Job, Affected: more}
 		if len(h.lost) > 0 {
 			change.Device = h.lost[0].device.name
 		}
@@ -101,19 +108,6 @@ func (g *Grid) hitsOf(lost []*reservation) []*hit {
 	}
 	slices.SortFunc(hits, func(a, b *hit) int { return cmp.Compare(a.id, b.id) })
 	return g.reachGroups(hits)
-}
-
-// escalate raises the fault of a process that passed its last supervisor.
-func (g *Grid) escalate(id uint64, p *part, e *journalpb.Escalate) {
-	if _, raised := g.faults.Get(id); raised || id == g.omitted {
-		return
-	}
-	f := g.newFault(id, cmp.Or(e.Reason, reprisev1.Reason_REASON_PROGRAM_ERROR), e.Error)
-	g.strike(f, g.reachGroups([]*hit{{job: p.job, action: reprisev1.Action_ACTION_TERMINATE, own: true}}))
-	// Part 0 decides the final state, so a job that fails before its cancellation reaches it must say why.
-	if info := p.job.info; p.cell.Part() == 0 && info.Error == "" {
-		info.Reason, info.Error = f.info.Reason, f.info.Detail
-	}
 }
 
 // shed terminates a job for which a worker has no room. The job's group is spared: whether this
@@ -166,6 +160,7 @@ func (g *Grid) strike(f *fault, hits []*hit) {
 		}
 	}
 	g.out.otherRecords[place].record = f.record()
+	g.sweepGroups(f, hits)
 }
 
 func (g *Grid) act(f *fault, h *hit) {
@@ -175,38 +170,12 @@ func (g *Grid) act(f *fault, h *hit) {
 	}
 }
 
-// reachGroups extends hits by the groups of the jobs whose policy is abort_owner.
-func (g *Grid) reachGroups(hits []*hit) []*hit {
-	for _, h := range hits {
-		h.job.hit = h
-	}
-	reached := map[groupKey]bool{}
-	for _, origin := range hits {
-		if origin.job.policy != reprisev1.OnFault_ON_FAULT_ABORT_OWNER {
-			continue
-		}
-		key := origin.job.groupKey()
-		if reached[key] || g.groups[key] == nil {
-			continue
-		}
-		reached[key] = true
-		for _, member := range g.groups[key].Values() {
-			if h := member.hit; h != nil {
-				h.action = reprisev1.Action_ACTION_TERMINATE
-			} else {
-				hits = append(hits, &hit{job: member, action: reprisev1.Action_ACTION_TERMINATE, through: origin.job.id})
-			}
-		}
-	}
-	return hits
-}
-
 // notify revokes a job's windows and tells its parts. If every holder is
 // supervised and the job goes on, the parts that hold none hear nothing.
 func (g *Grid) notify(f *fault, h *hit) {
 	wholeJob := h.action == reprisev1.Action_ACTION_TERMINATE
 	notice := &g.out.notice
-	revoked, kept, devices := g.out.revoked[:len(h.job.parts)], g.out.kept[:len(h.job.parts)], notice.Devices[:0]
+	revoked, kept, devices := g.out.revoked[:len(h.job.parts)], g.out.kept[:len(h.job.parts)], g.out.devices[:0]
 	var holds [model.MaxParts]bool
 	for _, r := range h.lost {
 		part := r.part.cell.Part()
@@ -222,16 +191,47 @@ func (g *Grid) notify(f *fault, h *hit) {
 			kept[part] = append(kept[part], r.id)
 		}
 	}
+	g.out.devices = devices
+	common, own := g.noticeDevices(h, devices)
 	for i, p := range h.job.parts {
+		named := common
+		if own != nil {
+			named = slices.Concat(common, own[i])
+		}
 		if wholeJob || holds[i] {
 			*notice = journalpb.FaultNotice{
 				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
-				Devices: devices[:min(len(devices), maxAgentDevices)], Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob,
+				Devices: named, Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob,
 			}
 			g.send(p, g.encode(faultField, notice), h.action == reprisev1.Action_ACTION_TERMINATE)
 		}
 		revoked[i], kept[i] = revoked[i][:0], kept[i][:0]
 	}
+}
+
+// noticeDevices divides the devices on which a job has lost windows into those that every
+// part hears of, and if there are more, those that each hears of because it has lost one there.
+func (g *Grid) noticeDevices(h *hit, devices []string) (common []string, own [][]string) {
+	switch {
+	case !g.Rules().ShortensNotices():
+		return devices[:min(len(devices), maxAgentDevices)], nil
+	case h.action == reprisev1.Action_ACTION_TERMINATE:
+		return nil, nil
+	}
+	n, bytes := 0, 0
+	for ; n < len(devices) && (bytes < noticeBytes || len(h.job.parts) == 1); n++ {
+		bytes += len(devices[n])
+	}
+	if n == len(devices) {
+		return devices, nil
+	}
+	own = make([][]string, len(h.job.parts))
+	for _, r := range h.lost[slices.IndexFunc(h.lost, func(r *reservation) bool { return r.device.name == devices[n] }):] {
+		if names := &own[r.part.cell.Part()]; len(*names) == 0 || (*names)[len(*names)-1] != r.device.name {
+			*names = append(*names, r.device.name)
+		}
+	}
+	return devices[:n], own
 }
 
 // interrupt does to one window what a fault does, and reports whether its cell must hear of it.

@@ -127,6 +127,7 @@ func (g *Grid) forfeit(r *reservation) {
 	} else if !r.borrowed {
 		j.prepaid = min(j.prepaid+r.After(g.now()).Length(), Horizon)
 	}
+	g.noteFreed(j, r.fault, windowBytes, r.End)
 	g.makeSpare(r, r.After(g.now()+Handover))
 	g.recordReservation(reprisev1.ReservationEvent_KIND_FORFEITED, r, accepted)
 }
@@ -135,6 +136,7 @@ func (g *Grid) forfeit(r *reservation) {
 func (g *Grid) makeSpare(r *reservation, freed spans.Span) {
 	d := r.device
 	g.keepFault(r.fault, r.End)
+	g.chargeForfeit(r, freed)
 	d.spare.Forget(g.now())
 	d.voided.Forget(g.now())
 	d.voided.Add(freed, r.fault)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -29,6 +28,8 @@ type Grid struct {
 	programBytes  int
 	admissions    []*journalpb.Submit
 	pressure      pressure
+	failures      btree.Map[model.JobID, *journalpb.GridFailure]
+	accounts      accounts
 
 	agents  btree.Map[model.NodeID, *agent]
 	devices btree.Map[string, *device]
@@ -40,6 +41,7 @@ type Grid struct {
 	projects  btree.Map[string, *journalpb.GridProject]
 	// firstProjects names the first project of each member. It is nil until it is needed.
 	firstProjects map[string]string
+	changes       btree.Map[string, *journalpb.GridChange]
 
 	tokens btree.Map[string, *journalpb.Token]
 	// tokenChanges serves only queries, and is not saved.
@@ -62,17 +64,6 @@ type Grid struct {
 	backlogged []*part
 	// clearing are the parts that are giving up their windows in steps.
 	clearing btree.Map[model.CellID, *part]
-}
-
-// input is a decoded input that waits for its seal. It is malformed if it holds no message.
-type input struct {
-	kind        model.Kind
-	source, seq uint64
-	control     *journalpb.Control
-	requests    *journalpb.Requests
-	unstamped   bool
-	// ordinal is the input's place in the lane, and the id of the fault that it may raise.
-	ordinal uint64
 }
 
 // New returns the grid of epoch 0.
@@ -99,7 +90,7 @@ func (g *Grid) Rules() rules.Set { return rules.Of(g.seal) }
 // other kinds, and keeps no reference to the input.
 func (g *Grid) Apply(in *model.Input) {
 	if in.Kind == model.KindControl || in.Kind == model.KindCrossing {
-		g.inputs = append(g.inputs, decode(in))
+		g.inputs = append(g.inputs, g.receive(in))
 	}
 }
 
@@ -110,22 +101,9 @@ func (g *Grid) Omit(fault uint64) { g.omitted = fault }
 // ApplyUnstamped is Apply for a crossing that only a what-if replay has. It
 // takes no place in the numbering, so later faults keep their ids.
 func (g *Grid) ApplyUnstamped(in *model.Input) {
-	decoded := decode(in)
+	decoded := g.receive(in)
 	decoded.unstamped = true
 	g.inputs = append(g.inputs, decoded)
-}
-
-func decode(in *model.Input) input {
-	decoded := input{kind: in.Kind, source: in.Source, seq: in.Seq}
-	options := proto.UnmarshalOptions{DiscardUnknown: true}
-	if in.Kind == model.KindControl {
-		if control := new(journalpb.Control); options.Unmarshal(in.Body, control) == nil {
-			decoded.control = control
-		}
-	} else if requests := new(journalpb.Requests); options.Unmarshal(in.Body, requests) == nil {
-		decoded.requests = requests
-	}
-	return decoded
 }
 
 // Seal is Decide and Report in one.
@@ -143,20 +121,27 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 
 	g.expireReservations()
 	g.forgetJobs()
-	if before/sweepInterval != g.now()/sweepInterval {
+	sweeps := before/sweepInterval != g.now()/sweepInterval
+	if sweeps {
 		g.forgetFaults()
 		g.forgetPrograms()
+		g.forgetChanges()
+		g.accounts.sweep(g.now())
 	}
 	g.resumeDeferred()
 	g.adopt(rulesBefore)
 	g.advanceOutages()
 	g.admitWaiting()
 	for inputs := range slices.Chunk(g.inputs, warmBatch) {
+		for i := range inputs {
+			inputs[i].decodeKept(g.Rules())
+		}
 		g.warmInputs(inputs)
 		for i := range inputs {
 			g.execute(&inputs[i])
 		}
 	}
+	retires := slices.ContainsFunc(g.inputs, func(in input) bool { return in.control.GetAgentStart() != nil })
 	clear(g.inputs)
 	g.inputs = g.inputs[:0]
 	g.clearParts()
@@ -164,6 +149,9 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.closeGaps()
 	g.announceDue()
 	g.announceDrained()
+	if sweeps || retires {
+		g.forgetDevices()
+	}
 	if seal.Checkpoint {
 		g.recallPrograms()
 	}
@@ -217,12 +205,6 @@ const accepted = reprisev1.Reason_REASON_UNSPECIFIED
 func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	switch kind := in.control.Kind.(type) {
 	case *journalpb.Control_Submit:
-		if !g.Rules().DropsStaleSubmissions() {
-			kind.Submit.NewSince = 0
-		}
-		if spec := kind.Submit.Spec; spec != nil && !g.Rules().SharesFreedTime() {
-			spec.NoFreedTime = false
-		}
 		g.admissions = append(g.admissions, kind.Submit)
 		g.admitWaiting()
 	case *journalpb.Control_Cancel:
@@ -249,9 +231,11 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	case *journalpb.Control_Steer:
 		return g.steer(kind.Steer)
 	case *journalpb.Control_Quota:
-		return g.setQuota(kind.Quota)
+		return g.setQuota(kind.Quota, in.control.SeenEpoch)
 	case *journalpb.Control_Maintenance:
-		return g.setMaintenance(kind.Maintenance)
+		return g.setMaintenance(kind.Maintenance, in.control.SeenEpoch)
+	case *journalpb.Control_Room:
+		return g.setRoom(kind.Room)
 	default:
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	}

@@ -27,6 +27,7 @@ type job struct {
 	// policy and project repeat the spec, which is two cache misses away.
 	policy  reprisev1.OnFault
 	project string
+	account *account
 	// apart says that it takes no freed time.
 	apart bool
 	// hit is set while a fault is finding its scope.
@@ -103,6 +104,8 @@ func (j *job) groupKey() groupKey { return groupKey{j.info.Owner, j.info.Spec.Gr
 func (g *Grid) makeParts(j *job) {
 	j.policy, j.project = j.info.Spec.OnFault, cmp.Or(j.info.Spec.Project, j.info.Owner)
 	j.apart = j.info.Spec.NoFreedTime
+	j.account = g.accounts.of(j.info.Owner)
+	j.account.add(priceOf(j.info.Spec))
 	j.parts = make([]*part, partCount(j.info.Spec))
 	for i := range j.parts {
 		p := &part{job: j, cell: model.CellOf(j.id, i, int(j.info.Lanes))}
@@ -267,8 +270,7 @@ func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
 	if state < reprisev1.JobState_JOB_STATE_SUCCEEDED || state > reprisev1.JobState_JOB_STATE_TERMINATED {
 		state = reprisev1.JobState_JOB_STATE_FAILED
 	}
-	byFault := state == reprisev1.JobState_JOB_STATE_FAILED || state == reprisev1.JobState_JOB_STATE_TERMINATED
-	if !g.giveUpSet(p, &journalpb.ReservationSet{All: true}, byFault) {
+	if !g.giveUpSet(p, &journalpb.ReservationSet{All: true}, endsByFault(state)) {
 		p.clearing.ended = ended
 		return
 	}
@@ -280,6 +282,7 @@ func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
 	switch {
 	case !slices.ContainsFunc(j.parts, func(p *part) bool { return !p.ended }):
 		g.withdraw(j)
+		g.closeAccount(j)
 		g.conclude(j, j.finalState())
 	case p.cell.Part() == 0 && !j.stopped:
 		if !j.finishing {
@@ -287,6 +290,10 @@ func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
 		}
 		g.stop(j, state)
 	}
+}
+
+func endsByFault(state reprisev1.JobState) bool {
+	return state == reprisev1.JobState_JOB_STATE_FAILED || state == reprisev1.JobState_JOB_STATE_TERMINATED
 }
 
 // finalState trusts part 0, which may have returned before an order to stop reached it.
@@ -310,7 +317,7 @@ func (g *Grid) conclude(j *job, state reprisev1.JobState) {
 	g.setState(j, state, j.firstTerminator())
 	// The weight leaves out what faults wrote, or they would change when others are forgotten.
 	const overhead = 256
-	j.weight = int64(overhead + proto.Size(j.info.Spec) + proto.Size(j.info.Result))
+	j.weight = int64(overhead+proto.Size(j.info.Spec)+proto.Size(j.info.Result)) + g.closeFailure(j)
 	g.ended = append(g.ended, j)
 	g.endedBytes += j.weight
 	if j.info.RequestId != "" {
@@ -329,10 +336,12 @@ func (g *Grid) forgetJobs() {
 	for len(g.ended) > 0 {
 		j := g.ended[0]
 		age := g.now() - model.Time(j.info.EndedAt.AsTime().UnixNano())
-		if age < minRetention || age < retention && g.endedBytes <= maxEndedBytes {
+		burst := g.endedBytes > burstEndedBytes && g.Rules().CountsBytes()
+		if age < minRetention && !burst || age < retention && g.endedBytes <= maxEndedBytes {
 			break
 		}
 		g.jobs.Delete(j.id)
+		g.forgetFailures(j)
 		g.endedBytes -= j.weight
 		g.ended[0] = nil
 		g.ended = g.ended[1:]

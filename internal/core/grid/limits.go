@@ -31,6 +31,8 @@ const (
 	maxAgentDevices = 16_384
 	maxDetail       = 16 << 10
 	maxJobFaults    = 256
+	// noticeBytes is about how much of devices' names a fault's notice has for those on which its part has lost nothing.
+	noticeBytes = 2 << 10
 
 	// An epoch's decisions for a lane are one entry of that lane, so they are
 	// bounded. startBudget is for programs and specs, of which each part gets a
@@ -50,8 +52,10 @@ const (
 	retention = model.Time(10 * time.Minute)
 	// Past maxEndedBytes, ended jobs are kept only for minRetention. The catalog has the rest,
 	// and each one here is in two grids on every control replica, and in every checkpoint.
-	minRetention    = model.Time(10 * time.Second)
-	maxEndedBytes   = 4 << 20
+	minRetention  = model.Time(10 * time.Second)
+	maxEndedBytes = 4 << 20
+	// Past burstEndedBytes, they are kept only for their epoch.
+	burstEndedBytes = 32 << 20
 	maxProgramBytes = 32 << 20
 	sweepInterval   = model.Time(time.Minute)
 )

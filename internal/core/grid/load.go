@@ -42,6 +42,7 @@ func (g *Grid) load(state *journalpb.GridState) error {
 	g.lastInput, g.lastJob = state.LastInput, model.JobID(state.LastJob)
 	g.admissions, g.announced = state.Admissions, announcedAt(g.seal)
 	g.pressure = loadPressure(state.Pressure)
+	g.loadBounds(state.Bounds)
 	for _, p := range state.Programs {
 		g.keepProgram(p)
 	}

@@ -47,6 +47,7 @@ type output struct {
 	// Room for the decision that is being made.
 	notice         journalpb.FaultNotice
 	revoked, kept  [model.MaxParts][]uint64
+	devices        []string
 	inner, encoded []byte
 }
 

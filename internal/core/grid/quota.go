@@ -11,10 +11,15 @@ import (
 )
 
 // setQuota sets a project's quota and keeps its usage, or with a negative allowance, removes it.
-func (g *Grid) setQuota(q *journalpb.Quota) reprisev1.Reason {
+func (g *Grid) setQuota(q *journalpb.Quota, seen uint64) reprisev1.Reason {
 	if q.Project == "" || len(q.Project) > maxName || q.Period < 0 {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
+	change := g.changeOf("", q.Project, seen, q)
+	if g.overtaken(change, "") {
+		return reprisev1.Reason_REASON_LATE
+	}
+	g.noteChange(change)
 	g.firstProjects = nil
 	project, known := g.projects.Get(q.Project)
 	switch {

@@ -35,9 +35,7 @@ func (g *Grid) refundInName(fault uint64, j *job, paid payment, lost model.Time)
 	}
 	refund := project.Refunds[i]
 	project.Refunded, refund.Amount = project.Refunded+amount, refund.Amount+amount
-	if at, known := slices.BinarySearch(refund.Faults, fault); !known && fault != 0 {
-		refund.Faults = slices.Insert(refund.Faults, at, fault)
-	}
+	refund.Faults = withFault(refund.Faults, fault)
 	return amount
 }
 

@@ -100,6 +100,8 @@ func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1
 	if r.device != nil && (r.Start+Near < rest.Start || slices.Contains(book.Avoid, d.name) && r.Start <= max(rest.Start, g.now()+patience)) {
 		return accepted
 	}
+	// No other device has the stated time, so this one is as good as named.
+	r.stated = r.stated || book.At != 0 && g.Rules().WeighsDodging()
 	return takeRest()
 }
 

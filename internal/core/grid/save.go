@@ -67,7 +67,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	for tokens := range slices.Chunk(g.tokens.Values(), stepWeight/jobWeight) {
 		later(&journalpb.GridState{Tokens: tokens})
 	}
-	tail := &journalpb.GridState{Projects: g.projects.Values(), Admissions: g.admissions, Pressure: g.pressure.save()}
+	tail := &journalpb.GridState{Projects: g.projects.Values(), Admissions: g.admissions, Pressure: g.pressure.save(), Bounds: g.saveBounds()}
 	if g.Rules() != (rules.Set{}) {
 		tail.Semantics = g.Rules().Version()
 	}

@@ -174,12 +174,8 @@ func (g *Grid) forgetFaults() {
 			}
 		}
 	}
-	// A terminated job can still forfeit windows or be replaced, which makes heirs.
-	canLeaveHeirs := func(a *reprisev1.Affected) bool {
-		return a.Action == reprisev1.Action_ACTION_TERMINATE && g.job(model.JobID(a.Job)) != nil
-	}
 	for _, f := range g.faults.Values() {
-		if f.keepUntil+retention <= g.now() && !slices.ContainsFunc(f.info.Affected, canLeaveHeirs) {
+		if f.keepUntil+retention <= g.now() && !g.canLeaveHeirs(f) {
 			g.faults.Delete(f.info.Id)
 		}
 	}

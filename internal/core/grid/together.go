@@ -3,6 +3,7 @@ package grid
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -12,6 +13,26 @@ import (
 // maxLookups is how many holes a joint booking tries before it goes to the back of its devices' queues.
 // Calendars whose holes never coincide would otherwise cost time in proportion to their length.
 const maxLookups = 1 << 14
+
+// Every joint booking gets freeRounds of tries on each of its devices. Past those, its owner has one lookup for each
+// lookupTime, about a tenth of the grid's time, and can save them up for lookupBurst. These values are part of the semantics.
+const (
+	freeRounds  = 4
+	lookupTime  = model.Time(time.Microsecond)
+	lookupBurst = model.Time(250 * time.Millisecond)
+)
+
+// mayLookFurther charges an owner for a round of lookups, and reports whether there can be another.
+func (g *Grid) mayLookFurther(a *account, round, lookups int) bool {
+	if round < freeRounds || !g.Rules().PacesSearches() {
+		return true
+	}
+	if a.lookedUntil >= g.now()+lookupBurst {
+		return false
+	}
+	a.lookedUntil = max(a.lookedUntil, g.now()) + model.Time(lookups)*lookupTime
+	return true
+}
 
 // reserveTogether books different devices for the same time. A refusal names the first booking, and
 // stands for all. If a fault stops any window, none is granted, and the cell hears only of that one.
@@ -83,9 +104,9 @@ func (g *Grid) searchTogether(group []*reservation, books []*journalpb.Book) rep
 	}
 	order := slices.Concat(named, unnamed)
 	from := cmp.Or(model.Time(books[0].At), g.now()+Lead)
-	for lookups := 0; ; {
+	for lookups, round := 0, 1; ; round++ {
 		var chosen []*device
-		latest := from
+		latest, before := from, lookups
 		for _, i := range order {
 			free := slices.DeleteFunc(slices.Clone(candidates[i]), func(d *device) bool { return slices.Contains(chosen, d) })
 			if len(free) == 0 {
@@ -100,7 +121,7 @@ func (g *Grid) searchTogether(group []*reservation, books []*journalpb.Book) rep
 		if latest == from {
 			return accepted
 		}
-		if from = latest; lookups >= maxLookups {
+		if from = latest; lookups >= maxLookups || !g.mayLookFurther(group[0].part.job.account, round, lookups-before) {
 			for _, d := range chosen {
 				from = max(from, d.held.End())
 			}

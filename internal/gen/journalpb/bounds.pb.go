@@ -25,11 +25,11 @@ const (
 type GridBounds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest Control.room, or 0.
-	Room          int64                  `protobuf:"varint,1,opt,name=room,proto3" json:"room,omitempty"`
-	Failures      []*GridBounds_Failure  `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
-	Leftovers     []*GridBounds_Leftover `protobuf:"bytes,3,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
-	Freed         []*GridBounds_Freed    `protobuf:"bytes,4,rep,name=freed,proto3" json:"freed,omitempty"`
-	Changes       []*GridBounds_Change   `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
+	Room int64 `protobuf:"varint,1,opt,name=room,proto3" json:"room,omitempty"`
+	// These are in order of job, of name, and of target and then name.
+	Failures      []*GridFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	Accounts      []*GridAccount `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Changes       []*GridChange  `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,57 +71,53 @@ func (x *GridBounds) GetRoom() int64 {
 	return 0
 }
 
-func (x *GridBounds) GetFailures() []*GridBounds_Failure {
+func (x *GridBounds) GetFailures() []*GridFailure {
 	if x != nil {
 		return x.Failures
 	}
 	return nil
 }
 
-func (x *GridBounds) GetLeftovers() []*GridBounds_Leftover {
+func (x *GridBounds) GetAccounts() []*GridAccount {
 	if x != nil {
-		return x.Leftovers
+		return x.Accounts
 	}
 	return nil
 }
 
-func (x *GridBounds) GetFreed() []*GridBounds_Freed {
-	if x != nil {
-		return x.Freed
-	}
-	return nil
-}
-
-func (x *GridBounds) GetChanges() []*GridBounds_Change {
+func (x *GridBounds) GetChanges() []*GridChange {
 	if x != nil {
 		return x.Changes
 	}
 	return nil
 }
 
-// A live job that has failed by itself, and the length of its error.
-type GridBounds_Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+// A live job has failed by itself.
+type GridFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The length of its error.
+	Bytes int64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// When the last window that it has since forfeited ends.
+	Until         int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GridBounds_Failure) Reset() {
-	*x = GridBounds_Failure{}
+func (x *GridFailure) Reset() {
+	*x = GridFailure{}
 	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GridBounds_Failure) String() string {
+func (x *GridFailure) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GridBounds_Failure) ProtoMessage() {}
+func (*GridFailure) ProtoMessage() {}
 
-func (x *GridBounds_Failure) ProtoReflect() protoreflect.Message {
+func (x *GridFailure) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -133,109 +129,129 @@ func (x *GridBounds_Failure) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GridBounds_Failure.ProtoReflect.Descriptor instead.
-func (*GridBounds_Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{0, 0}
+// Deprecated: Use GridFailure.ProtoReflect.Descriptor instead.
+func (*GridFailure) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *GridBounds_Failure) GetJob() uint64 {
+func (x *GridFailure) GetJob() uint64 {
 	if x != nil {
 		return x.Job
 	}
 	return 0
 }
 
-func (x *GridBounds_Failure) GetBytes() int64 {
+func (x *GridFailure) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
 	}
 	return 0
 }
 
-// What an owner's forfeited windows leave in the grid, until a time.
-type GridBounds_Leftover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Until         int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
-	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GridBounds_Leftover) Reset() {
-	*x = GridBounds_Leftover{}
-	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GridBounds_Leftover) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GridBounds_Leftover) ProtoMessage() {}
-
-func (x *GridBounds_Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GridBounds_Leftover.ProtoReflect.Descriptor instead.
-func (*GridBounds_Leftover) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{0, 1}
-}
-
-func (x *GridBounds_Leftover) GetUntil() int64 {
+func (x *GridFailure) GetUntil() int64 {
 	if x != nil {
 		return x.Until
 	}
 	return 0
 }
 
-func (x *GridBounds_Leftover) GetOwner() string {
+// What an owner is charged besides live jobs and their windows.
+type GridAccount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// What forfeited windows have left in the grid, in order of time.
+	Leftovers []*GridCharge `protobuf:"bytes,2,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	// The room that faults have made, and that nobody has needed yet.
+	Freed []*GridCharge `protobuf:"bytes,3,rep,name=freed,proto3" json:"freed,omitempty"`
+	// The time up to which it has spent its lookups for joint bookings, if that is still to come.
+	LookedUntil   int64 `protobuf:"varint,4,opt,name=looked_until,json=lookedUntil,proto3" json:"looked_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridAccount) Reset() {
+	*x = GridAccount{}
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridAccount) ProtoMessage() {}
+
+func (x *GridAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridAccount.ProtoReflect.Descriptor instead.
+func (*GridAccount) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GridAccount) GetOwner() string {
 	if x != nil {
 		return x.Owner
 	}
 	return ""
 }
 
-func (x *GridBounds_Leftover) GetBytes() int64 {
+func (x *GridAccount) GetLeftovers() []*GridCharge {
 	if x != nil {
-		return x.Bytes
+		return x.Leftovers
+	}
+	return nil
+}
+
+func (x *GridAccount) GetFreed() []*GridCharge {
+	if x != nil {
+		return x.Freed
+	}
+	return nil
+}
+
+func (x *GridAccount) GetLookedUntil() int64 {
+	if x != nil {
+		return x.LookedUntil
 	}
 	return 0
 }
 
-// How much room a fault has made.
-type GridBounds_Freed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fault         uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+type GridCharge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Bytes int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Until int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// For freed room: the job that gave it up, and the faults that made it do so.
+	Job           uint64   `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Faults        []uint64 `protobuf:"varint,4,rep,packed,name=faults,proto3" json:"faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GridBounds_Freed) Reset() {
-	*x = GridBounds_Freed{}
+func (x *GridCharge) Reset() {
+	*x = GridCharge{}
 	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GridBounds_Freed) String() string {
+func (x *GridCharge) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GridBounds_Freed) ProtoMessage() {}
+func (*GridCharge) ProtoMessage() {}
 
-func (x *GridBounds_Freed) ProtoReflect() protoreflect.Message {
+func (x *GridCharge) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -247,50 +263,65 @@ func (x *GridBounds_Freed) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GridBounds_Freed.ProtoReflect.Descriptor instead.
-func (*GridBounds_Freed) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{0, 2}
+// Deprecated: Use GridCharge.ProtoReflect.Descriptor instead.
+func (*GridCharge) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *GridBounds_Freed) GetFault() uint64 {
-	if x != nil {
-		return x.Fault
-	}
-	return 0
-}
-
-func (x *GridBounds_Freed) GetBytes() int64 {
+func (x *GridCharge) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
 	}
 	return 0
 }
 
-// The latest change to a project's quota, or with a device or provider, to a maintenance window.
-type GridBounds_Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	SeenEpoch     uint64                 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
-	Print         uint64                 `protobuf:"fixed64,4,opt,name=print,proto3" json:"print,omitempty"`
+func (x *GridCharge) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *GridCharge) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *GridCharge) GetFaults() []uint64 {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
+// The change that stands for a project's quota or, with a device or provider as its target, for a maintenance window.
+type GridChange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Target    string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	SeenEpoch uint64                 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// The checksum of the change, which orders those of one epoch.
+	Print         uint64 `protobuf:"fixed64,4,opt,name=print,proto3" json:"print,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GridBounds_Change) Reset() {
-	*x = GridBounds_Change{}
+func (x *GridChange) Reset() {
+	*x = GridChange{}
 	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GridBounds_Change) String() string {
+func (x *GridChange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GridBounds_Change) ProtoMessage() {}
+func (*GridChange) ProtoMessage() {}
 
-func (x *GridBounds_Change) ProtoReflect() protoreflect.Message {
+func (x *GridChange) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -302,33 +333,33 @@ func (x *GridBounds_Change) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GridBounds_Change.ProtoReflect.Descriptor instead.
-func (*GridBounds_Change) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{0, 3}
+// Deprecated: Use GridChange.ProtoReflect.Descriptor instead.
+func (*GridChange) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *GridBounds_Change) GetDevice() string {
+func (x *GridChange) GetTarget() string {
 	if x != nil {
-		return x.Device
+		return x.Target
 	}
 	return ""
 }
 
-func (x *GridBounds_Change) GetName() string {
+func (x *GridChange) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *GridBounds_Change) GetSeenEpoch() uint64 {
+func (x *GridChange) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
 	}
 	return 0
 }
 
-func (x *GridBounds_Change) GetPrint() uint64 {
+func (x *GridChange) GetPrint() uint64 {
 	if x != nil {
 		return x.Print
 	}
@@ -339,26 +370,31 @@ var File_reprise_journal_v1_bounds_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_bounds_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/journal/v1/bounds.proto\x12\x12reprise.journal.v1\"\xc9\x04\n" +
+	"\x1freprise/journal/v1/bounds.proto\x12\x12reprise.journal.v1\"\xd4\x01\n" +
 	"\n" +
 	"GridBounds\x12\x12\n" +
-	"\x04room\x18\x01 \x01(\x03R\x04room\x12B\n" +
-	"\bfailures\x18\x02 \x03(\v2&.reprise.journal.v1.GridBounds.FailureR\bfailures\x12E\n" +
-	"\tleftovers\x18\x03 \x03(\v2'.reprise.journal.v1.GridBounds.LeftoverR\tleftovers\x12:\n" +
-	"\x05freed\x18\x04 \x03(\v2$.reprise.journal.v1.GridBounds.FreedR\x05freed\x12?\n" +
-	"\achanges\x18\x05 \x03(\v2%.reprise.journal.v1.GridBounds.ChangeR\achanges\x1a1\n" +
-	"\aFailure\x12\x10\n" +
+	"\x04room\x18\x01 \x01(\x03R\x04room\x12;\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1f.reprise.journal.v1.GridFailureR\bfailures\x12;\n" +
+	"\baccounts\x18\x03 \x03(\v2\x1f.reprise.journal.v1.GridAccountR\baccounts\x128\n" +
+	"\achanges\x18\x04 \x03(\v2\x1e.reprise.journal.v1.GridChangeR\achanges\"K\n" +
+	"\vGridFailure\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x1aL\n" +
-	"\bLeftover\x12\x14\n" +
-	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x1a3\n" +
-	"\x05Freed\x12\x14\n" +
-	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x1ai\n" +
-	"\x06Change\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\tR\x06device\x12\x12\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xba\x01\n" +
+	"\vGridAccount\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12<\n" +
+	"\tleftovers\x18\x02 \x03(\v2\x1e.reprise.journal.v1.GridChargeR\tleftovers\x124\n" +
+	"\x05freed\x18\x03 \x03(\v2\x1e.reprise.journal.v1.GridChargeR\x05freed\x12!\n" +
+	"\flooked_until\x18\x04 \x01(\x03R\vlookedUntil\"b\n" +
+	"\n" +
+	"GridCharge\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06faults\x18\x04 \x03(\x04R\x06faults\"m\n" +
+	"\n" +
+	"GridChange\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
@@ -378,22 +414,23 @@ func file_reprise_journal_v1_bounds_proto_rawDescGZIP() []byte {
 
 var file_reprise_journal_v1_bounds_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_journal_v1_bounds_proto_goTypes = []any{
-	(*GridBounds)(nil),          // 0: reprise.journal.v1.GridBounds
-	(*GridBounds_Failure)(nil),  // 1: reprise.journal.v1.GridBounds.Failure
-	(*GridBounds_Leftover)(nil), // 2: reprise.journal.v1.GridBounds.Leftover
-	(*GridBounds_Freed)(nil),    // 3: reprise.journal.v1.GridBounds.Freed
-	(*GridBounds_Change)(nil),   // 4: reprise.journal.v1.GridBounds.Change
+	(*GridBounds)(nil),  // 0: reprise.journal.v1.GridBounds
+	(*GridFailure)(nil), // 1: reprise.journal.v1.GridFailure
+	(*GridAccount)(nil), // 2: reprise.journal.v1.GridAccount
+	(*GridCharge)(nil),  // 3: reprise.journal.v1.GridCharge
+	(*GridChange)(nil),  // 4: reprise.journal.v1.GridChange
 }
 var file_reprise_journal_v1_bounds_proto_depIdxs = []int32{
-	1, // 0: reprise.journal.v1.GridBounds.failures:type_name -> reprise.journal.v1.GridBounds.Failure
-	2, // 1: reprise.journal.v1.GridBounds.leftovers:type_name -> reprise.journal.v1.GridBounds.Leftover
-	3, // 2: reprise.journal.v1.GridBounds.freed:type_name -> reprise.journal.v1.GridBounds.Freed
-	4, // 3: reprise.journal.v1.GridBounds.changes:type_name -> reprise.journal.v1.GridBounds.Change
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: reprise.journal.v1.GridBounds.failures:type_name -> reprise.journal.v1.GridFailure
+	2, // 1: reprise.journal.v1.GridBounds.accounts:type_name -> reprise.journal.v1.GridAccount
+	4, // 2: reprise.journal.v1.GridBounds.changes:type_name -> reprise.journal.v1.GridChange
+	3, // 3: reprise.journal.v1.GridAccount.leftovers:type_name -> reprise.journal.v1.GridCharge
+	3, // 4: reprise.journal.v1.GridAccount.freed:type_name -> reprise.journal.v1.GridCharge
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_bounds_proto_init() }

@@ -47,6 +47,7 @@ type GridState struct {
 	// The version of the rules in force, left out if it is 1.
 	Semantics     uint32        `protobuf:"varint,16,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	Pressure      *GridPressure `protobuf:"bytes,41,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	Bounds        *GridBounds   `protobuf:"bytes,60,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *GridState) GetSemantics() uint32 {
 func (x *GridState) GetPressure() *GridPressure {
 	if x != nil {
 		return x.Pressure
+	}
+	return nil
+}
+
+func (x *GridState) GetBounds() *GridBounds {
+	if x != nil {
+		return x.Bounds
 	}
 	return nil
 }
@@ -1426,7 +1434,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xe2\x05\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\x9a\x06\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1448,7 +1456,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"admissions\x18\x0f \x03(\v2\x1a.reprise.journal.v1.SubmitR\n" +
 	"admissions\x12\x1c\n" +
 	"\tsemantics\x18\x10 \x01(\rR\tsemantics\x12<\n" +
-	"\bpressure\x18) \x01(\v2 .reprise.journal.v1.GridPressureR\bpressure\"\xdc\x01\n" +
+	"\bpressure\x18) \x01(\v2 .reprise.journal.v1.GridPressureR\bpressure\x126\n" +
+	"\x06bounds\x18< \x01(\v2\x1e.reprise.journal.v1.GridBoundsR\x06bounds\"\xdc\x01\n" +
 	"\fGridPressure\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\x12!\n" +
 	"\fpasses_until\x18\x02 \x01(\x03R\vpassesUntil\x12>\n" +
@@ -1592,16 +1601,17 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridPressure_Owner)(nil), // 14: reprise.journal.v1.GridPressure.Owner
 	(*Token)(nil),              // 15: reprise.journal.v1.Token
 	(*Submit)(nil),             // 16: reprise.journal.v1.Submit
-	(reprisev1.Domain)(0),      // 17: reprise.v1.Domain
-	(*Maintenance)(nil),        // 18: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 19: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 20: reprise.v1.Reason
-	(*Idle)(nil),               // 21: reprise.journal.v1.Idle
-	(*Ended)(nil),              // 22: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 23: reprise.v1.Fault
-	(*Program)(nil),            // 24: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 25: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 26: reprise.journal.v1.Quota
+	(*GridBounds)(nil),         // 17: reprise.journal.v1.GridBounds
+	(reprisev1.Domain)(0),      // 18: reprise.v1.Domain
+	(*Maintenance)(nil),        // 19: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 20: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 21: reprise.v1.Reason
+	(*Idle)(nil),               // 22: reprise.journal.v1.Idle
+	(*Ended)(nil),              // 23: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 24: reprise.v1.Fault
+	(*Program)(nil),            // 25: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 26: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 27: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	2,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
@@ -1613,28 +1623,29 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	12, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
 	16, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
 	1,  // 8: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	14, // 9: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	17, // 10: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	18, // 11: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	6,  // 12: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	4,  // 13: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	5,  // 14: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	8,  // 15: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	19, // 16: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	20, // 17: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	21, // 18: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	9,  // 19: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	22, // 20: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	23, // 21: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	24, // 22: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	25, // 23: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	26, // 24: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	13, // 25: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 9: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
+	14, // 10: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	18, // 11: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	19, // 12: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	6,  // 13: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	4,  // 14: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	5,  // 15: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	8,  // 16: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	20, // 17: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	21, // 18: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	22, // 19: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	9,  // 20: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	23, // 21: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	24, // 22: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	25, // 23: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	26, // 24: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	27, // 25: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	13, // 26: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -1642,6 +1653,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 	if File_reprise_journal_v1_grid_proto != nil {
 		return
 	}
+	file_reprise_journal_v1_bounds_proto_init()
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_decision_proto_init()
 	type x struct{}

@@ -57,6 +57,8 @@ type gridWork struct {
 	// sealed is that of earlier epochs which the grid had not executed when this one began, and backlog is its sum.
 	sealed  []sealedWork
 	backlog int
+	// roomStated says that this leader has told the grid its room.
+	roomStated bool
 }
 
 type sealedWork struct {

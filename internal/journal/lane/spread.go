@@ -56,6 +56,7 @@ func millicoresOf(survey balance.Survey) (millicores []float64) {
 }
 
 func (c *controlDuties) spreadLoad() {
+	c.stateRoom()
 	survey, known := c.survey()
 	if !known || !c.raft.Writable() || c.raft.Pending() >= maxUnsealed {
 		c.spreading = spreading{}

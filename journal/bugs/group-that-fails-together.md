@@ -1,0 +1,13 @@
+# A group that fails together
+
+**How it showed.** 3,000 jobs under `abort_owner` failed in one epoch. The journal nodes ran out of memory, and again after each restart.
+
+**Cause.** Each failure listed, told and terminated every live member, stopped or not, and those lists were kept for ten minutes.
+
+**Fix.** In semantics 3 a fault takes only the members that have not been told to end, and the group then leaves the index. Which members those are
+depends on earlier faults. So they are no longer in the fault's own record, which every affected job sees, but each in a `scope` record of its
+own. Only a job that is in the earlier fault's scope can tell the difference, and both containment tests hold unchanged.
+
+**Cost.** A reader of the grid's records finds a group's members after the fault's record. `ListFaults` gives them as before.
+
+**Tests.** `TestAGroupThatFailsTogetherCostsInProportionToItsSize`, `TestAJobThatJoinsASweptGroupIsReachedByItsNextFault`, `testdata/escalation.txt`.

@@ -55,8 +55,10 @@ type testCluster struct {
 	operator *client.Client
 }
 
-func startCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: model.Semantics}}
+func startCluster(t testing.TB) *testCluster { return startClusterUnder(t, model.Semantics) }
+
+func startClusterUnder(t testing.TB, semantics uint32) *testCluster {
+	c := &testCluster{t: t, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: semantics}}
 	var ids []uint32
 	var meshes, apis []net.Listener
 	for i := range 3 {

@@ -75,14 +75,14 @@ func (ps *programs) compile(ctx context.Context, inForce rules.Set, filename, so
 	return ps.entry(key, inForce, filename, source)()
 }
 
-// hasHash reports whether a source file has that hash under any rules. A submission may be retried after they change.
-func (ps *programs) hasHash(ctx context.Context, filename, source string, hash []byte) bool {
+// rulesOf returns the rules under which a source file has that hash, if any. A submission may be retried after they change.
+func (ps *programs) rulesOf(ctx context.Context, filename, source string, hash []byte) (rules.Set, bool) {
 	for _, set := range slices.Backward(rules.All()) {
 		if p, err := ps.compile(ctx, set, filename, source); err == nil && bytes.Equal(p.hash, hash) {
-			return true
+			return set, true
 		}
 	}
-	return false
+	return rules.Set{}, false
 }
 
 func (ps *programs) entry(key programKey, inForce rules.Set, filename, source string) func() (*program, error) {

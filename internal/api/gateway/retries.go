@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/gather"
 )
@@ -88,10 +89,10 @@ func (g *Gateway) newLookUps() *lookUps {
 }
 
 // sameSubmission refuses a request id that belongs to a job with other content.
-func sameSubmission(submit *journalpb.Submit, job *reprisev1.Job, sameProgram bool) error {
+func sameSubmission(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder rules.Set, sameProgram bool) error {
 	what := "another program"
 	if sameProgram {
-		if what = differingField(submit, job); what == "" {
+		if what = differingField(submit, job, compiledUnder); what == "" {
 			return nil
 		}
 		what = "another value of " + what
@@ -100,11 +101,12 @@ func sameSubmission(submit *journalpb.Submit, job *reprisev1.Job, sameProgram bo
 }
 
 // differingField names a field of the spec in which they differ, but for what the grid changes in a job's spec.
-func differingField(submit *journalpb.Submit, job *reprisev1.Job) string {
+func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder rules.Set) string {
 	if job.State == reprisev1.JobState_JOB_STATE_REFUSED && job.Reason == reprisev1.Reason_REASON_LIMIT || proto.Equal(submit.Spec, job.Spec) {
 		return ""
 	}
-	asked, has := plainSpec(submit.Spec), plainSpec(job.Spec)
+	asked, _ := specUnder(compiledUnder, plainSpec(submit.Spec))
+	has, _ := specUnder(compiledUnder, plainSpec(job.Spec))
 	if asked.Project == "" || asked.Project == submit.Owner {
 		asked.Project = has.Project
 	}

@@ -39,7 +39,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	req.Filename = cmp.Or(req.Filename, "main.star")
 	req.Spec = cmp.Or(req.Spec, &reprisev1.JobSpec{})
 	req.Spec.ArgsJson = strings.TrimPrefix(req.Spec.ArgsJson, "\uFEFF")
-	if err := checkSubmission(req); err != nil {
+	if err := cmp.Or(checkKnownFields(req.Spec), checkSubmission(req)); err != nil {
 		return nil, err
 	}
 	if most := g.largestPartMiB; req.Spec.MemoryMib > most {
@@ -66,11 +66,18 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	}
 	job, err := g.earlierJob(ctx, submit, newSince)
 	if job == nil && err == nil {
-		job, err = g.admitOnce(ctx, submit, p)
+		if _, lacked := specUnder(inForce, req.Spec); lacked == "" {
+			job, err = g.admitOnce(ctx, submit, p)
+		} else if job, err = g.admitted(ctx, submit); job == nil && err == nil { // An earlier release may have started it.
+			err = needsUpgrade(lacked, inForce)
+		}
 	}
 	if job, err = g.withArgs(ctx, job, err); err == nil {
-		sameProgram := bytes.Equal(job.ProgramHash, p.hash) || g.programs.hasHash(ctx, req.Filename, req.Source, job.ProgramHash)
-		err = sameSubmission(submit, job, sameProgram)
+		compiledUnder, sameProgram := inForce, bytes.Equal(job.ProgramHash, p.hash)
+		if !sameProgram {
+			compiledUnder, sameProgram = g.programs.rulesOf(ctx, req.Filename, req.Source, job.ProgramHash)
+		}
+		err = sameSubmission(submit, job, compiledUnder, sameProgram)
 	}
 	if err != nil {
 		return nil, err

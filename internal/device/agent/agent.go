@@ -48,6 +48,7 @@ type Agent struct {
 
 	devices []*device
 	byName  map[string]*device
+	order   controlOrder
 	windows map[windowID]*window
 	// closed windows are remembered while an update could still name them.
 	closed []*window
@@ -155,7 +156,8 @@ func (a *Agent) control(request *reprisev1.ControlDeviceRequest) *meshpb.DeviceC
 		return &meshpb.DeviceControlled{Target: describer.Target(d.index)}
 	}
 	a.due = true
-	if err := a.driver.Control(a.now(), request); err != nil {
+	pass := func(request *reprisev1.ControlDeviceRequest) error { return a.driver.Control(a.now(), request) }
+	if err := a.order.control(request, pass); err != nil {
 		return &meshpb.DeviceControlled{Error: err.Error()}
 	}
 	return &meshpb.DeviceControlled{}

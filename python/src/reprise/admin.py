@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from datetime import datetime
 
 from ._transport import Transport
-from ._wire import Seconds, encode_duration, in_utc, seconds_of
+from ._wire import Json, Seconds, encode_duration, in_utc, seconds_of
 
 
 class Admin:
@@ -14,23 +14,28 @@ class Admin:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
 
+    def _change(self, method: str, request: Json) -> None:
+        """Names the cluster's present epoch, so that a slow attempt cannot undo a later change."""
+        epoch = self._transport.call("ListDevices", {}).get("epoch")
+        self._transport.call(method, request | ({"seenEpoch": epoch} if epoch else {}))
+
     def set_quota(self, project: str, allowance: Seconds, *, period: Seconds = 0, members: Sequence[str] = ()) -> None:
         """Sets the device time that a project may book in each period, or with no period, in all."""
         amounts = {"allowance": encode_duration(allowance), "period": encode_duration(period)}
-        self._transport.call("SetQuota", {"quota": {"project": project, "members": members} | amounts})
+        self._change("SetQuota", {"quota": {"project": project, "members": members} | amounts})
 
     def remove_quota(self, project: str) -> None:
-        self._transport.call("SetQuota", {"quota": {"project": project}, "remove": True})
+        self._change("SetQuota", {"quota": {"project": project}, "remove": True})
 
     def add_maintenance(self, device: str, start: datetime, end: datetime, *, name: str | None = None) -> str:
         """Keeps new bookings off a device, and returns the name by which to undo that."""
         name = name or secrets.token_hex(4)
         span = {"start": in_utc(start).isoformat(), "end": in_utc(end).isoformat()}
-        self._transport.call("SetMaintenance", {"requestId": name, "device": device} | span)
+        self._change("SetMaintenance", {"requestId": name, "device": device} | span)
         return name
 
     def remove_maintenance(self, device: str, name: str) -> None:
-        self._transport.call("SetMaintenance", {"requestId": name, "device": device})
+        self._change("SetMaintenance", {"requestId": name, "device": device})
 
     def fail(self, device: str, seconds: Seconds = 0, *, for_good: bool = False) -> None:
         """Takes a simulated device down for that long, or until it is restored.
@@ -38,11 +43,11 @@ class Admin:
         With ``for_good`` every window on it is revoked, however far away, and none is given back.
         """
         outage = {"forMs": round(seconds_of(seconds) * 1000), "forGood": for_good}
-        self._transport.call("ControlDevice", {"target": device, "action": "fail"} | outage)
+        self._change("ControlDevice", {"target": device, "action": "fail"} | outage)
 
     def restore(self, device: str) -> None:
-        self._transport.call("ControlDevice", {"target": device, "action": "restore"})
+        self._change("ControlDevice", {"target": device, "action": "restore"})
 
     def tune(self, device: str, **settings: float) -> None:
         """Changes a simulated device's settings, such as ``readout_error``."""
-        self._transport.call("ControlDevice", {"target": device, "action": "set", "settings": settings})
+        self._change("ControlDevice", {"target": device, "action": "set", "settings": settings})

@@ -11,35 +11,49 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// lastRelease wrote semantics 1, and version 1 of every stored format.
-const lastRelease = "6c412bb"
+// release is a commit that was released. The first also wrote version 1 of every stored format.
+type release struct {
+	commit    string
+	semantics int
+	// build makes it from the repository's history, beside this source's binary.
+	build func() (string, error)
+}
 
-// buildLastRelease builds it from the repository's history, beside this source's binary.
-var buildLastRelease = sync.OnceValues(func() (string, error) {
-	source, binary := reprise+"-source", reprise+"-"+lastRelease
-	if err := os.Mkdir(source, 0o700); err != nil {
-		return "", err
-	}
-	const script = `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && go build -buildvcs=false -o "$3" ./cmd/reprise`
-	if output, err := exec.Command("sh", "-c", script, "sh", lastRelease, source, binary).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building %s: %w\n%s", lastRelease, err, output)
-	}
-	return binary, nil
-})
+var releases = []release{newRelease("6c412bb", 1), newRelease("ed40cd2", 2)}
 
-// twoReleases returns one user with the last release, who has started a cluster, and the same user with this source.
-func twoReleases(t *testing.T) (old, upgraded user) {
-	if output, err := exec.Command("git", "cat-file", "-e", lastRelease+"^{commit}").CombinedOutput(); err != nil {
-		t.Skipf("this needs commit %s, from a clone with the whole history: %v: %s", lastRelease, err, output)
+func newRelease(commit string, semantics int) release {
+	return release{commit, semantics, sync.OnceValues(func() (string, error) {
+		source, binary := reprise+"-source-"+commit, reprise+"-"+commit
+		if err := os.Mkdir(source, 0o700); err != nil {
+			return "", err
+		}
+		const script = `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && go build -buildvcs=false -o "$3" ./cmd/reprise`
+		if output, err := exec.Command("sh", "-c", script, "sh", commit, source, binary).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("building %s: %w\n%s", commit, err, output)
+		}
+		return binary, nil
+	})}
+}
+
+// fromEachRelease gives a test one user with a release, who has started a cluster, and the same user with this source.
+func fromEachRelease(t *testing.T, test func(r release, old, upgraded user)) {
+	t.Parallel()
+	for _, r := range releases {
+		t.Run(r.commit, func(t *testing.T) {
+			t.Parallel()
+			if output, err := exec.Command("git", "cat-file", "-e", r.commit+"^{commit}").CombinedOutput(); err != nil {
+				t.Skipf("this needs commit %s, from a clone with the whole history: %v: %s", r.commit, err, output)
+			}
+			upgraded := newUser(t)
+			old := upgraded
+			var err error
+			old.binary, err = r.build()
+			old.must(err)
+			t.Cleanup(func() { upgraded.ok("down") })
+			old.ok("up", "--detach", "--lanes", "2", "--archive", "archive")
+			test(r, old, upgraded)
+		})
 	}
-	upgraded = newUser(t)
-	old = upgraded
-	var err error
-	old.binary, err = buildLastRelease()
-	old.must(err)
-	t.Cleanup(func() { upgraded.ok("down") })
-	old.ok("up", "--detach", "--lanes", "2", "--archive", "archive")
-	return old, upgraded
 }
 
 // language answers each message with whether it has the library of semantics 2, in which "-nan" is a number.
@@ -80,12 +94,29 @@ func (u user) asks(job string, want any) {
 	u.json("send", job, "0", "--reply").is("reply", want)
 }
 
-func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
-	t.Parallel()
-	old, u := twoReleases(t)
+// patient waits for a device that is down, and then measures on it.
+const patient = `
+def measure():
+    while not run(book("alpha/q0", 1), "qubit q; bit c; c = measure q;", shots = 8).ok:
+        pass
+    return True
+
+def main(args):
+    spawn(measure, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+
+const fragile = "def main(args):\n    recv(kind = 'client')\n    fail('a bug')\n"
+
+func TestRollingUpgradeFromEachRelease(t *testing.T) { fromEachRelease(t, upgradeNodeByNode) }
+
+func upgradeNodeByNode(r release, old, u user) {
 	l, latest := u.startLoad(), fmt.Sprint(model.Semantics)
 	elder, holding := old.start("language", language, "--request-id", "elder"), old.start("holder", holder)
 	old.asks(holding, true)
+	old.ok("devices", "fail", "alpha/q0")
+	waiting, inGroup := old.start("patient", patient), []string{"--on-fault", "abort_owner", "--group", "sweep"}
+	failing, sibling := old.start("fragile", fragile, inGroup...), old.start("fragile", fragile, inGroup...)
 	old.ok("checkpoint")
 
 	// Each mixture runs jobs, and takes a checkpoint that copies of both releases agree on.
@@ -97,8 +128,8 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 		u.asks(holding, true)
 	}
 	u.change("restart", "journal-3", "worker-3")
-	u.json("cluster").is("semantics", 1)
-	u.asks(u.start("language", language), false)
+	u.json("cluster").is("semantics", r.semantics)
+	u.asks(u.start("language", language), r.semantics > 1)
 	old.json("replay").replayed()
 
 	u.change("semantics", latest)
@@ -109,18 +140,25 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	// The agents still run the last release. The restarts make the older jobs go on from a checkpoint of the new rules.
 	u.ok("checkpoint")
 	u.change("restart", "worker-1", "worker-2", "worker-3")
-	u.asks(elder, false)
+	u.asks(elder, r.semantics > 1)
 	u.asks(holding, true)
+	u.json("faults").is("faults.#", 1)
+	u.ok("devices", "restore", "alpha/q0")
+	u.ok("send", failing, "0")
+	for job, state := range map[string]string{waiting: "succeeded", failing: "failed", sibling: "terminated"} {
+		u.eventually("job "+job+" has "+state, func() bool { return u.json("status", job).at("state") == state })
+	}
+	u.change("restart", "agent-1", "agent-2")
+	u.eventually("the window is back", func() bool { return u.json("send", holding, "0", "--reply").at("reply") == true })
 	l.verify()
-	u.json("faults").is("faults.#", 0)
 	u.ok("export", elder, "--out", "elder.evidence")
 	u.ok("verify", "elder.evidence")
-	old.fails("has format 2, and this release reads up to 1; use a newer reprise", "verify", "elder.evidence")
+	old.fails([]string{1: "has format 2, and this release reads up to 1; use a newer reprise", 2: "upgrade"}[r.semantics], "verify", "elder.evidence")
 }
 
-func TestUpTakesOverTheLastReleasesFolder(t *testing.T) {
-	t.Parallel()
-	old, u := twoReleases(t)
+func TestUpTakesOverEachReleasesFolder(t *testing.T) { fromEachRelease(t, takeOverFolder) }
+
+func takeOverFolder(r release, old, u user) {
 	ada, _ := old.researcher("ada")
 	counter, elder := ada.submit("counter.star"), old.start("language", language)
 	ended := old.json("submit", filepath.Join(examples, "shots.star"), "--wait")
@@ -135,7 +173,7 @@ func TestUpTakesOverTheLastReleasesFolder(t *testing.T) {
 	u.json("cluster").is("semantics", model.Semantics)
 	ada.binary = ""
 	ada.json("send", counter, "1", "--reply").is("reply", 8)
-	u.asks(elder, false)
+	u.asks(elder, r.semantics > 1)
 	u.asks(u.start("language", language), true)
 	u.json("replay", ended.text("job")).is("hash", before.at("hash"))
 	u.contains(u.ok("logs", counter), "delivery")

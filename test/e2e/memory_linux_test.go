@@ -172,15 +172,13 @@ func TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies(t *testing.T) {
 		t.Errorf("the replay of a job that was spilled differs: %v", verdict)
 	}
 
-	// A journal node replays several of its parts at once, and may have to refuse.
+	// Its parts together do not fit in a journal node.
 	wide := start(16, 100, 64)
 	c.grow(ctx, wide)
 	must(c.api.Finish(ctx, wide.Id))(t)
 	must(c.api.Wait(ctx, wide.Id))(t)
-	if _, err := c.api.ReplayJob(ctx, wide.Id, nil); err != nil && !strings.Contains(err.Error(), "too little memory") {
-		t.Errorf("replaying the wide job: %v", err)
-	} else {
-		t.Log("replaying the wide job:", err)
+	if verdict := must(c.api.ReplayJob(ctx, wide.Id, nil))(t); len(verdict.Divergences) > 0 {
+		t.Errorf("the replay of the wide job differs: %v", verdict)
 	}
 	if faults := must(client.Call(ctx, c.api, client.API.ListFaults, &reprisev1.ListFaultsRequest{}))(t).Faults; len(faults) > 0 {
 		t.Errorf("unexpected faults: %v", faults)

@@ -8,15 +8,15 @@ import (
 // recordsHeadroom holds what one slice usually writes: its fuel's worth, and one more payload.
 const recordsHeadroom = model.MaxPayload + pooledBytes
 
-// cellBytes is about what a live cell takes before its program has allocated anything.
-const cellBytes = 2 << 10
+// cellBytes is about what a live cell takes before its program has allocated anything, with peerBytes for each part of its job.
+const cellBytes, peerBytes = 2 << 10, 16
 
 // Footprint returns about how much memory the cell holds. It includes garbage made since the last Weigh.
 func (c *Cell) Footprint() int64 {
 	if c.m == nil {
 		return 0
 	}
-	return cellBytes + c.m.Footprint() + c.loan.outcomes.bytes + int64(cap(c.records)+len(c.argsJSON))
+	return cellBytes + c.m.Footprint() + c.loan.outcomes.bytes + int64(cap(c.records)+len(c.argsJSON)+c.parts*peerBytes)
 }
 
 // Weigh takes the garbage out of Footprint, and returns the work that this was, in fuel.

@@ -15,6 +15,8 @@ type State struct {
 	// CellBytes is the size of the cells' states, kept or not. Under a Governor, Sum is their hash.
 	Sum       uint64
 	CellBytes int
+	// Unloadable names a cell whose state Load would refuse, if there is one.
+	Unloadable model.CellID
 }
 
 // Bytes returns a copy of a state from a Set that has no Governor, and so no files.

@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 )
@@ -49,6 +51,8 @@ const (
 	plentyStep = 256 << 10
 	// A cell that does not grow is weighed again after working reweighAfter times as long as that takes.
 	reweighAfter = 20
+	// slotBytes is about what the Set keeps for each cell, even one that is on the disk.
+	slotBytes = 1 << 10
 )
 
 // Governed is a Set on a worker. It adds all that depends on the machine: memory, the disk and other cores.
@@ -83,6 +87,8 @@ type governed struct {
 	credit int64
 	// weight and savedBytes are its sizes when it was last weighed and saved.
 	weight, savedBytes int64
+	program            programUse
+	programShare       int64
 	// weighDue and saveDue are work for the cell's next turn.
 	weighDue, saveDue bool
 	// asking says that the account has the cell's size, and has given it no room yet.
@@ -143,7 +149,9 @@ func (g *Governed) weigh(sl *slot) {
 	sl.credit, sl.weighDue = reweighAfter*fuel, false
 	sl.weight = sl.cell.Footprint()
 	if program := sl.cell.Program(); program != nil {
-		g.accountOf(sl).Hold(program, program.Footprint())
+		if g.accountOf(sl).Hold(program, program.Footprint()); sl.program.bytes == 0 {
+			sl.program = useOf(program.Bytecode())
+		}
 	} else {
 		sl.credit = 0 // it may be about to start
 	}
@@ -153,6 +161,7 @@ func (g *Governed) weigh(sl *slot) {
 
 // Weigh has the next Run bring every account up to date. It returns what the cells weighed before.
 func (g *Governed) Weigh() (bytes int64) {
+	g.sharePrograms()
 	for _, sl := range g.slots {
 		bytes += sl.heft()
 		if sl.unwritable = false; sl.credit <= 0 && sl.resume == nil && sl.image == nil && !sl.away {
@@ -163,8 +172,29 @@ func (g *Governed) Weigh() (bytes int64) {
 	return bytes
 }
 
-// heft is about what a cell takes when it is in memory.
-func (sl *slot) heft() int64 { return max(sl.weight, sl.savedBytes) }
+// programUse tells a cell's program from others without keeping it.
+type programUse struct {
+	hash  uint64
+	bytes int64
+}
+
+func useOf(bytecode string) programUse {
+	return programUse{xxhash.Sum64String(bytecode), int64(len(bytecode))}
+}
+
+// sharePrograms divides each program's bytecode among its cells. That stays in memory when they leave for the disk.
+func (g *Governed) sharePrograms() {
+	users := map[programUse]int64{}
+	for _, sl := range g.slots {
+		users[sl.program]++
+	}
+	for _, sl := range g.slots {
+		sl.programShare = sl.program.bytes / users[sl.program]
+	}
+}
+
+// heft is about what a cell takes when it is in memory, with its part of its program.
+func (sl *slot) heft() int64 { return slotBytes + max(sl.weight, sl.savedBytes) + sl.programShare }
 
 // Size is a guess at what the cells hold, which costs them no work.
 func (g *Governed) Size() (bytes int64) {
@@ -249,6 +279,7 @@ func (g *Governed) Position(id model.CellID) (epoch model.Epoch, idle bool) {
 // Those of a cell that is away are freed when it comes back.
 func (g *Governed) Close() {
 	g.closed = true
+	g.sendAway() // a panic may have kept them back
 	for _, sl := range slices.Clone(g.slots) {
 		if !sl.away {
 			g.abandon(sl)

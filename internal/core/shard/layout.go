@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -22,30 +23,30 @@ const LoadFactor = 3
 
 // These fields are written and read by hand, as package proto would copy all the cells in one go.
 const (
-	cellsField protowire.Number = 4 // of ShardState
-	stateField protowire.Number = 3 // of CellState
+	programsField protowire.Number = 3 // of ShardState
+	cellsField    protowire.Number = 4 // of ShardState
+	stateField    protowire.Number = 3 // of CellState
 )
 
 // layOut joins the cells into an encoded ShardState.
 func (c *cut) layOut() {
 	slices.SortFunc(c.cells, func(a, b savedCell) int { return cmp.Compare(a.id, b.id) })
-	state := &journalpb.ShardState{Version: stateVersion, Epoch: uint64(c.epoch)}
+	programs := []stored.Bytes{stored.Memory(model.Marshal(&journalpb.ShardState{Version: stateVersion, Epoch: uint64(c.epoch)}))}
 	indexes := make(map[string]uint32)
-	pieces := []stored.Bytes{nil}
+	var pieces []stored.Bytes
 	for _, saved := range c.cells {
 		index, known := indexes[saved.bytecode]
 		if !known {
-			index = uint32(len(state.Programs))
+			index = uint32(len(indexes))
 			indexes[saved.bytecode] = index
-			state.Programs = append(state.Programs, []byte(saved.bytecode))
+			programs = append(programs, stored.Memory(stored.FieldHead(programsField, int64(len(saved.bytecode)))), strings.NewReader(saved.bytecode))
 		}
 		size := saved.state.Size()
 		fields := append(model.Marshal(&journalpb.CellState{Id: uint64(saved.id), Program: index}), stored.FieldHead(stateField, size)...)
 		head := append(stored.FieldHead(cellsField, int64(len(fields))+size), fields...)
 		pieces = append(pieces, stored.Memory(head), saved.state)
 	}
-	pieces[0] = stored.Memory(model.Marshal(state))
-	c.Stored = stored.Join(pieces...)
+	c.Stored = stored.Join(append(programs, pieces...)...)
 }
 
 // Load restores a Set from a checkpoint. Its next input is the marker after the
@@ -67,7 +68,7 @@ func Open(state stored.Bytes, programs *cell.Programs, sink Sink) (*Set, error) 
 		return nil, fmt.Errorf("the shard's checkpoint is damaged: %w", err)
 	}
 	if saved.Version != stateVersion {
-		return nil, fmt.Errorf("the shard's checkpoint has format %d, but this release reads format %d; upgrade it", saved.Version, stateVersion)
+		return nil, cmp.Or(model.Later("the shard's checkpoint has format", uint64(saved.Version), stateVersion), errors.New("the shard's checkpoint is damaged: it has no format"))
 	}
 	s.epoch = model.Epoch(saved.Epoch)
 	for _, encoded := range cells {
@@ -110,7 +111,7 @@ func (s *Set) loadCell(encoded stored.Bytes, programs [][]byte) (model.CellID, e
 func (s *Set) addUnread(id model.CellID, bytecode string, state stored.Bytes) {
 	sl := s.add(cell.New(id, s.env))
 	sl.image, sl.savedBytes = &image{bytecode: bytecode, state: state, unread: true}, state.Size()
-	sl.weight = (LoadFactor - 1) * sl.savedBytes
+	sl.weight, sl.program = (LoadFactor-1)*sl.savedBytes, useOf(bytecode)
 	s.spilled++
 	s.timers.set(sl, 1)
 }

@@ -81,6 +81,11 @@ func (s *Set) save(sl *slot, before model.Epoch, limit int64) (done bool) {
 		if sl.savedBytes = int64(sl.size); sl.pieces != nil {
 			saved.state = stored.Join(sl.pieces...)
 		}
+		for _, c := range sl.owed {
+			if c.epoch < before && !sl.saver.Loadable() {
+				c.Unloadable = sl.id
+			}
+		}
 	}
 	sl.pay(before, saved)
 	sl.saving = saving{}

@@ -3,6 +3,7 @@
 package stored
 
 import (
+	"errors"
 	"io"
 	"slices"
 
@@ -36,6 +37,18 @@ func (m Memory) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return n, nil
 }
+
+// Buffer is a File in memory.
+type Buffer struct{ Memory }
+
+// Write implements File.
+func (b *Buffer) Write(p []byte) (int, error) {
+	b.Memory = append(b.Memory, p...)
+	return len(p), nil
+}
+
+// ErrDamaged is the error of reading other bytes from a File than were written.
+var ErrDamaged = errors.New("the disk returned other bytes than were spilled to it")
 
 // Section returns some of the bytes, without a copy.
 func Section(b Bytes, offset, size int64) Bytes {
@@ -98,7 +111,20 @@ const longestHead = 20
 
 // UnmarshalAround decodes a message but for one field of bytes or messages, whose values it returns unread.
 func UnmarshalAround(encoded Bytes, field protowire.Number, msg proto.Message) (values []Bytes, err error) {
-	var others []byte
+	others, err := Split(encoded, func(number protowire.Number, value Bytes) bool {
+		if number == field {
+			values = append(values, value)
+		}
+		return number == field
+	})
+	if err != nil {
+		return nil, err
+	}
+	return values, proto.Unmarshal(others, msg)
+}
+
+// Split offers each field of bytes or messages, unread. It returns the message without those that were taken.
+func Split(encoded Bytes, take func(field protowire.Number, value Bytes) bool) (others []byte, err error) {
 	for at := int64(0); at < encoded.Size(); {
 		left := encoded.Size() - at
 		head, err := Read(Section(encoded, at, min(left, longestHead)))
@@ -113,16 +139,16 @@ func UnmarshalAround(encoded Bytes, field protowire.Number, msg proto.Message) (
 			return nil, io.ErrUnexpectedEOF
 		}
 		size := headSize + int64(valueSize)
-		if number == field {
-			values = append(values, Section(encoded, at+headSize, int64(valueSize)))
-		} else if other, err := Read(Section(encoded, at, size)); err != nil {
-			return nil, err
-		} else {
+		if number == 0 || !take(number, Section(encoded, at+headSize, int64(valueSize))) {
+			other, err := Read(Section(encoded, at, size))
+			if err != nil {
+				return nil, err
+			}
 			others = append(others, other...)
 		}
 		at += size
 	}
-	return values, proto.Unmarshal(others, msg)
+	return others, nil
 }
 
 // consumeHead measures a field. One that has no length is all head, and gets the number 0.

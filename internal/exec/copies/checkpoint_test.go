@@ -21,15 +21,26 @@ type restoredMachine struct {
 	checkpoint *journalpb.ShardCheckpoint
 	file       stored.File
 	noRoom     error
+	shelved    int
 }
 
 // staged is a file that the subscriber does not take for its own buffer.
-type staged struct{ buffer }
+type staged struct{ stored.Buffer }
 
 func (m *restoredMachine) Stage(int64) (stored.File, error) { return m.file, m.noRoom }
 
-func (m *restoredMachine) RestoreStaged(state stored.Bytes, outbox []byte) (err error) {
-	m.checkpoint = &journalpb.ShardCheckpoint{Outbox: outbox}
+func (*restoredMachine) Allowance() int64 { return 1 << 20 }
+
+func (m *restoredMachine) Shelve(data []byte) stored.Bytes {
+	m.shelved += len(data)
+	return stored.Memory(data)
+}
+
+func (m *restoredMachine) RestoreStaged(state, outbox stored.Bytes) (err error) {
+	m.checkpoint = new(journalpb.ShardCheckpoint)
+	if m.checkpoint.Outbox, err = stored.Read(outbox); err != nil {
+		return err
+	}
 	m.checkpoint.State, err = stored.Read(state)
 	return err
 }
@@ -53,7 +64,7 @@ func fetchCheckpoint(t *testing.T, file stored.File) {
 		_, _ = random.Read(piece)
 		pieces, state = append(pieces, piece), append(state, stored.Memory(piece))
 	}
-	saved := encode(stored.Join(state...), []byte("outbox"))
+	saved := encode(stored.Join(state...), stored.Memory("outbox"))
 
 	env, machine := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)}), &restoredMachine{file: file, noRoom: errors.New("no room")}
 	f := New(env, 1, 0, replica.Node, machine, nil)

@@ -1,20 +1,25 @@
 package copies
 
 import (
-	"github.com/reprise-grid/reprise/internal/core/model"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/reprise-grid/reprise/internal/core/stored"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// stateField of a ShardCheckpoint is written and read by hand, as package proto would copy it.
-const stateField = 1
+// The fields of a ShardCheckpoint are written and read by hand, as package proto would copy them.
+const stateField, outboxField = 1, 2
 
 // encoding is an encoded ShardCheckpoint, in pieces that are never joined.
 type encoding struct{ stored.Bytes }
 
-func encode(state stored.Bytes, outbox []byte) encoding {
-	head := append(model.Marshal(&journalpb.ShardCheckpoint{Outbox: outbox}), stored.FieldHead(stateField, state.Size())...)
-	return encoding{stored.Join(stored.Memory(head), state)}
+func encode(state, outbox stored.Bytes) encoding {
+	pieces := []stored.Bytes{stored.Memory(stored.FieldHead(stateField, state.Size())), state}
+	if outbox.Size() > 0 {
+		pieces = slices.Insert[[]stored.Bytes, stored.Bytes](pieces, 0, stored.Memory(stored.FieldHead(outboxField, outbox.Size())), outbox)
+	}
+	return encoding{stored.Join(pieces...)}
 }
 
 func (e encoding) chunks() uint64 { return uint64((e.Size() + chunkBytes - 1) / chunkBytes) }
@@ -25,12 +30,17 @@ func (e encoding) chunk(number uint64) ([]byte, error) {
 	return stored.Read(stored.Section(e.Bytes, from, min(chunkBytes, e.Size()-from)))
 }
 
-// decode returns a checkpoint's state, which is part of the encoded bytes, and its outbox.
-func decode(encoded stored.Bytes) (state stored.Bytes, outbox []byte, err error) {
-	var checkpoint journalpb.ShardCheckpoint
-	states, err := stored.UnmarshalAround(encoded, stateField, &checkpoint)
-	if len(states) == 0 {
-		return stored.Memory(nil), checkpoint.Outbox, err
-	}
-	return states[len(states)-1], checkpoint.Outbox, err
+// decode returns a checkpoint's state and its outbox, which are parts of the encoded bytes.
+func decode(encoded stored.Bytes) (state, outbox stored.Bytes, err error) {
+	state, outbox = stored.Memory(nil), stored.Memory(nil)
+	_, err = stored.Split(encoded, func(field protowire.Number, value stored.Bytes) bool {
+		switch field {
+		case stateField:
+			state = value
+		case outboxField:
+			outbox = value
+		}
+		return true
+	})
+	return state, outbox, err
 }

@@ -11,7 +11,9 @@ const maxProgressDigests = 8192
 // Progress answers for one cell, which is done through that epoch, however far the others are.
 func (f *Subscriber) Progress(asked *meshpb.GetProgress, done model.Epoch) *meshpb.Progress {
 	r := &f.reporter
-	done = f.Confirmed(done)
+	if done = f.Confirmed(done); r.near < r.through {
+		done = min(done, r.near)
+	}
 	after := max(model.Epoch(asked.After), r.oldest)
 	var digests []model.CellDigest
 	// One cell's are in order even among those that are open.

@@ -36,15 +36,16 @@ const (
 type reporter struct {
 	open    []model.CellDigest // after through, in any order
 	marks   []uint64           // for each epoch after through
-	digests []model.CellDigest // oldest < epoch <= through, in order
+	digests []model.CellDigest // oldest < epoch <= near, in order
+	shelf   shelf              // near < epoch <= through
 
-	oldest, through model.Epoch
-	sent, acked     model.Epoch
-	sentAt, ackedAt time.Duration
+	oldest, near, through model.Epoch
+	sent, acked           model.Epoch
+	sentAt, ackedAt       time.Duration
 }
 
 func (r *reporter) start(epoch model.Epoch) {
-	*r = reporter{oldest: epoch, through: epoch, sent: epoch, acked: epoch}
+	*r = reporter{oldest: epoch, near: epoch, through: epoch, sent: epoch, acked: epoch}
 }
 
 // AddDigest notes the digest of a block.
@@ -85,11 +86,16 @@ func (f *Subscriber) Report(status Status) {
 	r := &f.reporter
 	f.uploads.worth.millicores = status.Millicores
 	r.close(min(status.Complete, f.uploads.savedThrough()))
-	if done := min(r.acked, f.News.Verified, r.through); done > r.oldest {
+	if done := min(r.acked, f.News.Verified, r.near); done > r.oldest {
 		r.digests, r.oldest = slices.Delete(r.digests, 0, model.DigestsThrough(r.digests, done)), done
 	}
-	from := min(max(r.sent, r.oldest), r.through)
-	r.sent, r.sentAt = min(r.through, from+maxReportEpochs), f.env.Uptime()
+	if err := f.restock(); err != nil {
+		f.env.Log().Error("digests cannot be read back from the disk; starting again from a checkpoint", "lane", f.lane, "shard", f.shard, "error", err)
+		f.Begin()
+		return
+	}
+	from := min(max(r.sent, r.oldest), r.near)
+	r.sent, r.sentAt = min(r.near, from+maxReportEpochs), f.env.Uptime()
 	unsent := r.digests[model.DigestsThrough(r.digests, from):]
 	if len(unsent) > maxReportDigests {
 		r.sent = min(r.sent, max(from+1, unsent[maxReportDigests].Epoch-1))
@@ -116,7 +122,7 @@ func (r *reporter) close(through model.Epoch) {
 	r.marks = slices.Delete(r.marks, 0, closed)
 	slices.SortFunc(r.open, model.CompareDigests)
 	n := model.DigestsThrough(r.open, through)
-	r.digests = append(r.digests, r.open[:n]...)
+	r.shelf.tail = append(r.shelf.tail, r.open[:n]...)
 	r.open, r.through = slices.Delete(r.open, 0, n), through
 }
 

@@ -2,7 +2,7 @@ package copies
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -28,15 +28,10 @@ type Spiller interface {
 	// It returns a file to fetch it into, or nil if there is room for it in memory.
 	Stage(bytes int64) (stored.File, error)
 	// RestoreStaged is Restore for a state that lies in that file.
-	RestoreStaged(state stored.Bytes, outbox []byte) error
-}
-
-// buffer is a stored.File in memory.
-type buffer struct{ stored.Memory }
-
-func (b *buffer) Write(p []byte) (int, error) {
-	b.Memory = append(b.Memory, p...)
-	return len(p), nil
+	RestoreStaged(state, outbox stored.Bytes) error
+	// Allowance returns how many bytes of digests may be in memory. Shelve puts the others on the disk, if it can.
+	Allowance() int64
+	Shelve(data []byte) stored.Bytes
 }
 
 // restore fetches a checkpoint chunk by chunk, from the lane's entries or from its packs.
@@ -73,6 +68,9 @@ func (r *restore) size() (size int64) {
 
 func (f *Subscriber) askRestore() {
 	r := f.restore
+	if f.env.Uptime() < f.setbacks.retryAt {
+		return
+	}
 	if r.ref == nil {
 		f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)},
 			&meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session})
@@ -98,7 +96,7 @@ func (f *Subscriber) stage(size int64) stored.File {
 			return file
 		}
 	}
-	return &buffer{make([]byte, 0, size)}
+	return &stored.Buffer{Memory: make([]byte, 0, size)}
 }
 
 func (f *Subscriber) retryRestore() {
@@ -151,16 +149,16 @@ func (f *Subscriber) askPiece(number int) {
 		&meshpb.GetPiece{Pack: piece.Pack, Offset: piece.Offset, Size: piece.Size, Tag: uint64(number)})
 }
 
-func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) error {
+func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) {
 	r, number := f.restore, m.Asked.GetTag()
 	if r == nil || r.bytes == nil || number >= uint64(len(r.pieces)) {
-		return nil
+		return
 	}
 	piece := r.pieces[number]
 	switch {
 	case packs.IDOf(m.Asked.GetPack()) != packs.IDOf(piece.Pack) || m.Asked.Offset != piece.Offset || m.Asked.Size != piece.Size:
 	case len(m.Data) > 0:
-		return f.take(int(number), m.Data)
+		f.take(int(number), m.Data)
 	default:
 		if from == f.replica {
 			r.others = m.Others
@@ -173,55 +171,61 @@ func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) error {
 			f.askPiece(int(number))
 		}
 	}
-	return nil
 }
 
-func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) error {
+func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
-		return nil
+		return
 	}
 	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
+	if f.setbacks.rejects(m.Checkpoint) {
+		// A store of an earlier release names the same one again.
+		if from != store {
+			f.env.Send(store, &meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session, Before: uint64(f.setbacks.earliest)})
+		}
+		return
+	}
 	if failed := f.restore.failed; failed.GetLayout() != nil && failed.Epoch == m.Checkpoint.GetEpoch() && from != store {
 		f.env.Log().Warn("no replica supplies the latest checkpoint; asking for an earlier one", "lane", f.lane, "shard", f.shard)
 		f.env.Send(store, &meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session})
-		return nil
+		return
 	}
 	verified := model.Epoch(m.VerifiedEpoch)
 	f.News = News{Verified: verified, VerifiedAtStart: verified, Checkpoint: model.Epoch(m.Checkpoint.GetEpoch())}
 	if m.Checkpoint == nil {
-		return f.resume(0, 1, new(buffer))
+		f.resume(0, 1, new(stored.Buffer))
+		return
 	}
 	*f.restore = restore{ref: m.Checkpoint, pieces: slices.Collect(packs.Pieces(m.Checkpoint.Layout))}
 	f.askRestore()
-	return nil
 }
 
-func (f *Subscriber) gotChunk(m *meshpb.GotChunk) error {
+func (f *Subscriber) gotChunk(m *meshpb.GotChunk) {
 	r := f.restore
 	if r == nil || r.bytes == nil || r.pieces != nil || m.Source != r.ref.Source || m.Seq-1 >= uint64(r.chunks()) {
-		return nil
+		return
 	}
-	return f.take(int(m.Seq-1), m.Data)
+	f.take(int(m.Seq-1), m.Data)
 }
 
-func (f *Subscriber) take(number int, data []byte) error {
+func (f *Subscriber) take(number int, data []byte) {
 	r := f.restore
 	if number < r.joined || r.early[number] != nil {
-		return nil
+		return
 	}
 	r.early[number], r.idleTicks = append([]byte{}, data...), 0
 	for ; r.early[r.joined] != nil; r.joined++ {
 		if _, err := r.bytes.Write(r.early[r.joined]); err != nil {
 			f.unstage(err)
-			return nil
+			return
 		}
 		delete(r.early, r.joined)
 	}
 	if r.joined < r.chunks() {
 		f.askChunk()
-		return nil
+		return
 	}
-	return f.resume(model.Epoch(r.ref.Epoch), r.ref.ResumeIndex, r.bytes)
+	f.resume(model.Epoch(r.ref.Epoch), r.ref.ResumeIndex, r.bytes)
 }
 
 // unstage gives up a checkpoint that the disk has failed. The next Tick begins again.
@@ -230,27 +234,30 @@ func (f *Subscriber) unstage(err error) {
 	f.restore = &restore{}
 }
 
-func (f *Subscriber) resume(epoch model.Epoch, index uint64, saved stored.File) error {
-	f.restore, f.epoch, f.next = nil, epoch, index
+func (f *Subscriber) resume(epoch model.Epoch, index uint64, saved stored.File) {
+	f.restore, f.epoch, f.next, f.setbacks.from = nil, epoch, index, epoch
 	f.reporter.start(epoch)
-	if inMemory, ok := saved.(*buffer); ok {
-		state, outbox, err := decode(inMemory.Memory)
-		if err == nil {
-			err = f.machine.Restore(epoch, &journalpb.ShardCheckpoint{State: state.(stored.Memory), Outbox: outbox})
-		}
-		if err != nil {
-			return fmt.Errorf("checkpoint of epoch %d: %w", epoch, err)
-		}
-	} else {
-		state, outbox, err := decode(saved)
-		if err == nil {
-			err = f.machine.(Spiller).RestoreStaged(state, outbox)
-		}
-		if err != nil {
-			f.unstage(err)
-			return nil
-		}
+	switch err := f.load(epoch, saved); {
+	case errors.Is(err, stored.ErrDamaged):
+		f.unstage(err)
+	case err != nil:
+		f.Reject(err)
+	default:
+		f.rewind()
 	}
-	f.rewind()
-	return nil
+}
+
+func (f *Subscriber) load(epoch model.Epoch, saved stored.Bytes) error {
+	buffer, inMemory := saved.(*stored.Buffer)
+	if inMemory {
+		saved = buffer.Memory
+	}
+	state, outbox, err := decode(saved)
+	switch {
+	case err != nil:
+		return err
+	case inMemory:
+		return f.machine.Restore(epoch, &journalpb.ShardCheckpoint{State: state.(stored.Memory), Outbox: outbox.(stored.Memory)})
+	}
+	return f.machine.(Spiller).RestoreStaged(state, outbox)
 }

@@ -68,6 +68,7 @@ type Subscriber struct {
 
 	reporter reporter
 	uploads  uploads
+	setbacks setbacks
 }
 
 // News is the state of the lane, which may be far ahead of the copy.
@@ -144,11 +145,11 @@ func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	case *meshpb.Feed:
 		err = f.receiveFeed(m)
 	case *meshpb.FoundCheckpoint:
-		err = f.found(from, m)
+		f.found(from, m)
 	case *meshpb.GotChunk:
-		err = f.gotChunk(m)
+		f.gotChunk(m)
 	case *meshpb.GotPiece:
-		err = f.gotPiece(from.Node, m)
+		f.gotPiece(from.Node, m)
 	case *meshpb.ReportAck:
 		f.acknowledged(m)
 	case *meshpb.OfferReply:
@@ -164,6 +165,7 @@ func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 
 // Tick retries whatever has gone unanswered.
 func (f *Subscriber) Tick() {
+	f.tellSetbacks()
 	f.Troubles.Tell(f)
 	if !f.Restored() {
 		f.retryRestore()
@@ -232,7 +234,7 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 	}
 	switch {
 	case m.Gone:
-		f.Begin()
+		f.gone()
 		return nil
 	case f.ahead.lost(m):
 		f.env.Log().Warn("this copy ran entries that the lane has lost; starting again from a checkpoint", "lane", f.lane, "shard", f.shard)

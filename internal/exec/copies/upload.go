@@ -3,6 +3,7 @@ package copies
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"math"
 	"slices"
 	"time"
@@ -100,19 +101,28 @@ func (u *uploads) savedThrough() model.Epoch {
 	return u.cuts[0].epoch - 1
 }
 
+// Outbox is the crossings that a checkpoint holds.
+type Outbox interface {
+	// Save gives the hash what the copies compare. If they are wanted, it returns the packed crossings, or nil if it cannot.
+	Save(hash io.Writer, wanted bool) stored.Bytes
+}
+
 // AddHashedCheckpoint takes the machine's state, and its hash, at the next epoch that asked for one.
 // Without the state itself, the checkpoint is compared but never uploaded.
-func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox []byte) {
+func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox Outbox) {
 	u := &f.uploads
 	c := u.cuts[0]
 	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
 	digest, hash := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, xxhash.NewWithSeed(stateHash)
-	_, _ = hash.Write(outbox)
+	var crossings stored.Bytes = stored.Memory(nil)
+	if outbox != nil {
+		crossings = outbox.Save(hash, state != nil)
+	}
 	c.digest = hash.Sum64()
 	binary.BigEndian.PutUint64(digest.Digest[:], c.digest)
 	f.AddDigest(digest)
-	if u.cuts = u.cuts[1:]; state != nil {
-		c.encoding = encode(state, outbox)
+	if u.cuts = u.cuts[1:]; state != nil && crossings != nil {
+		c.encoding = encode(state, crossings)
 		u.saved = append(u.saved, c)
 	}
 	if len(u.saved) > ledger.HeldCheckpoints {

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
@@ -52,6 +54,8 @@ type shardCopy struct {
 
 	cells    *shard.Governed
 	outbox   outbox
+	parked   parked
+	errands  *errands
 	governor governor
 	// What the cells have sent since the last Flush, and what quarantine holds back.
 	ready, held      sent
@@ -86,9 +90,15 @@ func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed 
 
 func (c *shardCopy) Receive(from actor.Addr, msg any) {
 	if done, ok := msg.(errandDone); ok {
-		done.then(done.took)
+		c.governor.lost = done.err
 		c.restartIfLost()
+		c.guard(func() { done.then(done.took) })
+		return
 	}
+	c.guard(func() { c.receive(from, msg) })
+}
+
+func (c *shardCopy) receive(from actor.Addr, msg any) {
 	if c.leaving || c.subscriber.Receive(from, msg) {
 		return
 	}
@@ -98,6 +108,7 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 	case retryHeld:
 		if c.governor.retrying = false; c.subscriber.Restored() {
 			c.cells.Retry()
+			c.unpark()
 		}
 	case *meshpb.GetProgress:
 		c.tellProgress(from, msg)
@@ -109,8 +120,8 @@ func (c *shardCopy) Receive(from actor.Addr, msg any) {
 		c.governor.unstamped = msg
 		c.throttle()
 	case copyTick:
-		c.tick()
 		actor.OnBeat(c.env, copies.TickEvery, copyTick{})
+		c.tick()
 	case orders:
 		if msg.quarantined != c.orders.quarantined {
 			c.ready.crossings = append(c.ready.crossings, c.held.crossings...)
@@ -136,14 +147,9 @@ func (c *shardCopy) leave() {
 	}
 }
 
-func (c *shardCopy) closeCells() {
-	if c.cells != nil {
-		c.cells.Close()
-		c.cells = nil
-	}
-}
+func (c *shardCopy) Flush() { c.guard(c.flush) }
 
-func (c *shardCopy) Flush() {
+func (c *shardCopy) flush() {
 	if c.leaving {
 		c.leave()
 		return
@@ -157,6 +163,9 @@ func (c *shardCopy) Flush() {
 		c.env.Send(c.env.Self(), runMore{})
 	}
 	c.busy += c.env.Uptime() - began
+	if c.governor.lost != nil {
+		return
+	}
 	c.govern()
 
 	complete := c.complete()
@@ -180,12 +189,15 @@ func (c *shardCopy) Flush() {
 // complete returns the epoch through which the cells are done, on committed entries alone.
 func (c *shardCopy) complete() model.Epoch { return c.subscriber.Confirmed(c.cells.Complete()) }
 
-// Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog needs a thread of its own.
-func (c *shardCopy) Brief() bool { return c.subscriber.Restored() && !c.running }
+// Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog, or with crossings on the disk, needs a thread of its own.
+func (c *shardCopy) Brief() bool {
+	return c.subscriber.Restored() && !c.running && c.outbox.onDisk == 0
+}
 
 func (c *shardCopy) handOver(complete model.Epoch) {
-	if len(c.held.crossings) > 0 {
-		complete = min(complete, c.held.crossings[0].Epoch-1)
+	complete = c.parked.complete(complete)
+	for i := range c.held.crossings {
+		complete = min(complete, c.held.crossings[i].Epoch-1)
 	}
 	for i := range c.unsure {
 		complete = min(complete, c.unsure[i].Epoch-1)
@@ -218,32 +230,24 @@ func (c *shardCopy) tick() {
 }
 
 func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint) error {
-	return c.RestoreStaged(stored.Memory(checkpoint.State), checkpoint.Outbox)
+	return c.RestoreStaged(stored.Memory(checkpoint.State), stored.Memory(checkpoint.Outbox))
 }
 
-func (c *shardCopy) RestoreStaged(state stored.Bytes, outboxed []byte) error {
-	c.outbox, c.ready, c.held, c.unsure = outbox{}, sent{}, sent{}, nil
+func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
+	c.closeCells()
 	c.inheritReplies()
 	c.replies = replies.NewSender(c.env, false) // The last one's may rest on entries that are lost.
-	// A cell's end must follow its other crossings, as it did when they were sent.
-	for _, last := range []bool{false, true} {
-		for in := range model.Inputs(outboxed) {
-			if endsCell(in) == last {
-				c.Crossing(in, last)
-			}
-		}
-	}
-	c.closeCells()
-	cells, err := shard.Open(state, c.programs, c)
-	if err == nil {
-		cells.PaceCommands()
-		c.commands = commandSender{}
-		c.cells = cells.Govern(&c.governor)
-		c.throttle()
-	}
 	c.governor.bytes = state.Size()
-	c.governor.pool.Release(&c.governor)
-	return err
+	defer c.governor.pool.Release(&c.governor)
+	var cells *shard.Set
+	if bug := c.errands.contain(func() { cells, err = shard.Open(state, c.programs, c) }); bug != nil || err != nil {
+		return cmp.Or(bug, err)
+	}
+	cells.PaceCommands()
+	c.commands = commandSender{}
+	c.cells = cells.Govern(&c.governor)
+	c.throttle()
+	return unpack(outboxed, c.Crossing)
 }
 
 func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
@@ -262,15 +266,6 @@ func (c *shardCopy) destination(from model.CellID) *sent {
 	return &c.ready
 }
 
-func (c *shardCopy) Crossing(in *model.Input, last bool) {
-	c.outbox.sent = append(c.outbox.sent, *in)
-	c.subscriber.AddCrossing(in)
-	if in.Epoch > c.subscriber.News.Settled {
-		to := c.destination(model.CellID(in.Source))
-		to.crossings = append(to.crossings, crossing{*in, last})
-	}
-}
-
 func (c *shardCopy) Output(out *meshpb.Output) {
 	if c.sends(out) {
 		to := c.destination(model.CellID(out.Cell))
@@ -286,6 +281,12 @@ func (c *shardCopy) Block(d model.CellDigest, records []byte) {
 	}
 }
 
-func (c *shardCopy) Checkpoint(_ model.Epoch, state shard.State) {
-	c.subscriber.AddHashedCheckpoint(state.Stored, state.Sum, c.outbox.save())
+// Checkpoint keeps none that could not be loaded, so the shard's last good one stays its latest.
+func (c *shardCopy) Checkpoint(epoch model.Epoch, state shard.State) {
+	if c.subscriber.Troubles.Saving = nil; state.Unloadable != 0 {
+		state.Stored = nil
+		c.subscriber.Troubles.Saving = fmt.Errorf("the state of %v could not be loaded again; please report this, and cancel that job", state.Unloadable)
+		c.env.Log().Error("a checkpoint is skipped", "epoch", epoch, "error", c.subscriber.Troubles.Saving)
+	}
+	c.subscriber.AddHashedCheckpoint(state.Stored, state.Sum, &c.outbox)
 }

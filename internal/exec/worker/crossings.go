@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
@@ -13,6 +14,8 @@ type crossing struct {
 	model.Input
 	// last is set on the cell's Ended.
 	last bool
+	// purse is set if it counts there while it travels.
+	purse *budget.Purse
 }
 
 // unsure holds, in order, a copy's crossings to other lanes that rest on entries not known to be committed.
@@ -70,7 +73,7 @@ type sentCrossings struct {
 }
 
 type unstamped struct {
-	*model.Input
+	*crossing
 	// ticket is 0 for a cell's last crossing while it is held. It waits for the cell's
 	// others, so that callers get their answers before they learn that the service has ended.
 	ticket uint64
@@ -90,11 +93,11 @@ func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 	s.complete = msg.complete
 	for i := range msg.batch {
 		c := &msg.batch[i]
-		u := unstamped{Input: &c.Input}
-		if s.weight += weightOf(u.Input); c.last {
+		u := unstamped{crossing: c}
+		if s.weight += weightOf(&u.Input); c.last {
 			s.held++
 		} else {
-			u.ticket = s.wayOf(u).Add(u.Input)
+			u.ticket = s.wayOf(u).Add(&u.Input)
 		}
 		s.unstamped = append(s.unstamped, u)
 	}
@@ -113,7 +116,7 @@ func (s *sentCrossings) reroute(way *producer.Producer) {
 	s.way = way
 	for i, u := range s.unstamped {
 		if u.ticket != 0 && u.Cell.Lane() == s.lane {
-			s.unstamped[i].ticket = way.Add(u.Input)
+			s.unstamped[i].ticket = way.Add(&u.Input)
 		}
 	}
 }
@@ -123,7 +126,10 @@ func (s *sentCrossings) forgetStamped() {
 		saved, _ := s.wayOf(u).Saved(u.Cell.Lane())
 		stamped := u.ticket != 0 && u.ticket <= saved
 		if stamped {
-			s.weight -= weightOf(u.Input)
+			if s.weight -= weightOf(&u.Input); u.purse != nil {
+				u.purse.Arrived(u.Cell.Lane(), int64(len(u.Body)))
+			}
+			u.Body = nil // the others of its batch may wait long
 		}
 		return stamped
 	})
@@ -140,7 +146,7 @@ func (s *sentCrossings) settle() model.Epoch {
 		if u.ticket == 0 && !slices.ContainsFunc(s.unstamped[:i], func(earlier unstamped) bool {
 			return earlier.Source == u.Source && earlier.Cell.Lane() != u.Cell.Lane()
 		}) {
-			u.ticket = s.wayOf(*u).Add(u.Input)
+			u.ticket = s.wayOf(*u).Add(&u.Input)
 			s.held--
 		}
 	}

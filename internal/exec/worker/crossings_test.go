@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"io"
 	"slices"
 	"testing"
 
@@ -25,12 +26,13 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 
 	service := uint64(model.CellOf(1, 0, 1))
 	ended := &journalpb.Request{Kind: &journalpb.Request_Ended{Ended: &journalpb.Ended{}}}
-	before := outbox{cuts: []model.Seal{{Epoch: 1}}, sent: []model.Input{
+	before := outboxOf(t, 1<<40, []model.Input{
 		{Kind: model.KindCrossing, Cell: model.CellOf(2, 0, 1), Source: service, Seq: 1, Epoch: 1, Body: []byte("answer")},
 		{Kind: model.KindCrossing, Source: service, Seq: 1, Epoch: 1, Body: model.Marshal(&journalpb.Requests{Requests: []*journalpb.Request{ended}})},
-	}}
+	}...)
+	before.advance(model.Seal{Epoch: 1, Checkpoint: true})
 	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, means{pool: budget.New(1<<30, nil), errands: newErrands(nil, 1)})
-	if err := c.Restore(1, &journalpb.ShardCheckpoint{Outbox: before.save()}); err != nil {
+	if err := c.Restore(1, &journalpb.ShardCheckpoint{Outbox: read(t, before.Save(io.Discard, true))}); err != nil {
 		t.Fatal(err)
 	}
 	var sent sentCrossings

@@ -22,6 +22,8 @@ type errands struct {
 type errandDone struct {
 	then func(took time.Duration)
 	took time.Duration
+	// err is the panic that the work ended in, if any.
+	err error
 }
 
 func newErrands(post func(to actor.Addr, msg any), cores int) *errands {
@@ -42,8 +44,8 @@ func (e *errands) run(env actor.Env, errand shard.Errand, then func(took time.Du
 	}
 	places.add(errand.Rank, func() {
 		began := time.Now()
-		errand.Work()
-		e.post(self, errandDone{then, time.Since(began)})
+		err := e.contain(errand.Work)
+		e.post(self, errandDone{then, time.Since(began), err})
 	})
 }
 

@@ -50,7 +50,7 @@ type governor struct {
 	bytes int64
 	// census is the last that the manager was sent.
 	census census
-	// lost says why a cell cannot be read back from the disk.
+	// lost says why the cells cannot go on.
 	lost error
 	// These cells wait for their crossings to be stamped, or to be settled.
 	unstamped, unsettled []model.CellID
@@ -65,10 +65,23 @@ func (g *governor) Lost(id model.CellID, err error)         { g.lost = fmt.Error
 
 func (*governor) Start(task func(pause func())) (resume func()) { return startOnStack(task) }
 
+// shelve returns nil if the disk has no room.
+func (g *governor) shelve(data []byte) stored.Bytes {
+	file, err := g.Create(int64(len(data)))
+	if err == nil {
+		_, err = file.Write(data)
+	}
+	if err != nil {
+		return nil
+	}
+	return file
+}
+
 // startGoverning must follow the making of the subscriber.
 func (c *shardCopy) startGoverning(m means) {
 	g := &c.governor
-	g.pool, g.files = m.pool, m.files
+	g.pool, g.files, c.errands = m.pool, m.files, m.errands
+	c.outbox = newOutbox(g)
 	g.keep = func(epoch model.Epoch) int { return c.subscriber.Keep(epoch, c.orders.uploader) }
 	g.away = func(e shard.Errand) {
 		g.errands++
@@ -89,20 +102,22 @@ func (c *shardCopy) Stage(bytes int64) (stored.File, error) {
 	return c.governor.Create(bytes)
 }
 
-func (c *shardCopy) restartIfLost() {
-	if err := c.governor.lost; err != nil && !c.leaving {
-		c.env.Log().Error("a part cannot be read back from the disk; starting its shard again from a checkpoint", "error", err)
-		c.governor.lost = nil
-		c.closeCells()
-		c.subscriber.Begin()
+// Allowance implements copies.Spiller.
+func (c *shardCopy) Allowance() int64 { return c.governor.pool.Allowance() }
+
+// Shelve implements copies.Spiller.
+func (c *shardCopy) Shelve(data []byte) stored.Bytes {
+	if shelved := c.governor.shelve(data); shelved != nil {
+		return shelved
 	}
+	return stored.Memory(data)
 }
 
 // govern follows each run of the cells.
 func (c *shardCopy) govern() {
 	g := &c.governor
 	c.sendLoads()
-	if evicted := c.cells.Evict(g.pool.Leaving(g)); (evicted || c.cells.Held()) && !g.retrying {
+	if evicted := c.cells.Evict(g.pool.Leaving(g)); (evicted || c.cells.Held() || len(c.parked.waiting) > 0) && !g.retrying {
 		g.retrying = true
 		c.env.After(retryEvery, retryHeld{})
 	}
@@ -117,8 +132,9 @@ func (c *shardCopy) review() {
 		g.bytes = max(1, c.cells.Size())
 	}
 	c.sendCensus()
-	// Only later epochs wait, or the next one could never settle.
 	settled := c.subscriber.News.Settled
+	c.outbox.forget(settled)
+	// Only later epochs wait, or the next one could never settle.
 	unsettled := slices.DeleteFunc(c.outbox.hoarders(settled), func(id model.CellID) bool {
 		epoch, _ := c.cells.Position(id)
 		return epoch <= settled+1

@@ -1,87 +1,250 @@
 package worker
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
+	"encoding/binary"
+	"io"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// Past maxUnsettled bytes in one outbox, the cells that have more than hoardBytes there wait.
-// That also bounds the decisions that the grid holds for those epochs.
 const (
+	// Past maxUnsettled bytes in one outbox, the cells that have more than hoardBytes there wait.
+	// That also bounds the decisions that the grid holds for those epochs.
 	maxUnsettled = 64 << 20
 	hoardBytes   = 256 << 10
+	// An outbox is read and written in windows of about this size.
+	windowBytes = 256 << 10
 )
 
 // outbox keeps the crossings that a checkpoint must hold: those that its epoch's
 // marker does not yet call settled. That follows from the lane alone, so both
 // copies save the same bytes.
 type outbox struct {
-	sent []model.Input
+	governor *governor
+	purse    *budget.Purse
+
+	sent []kept
+	// onDisk counts those whose bodies are there.
+	onDisk int
+	// forgotten has, for each epoch, the sum of the marks of the crossings that were let go early.
+	forgotten map[model.Epoch]uint64
 	// cuts are the markers whose checkpoints are still being saved.
-	cuts    []model.Seal
-	settled model.Epoch
+	cuts   []model.Seal
+	latest model.Seal
+}
+
+// kept is a crossing whose body may be on the disk.
+type kept struct {
+	model.Input
+	shelved stored.Bytes
+}
+
+func (k *kept) bodyBytes() int64 {
+	if k.shelved != nil {
+		return k.shelved.Size()
+	}
+	return int64(len(k.Body))
+}
+
+func (k *kept) memory() int64 { return int64(crossingWeight + len(k.Body)) }
+
+func (k *kept) read() (in model.Input, err error) {
+	if in = k.Input; k.shelved != nil {
+		in.Body, err = stored.Read(k.shelved)
+	}
+	return in, err
+}
+
+func newOutbox(g *governor) outbox {
+	return outbox{governor: g, purse: g.pool.NewPurse(), forgotten: map[model.Epoch]uint64{}}
+}
+
+func (o *outbox) add(in *model.Input) kept {
+	k := kept{Input: *in}
+	// Its place on the disk takes about as much memory as the smallest bodies do.
+	if len(in.Body) > crossingWeight && !o.purse.Fits(k.memory()) {
+		if k.shelved = o.governor.shelve(in.Body); k.shelved != nil {
+			k.Body = nil
+			o.onDisk++
+		}
+	}
+	o.purse.Keep(k.memory())
+	o.sent = append(o.sent, k)
+	return k
 }
 
 func (o *outbox) advance(marker model.Seal) {
-	o.settled = marker.Settled
-	if marker.Checkpoint {
+	if o.latest = marker; marker.Checkpoint {
 		o.cuts = append(o.cuts, marker)
 	}
 }
 
-func (o *outbox) trim() {
-	floor := o.settled
+// oldest returns the first marker whose checkpoint, if it has one, may still be saved.
+func (o *outbox) oldest() model.Seal {
 	if len(o.cuts) > 0 {
-		floor = o.cuts[0].Settled
+		return o.cuts[0]
 	}
-	o.sent = slices.DeleteFunc(o.sent, func(in model.Input) bool { return in.Epoch <= floor })
+	return o.latest
+}
+
+func (o *outbox) trim() {
+	floor := o.oldest().Settled
+	o.drop(floor, func(*kept) {})
+	maps.DeleteFunc(o.forgotten, func(epoch model.Epoch, _ uint64) bool { return epoch <= floor })
+}
+
+func (o *outbox) drop(through model.Epoch, each func(*kept)) {
+	var freed int64
+	left := o.sent[:0]
+	for i := range o.sent {
+		k := &o.sent[i]
+		if k.Epoch > through {
+			left = append(left, *k)
+			continue
+		}
+		if freed += k.memory(); k.shelved != nil {
+			o.onDisk--
+		}
+		each(k)
+	}
+	clear(o.sent[len(left):])
+	o.sent = left
+	o.purse.Keep(-freed)
+}
+
+// forget lets go of the crossings that are settled by now, if they are many. A copy that catches up after an outage would
+// otherwise keep all that it sends, for a checkpoint that may lie among the markers ahead. It can then compare that one, but not keep it.
+func (o *outbox) forget(settled model.Epoch) {
+	var size int64
+	for i := range o.sent {
+		if k := &o.sent[i]; k.Epoch <= settled {
+			size += crossingWeight + k.bodyBytes()
+		}
+	}
+	if many := size > maxUnsettled || size > o.governor.pool.Allowance() && o.purse.Overdrawn(); many && rules.Of(o.oldest()).SumsOutboxes() {
+		o.drop(settled, func(k *kept) { o.forgotten[k.Epoch] += k.Mark() })
+	}
 }
 
 // hoarders returns the cells that should send no more until later epochs than this one have settled.
 func (o *outbox) hoarders(settled model.Epoch) (cells []model.CellID) {
-	size := func(in *model.Input) int {
-		if in.Epoch <= settled {
+	size := func(k *kept) int64 {
+		if k.Epoch <= settled {
 			return 0
 		}
-		return crossingWeight + len(in.Body)
+		return crossingWeight + k.bodyBytes()
 	}
-	total := 0
+	var total int64
 	for i := range o.sent {
 		total += size(&o.sent[i])
 	}
-	if total <= maxUnsettled {
+	overdrawn := total > o.governor.pool.Allowance() && o.purse.Overdrawn()
+	if total <= maxUnsettled && !overdrawn {
 		return nil
 	}
-	sizes := map[uint64]int{}
+	sizes := map[model.CellID]int64{}
 	for i := range o.sent {
-		in := &o.sent[i]
-		before := sizes[in.Source]
-		if sizes[in.Source] += size(in); before <= hoardBytes && sizes[in.Source] > hoardBytes {
-			cells = append(cells, model.CellID(in.Source))
+		if k := &o.sent[i]; k.Epoch > settled {
+			sizes[model.CellID(k.Source)] += size(k)
 		}
 	}
-	return cells
+	limit := int64(hoardBytes)
+	if overdrawn {
+		limit = min(limit, total/int64(len(sizes))-1)
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(id model.CellID) bool { return sizes[id] <= limit })
 }
 
-// save packs the outbox of the oldest checkpoint that is still being saved.
-func (o *outbox) save() []byte {
+// Save implements copies.Outbox, for the oldest checkpoint that is still being saved.
+func (o *outbox) Save(hash io.Writer, wanted bool) stored.Bytes {
 	o.trim()
-	epoch := o.cuts[0].Epoch
+	cut := o.cuts[0]
 	o.cuts = o.cuts[1:]
-	due := slices.DeleteFunc(slices.Clone(o.sent), func(in model.Input) bool { return in.Epoch > epoch })
-	slices.SortFunc(due, func(a, b model.Input) int {
+	var due []*kept
+	var sum uint64
+	var size int64
+	for i := range o.sent {
+		if k := &o.sent[i]; k.Epoch <= cut.Epoch {
+			due, sum, size = append(due, k), sum+k.Mark(), size+k.bodyBytes()
+		}
+	}
+	for epoch, marks := range o.forgotten {
+		if epoch <= cut.Epoch {
+			sum, wanted = sum+marks, false
+		}
+	}
+	slices.SortFunc(due, func(a, b *kept) int {
 		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Cell.Lane(), b.Cell.Lane()), cmp.Compare(a.Seq, b.Seq))
 	})
-	var packed []byte
-	for i := range due {
-		packed = due[i].Append(packed)
+	if rules.Of(cut).SumsOutboxes() {
+		_, _ = hash.Write(binary.LittleEndian.AppendUint64(nil, sum))
+	} else {
+		_ = o.pack(hash, due) // a hash takes anything
 	}
-	return packed
+	if !wanted {
+		return nil
+	}
+	var file stored.File = new(stored.Buffer)
+	var err error
+	if size > o.governor.pool.Allowance() {
+		file, err = o.governor.Create(size)
+	}
+	if err != nil || o.pack(file, due) != nil {
+		return nil
+	}
+	return file
+}
+
+// pack returns the writer's error. If a body cannot be read back, the copy starts again.
+func (o *outbox) pack(to io.Writer, crossings []*kept) error {
+	w := bufio.NewWriterSize(to, windowBytes)
+	for _, k := range crossings {
+		in, err := k.read()
+		if err != nil {
+			o.governor.Lost(model.CellID(k.Source), err)
+			return err
+		}
+		if _, err := w.Write(in.Append(w.AvailableBuffer())); err != nil {
+			return err
+		}
+	}
+	return w.Flush()
+}
+
+// unpack visits the crossings of a saved outbox. A cell's end must follow its other crossings, as it did when they were sent.
+func unpack(saved stored.Bytes, visit func(in *model.Input, last bool)) error {
+	for _, last := range []bool{false, true} {
+		for at, window := int64(0), int64(windowBytes); at < saved.Size(); {
+			from, left := at, saved.Size()-at
+			packed, err := stored.Read(stored.Section(saved, at, min(window, left)))
+			if err != nil {
+				return err
+			}
+			for in, whole := range model.Inputs(packed) {
+				if at += int64(len(whole)); endsCell(in) == last {
+					in.Body = bytes.Clone(in.Body) // or it would keep its whole window
+					visit(in, last)
+				}
+			}
+			if at == from && window >= min(left, 2*model.MaxBody) {
+				return model.ErrMalformed
+			} else if at == from {
+				window *= 2
+			}
+		}
+	}
+	return nil
 }
 
 // endsCell reports whether a saved crossing is the last of its cell.

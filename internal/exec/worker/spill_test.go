@@ -193,7 +193,7 @@ func TestCellsWaitForAFullDiskAndNeverRunFromADamagedOne(t *testing.T) {
 	for range 10 {
 		b.round()
 	}
-	if !errors.Is(b.governor.lost, spill.ErrDamaged) || b.Complete() == b.epoch {
+	if !errors.Is(b.governor.lost, stored.ErrDamaged) || b.Complete() == b.epoch {
 		t.Errorf("a damaged file gave %v", b.governor.lost)
 	}
 }

@@ -56,7 +56,7 @@ func (s *sentCrossings) recount(now time.Duration) (cells throttle, changed bool
 		weights := map[uint64]int{}
 		for _, u := range s.unstamped {
 			before := weights[u.Source]
-			if weights[u.Source] += weightOf(u.Input); before <= limit && weights[u.Source] > limit {
+			if weights[u.Source] += weightOf(&u.Input); before <= limit && weights[u.Source] > limit {
 				cells = append(cells, model.CellID(u.Source))
 			}
 		}

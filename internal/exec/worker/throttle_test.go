@@ -42,7 +42,7 @@ func TestOnlyCellsPastTheirLimitWaitAndOnlyUntilTheirStamps(t *testing.T) {
 }
 
 func TestAFullOutboxHoldsUpItsLargeSendersUntilTheySettle(t *testing.T) {
-	o := outbox{sent: []model.Input{crossingOf(1, cellOf(9), 5, maxUnsettled), crossingOf(2, cellOf(9), 5, 100)}}
+	o := outboxOf(t, 1<<40, crossingOf(1, cellOf(9), 5, maxUnsettled), crossingOf(2, cellOf(9), 5, 100))
 	if before, after := o.hoarders(4), o.hoarders(5); !slices.Equal(before, []model.CellID{cellOf(1)}) || len(after) > 0 {
 		t.Errorf("cells %v wait before the epoch has settled, and %v after", before, after)
 	}

@@ -60,12 +60,14 @@ type Pool struct {
 	runner   *Account
 	// collecting counts the former runners whose memory is not yet free for the next.
 	collecting atomic.Int32
+
+	purses purses
 }
 
 // New returns the pool of a worker with that much memory. Cells are weighed
 // only while the heap is large. If it is nil, they always are, and their sizes alone decide.
 func New(memory int64, heap Heap) *Pool {
-	return &Pool{share: memory / shareOf, heap: heap, loading: map[any]int64{}, shared: map[any]*holding{}}
+	return &Pool{share: memory / shareOf, heap: heap, loading: map[any]int64{}, shared: map[any]*holding{}, purses: purses{byLane: map[model.LaneID]int64{}}}
 }
 
 // Share returns what the cells may hold together.

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -23,10 +24,10 @@ const (
 	blockBytes = 8 << 10
 	// readBytes are read at a time.
 	readBytes = 32 * blockBytes
+	// What is expected to take up to smallBytes shares a file, since a process may open only so many. That takes
+	// no more once it has sharedBytes, for it is freed only with the last of them.
+	smallBytes, sharedBytes = 1 << 20, 16 << 20
 )
-
-// ErrDamaged is the error of reading other bytes than were written.
-var ErrDamaged = errors.New("the disk returned other bytes than were spilled to it")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -36,6 +37,7 @@ type Store struct {
 	fs      disk.FS
 	reserve int64
 	log     *slog.Logger
+	shared  *file
 	// usedBefore and failing keep the log to changes.
 	usedBefore, failing bool
 }
@@ -61,6 +63,20 @@ func (s *Store) Create(bytes int64) (stored.File, error) {
 }
 
 func (s *Store) create(bytes int64) (stored.File, error) {
+	if bytes > smallBytes {
+		return s.open(bytes)
+	}
+	if s.shared == nil || !s.shared.takesMore() {
+		shared, err := s.open(bytes)
+		if err != nil {
+			return nil, err
+		}
+		s.shared = shared
+	}
+	return &extents{in: s.shared}, nil
+}
+
+func (s *Store) open(bytes int64) (*file, error) {
 	free, err := s.fs.Free()
 	if err != nil {
 		return nil, err
@@ -85,7 +101,11 @@ type file struct {
 	size int64
 	// sums has one for each block, of which the last may be short.
 	sums []uint32
+	// failed says that the disk has refused a write, or damaged one.
+	failed atomic.Bool
 }
+
+func (f *file) takesMore() bool { return f.Size() < sharedBytes && !f.failed.Load() }
 
 func (f *file) Size() int64 {
 	f.mu.RLock()
@@ -94,9 +114,18 @@ func (f *file) Size() int64 {
 }
 
 func (f *file) Write(p []byte) (int, error) {
+	if _, err := f.append(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (f *file) append(p []byte) (at int64, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if _, err := f.disk.WriteAt(p, f.size); err != nil {
+	at = f.size
+	if _, err := f.disk.WriteAt(p, at); err != nil {
+		f.failed.Store(true)
 		return 0, err
 	}
 	for rest := p; len(rest) > 0; {
@@ -107,7 +136,7 @@ func (f *file) Write(p []byte) (int, error) {
 		f.sums[block] = crc32.Update(f.sums[block], castagnoli, rest[:n])
 		f.size, rest = f.size+n, rest[n:]
 	}
-	return len(p), nil
+	return at, nil
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (done int, err error) {
@@ -122,11 +151,13 @@ func (f *file) ReadAt(p []byte, offset int64) (done int, err error) {
 		from := at - at%blockBytes
 		blocks := buffer[:min(int64(len(buffer)), f.size-from)]
 		if n, err := f.disk.ReadAt(blocks, from); n < len(blocks) {
-			return done, errors.Join(ErrDamaged, err)
+			f.failed.Store(true)
+			return done, errors.Join(stored.ErrDamaged, err)
 		}
 		for i := 0; i < len(blocks); i += blockBytes {
 			if crc32.Checksum(blocks[i:min(i+blockBytes, len(blocks))], castagnoli) != f.sums[(from+int64(i))/blockBytes] {
-				return done, ErrDamaged
+				f.failed.Store(true)
+				return done, stored.ErrDamaged
 			}
 		}
 		done += copy(p[done:], blocks[at-from:])

@@ -1,0 +1,95 @@
+package budget
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Beside its cells, a worker holds the crossings that they have sent, until those are settled. They get a part
+// of its memory, and the rest lie on the disk. Those come back a few at a time, to travel to their lanes.
+const (
+	// These are parts of the cells' share.
+	keptOf, travellingOf, allowanceOf = 4, 8, 128
+	// A lane with under one part in laneOf of what may travel takes more, so one that is down holds up no other.
+	laneOf = 8
+	// A body of up to smallBody may travel when larger ones have filled the way.
+	smallBody = 16 << 10
+)
+
+// purses is the sum of all copies' Purses.
+type purses struct {
+	kept atomic.Int64
+
+	mu         sync.Mutex
+	travelling int64
+	byLane     map[model.LaneID]int64
+}
+
+// Purse is one run of a copy's part of that memory.
+type Purse struct {
+	pool *Pool
+	kept int64
+	// byLane is what travels, and nil after Close. The lock of purses guards it.
+	byLane map[model.LaneID]int64
+}
+
+// Allowance returns how much a copy may hold in memory of each thing that no account follows: its digests, or one checkpoint's crossings.
+func (p *Pool) Allowance() int64 { return p.share / allowanceOf }
+
+// NewPurse returns an empty purse. Only Arrived may be called from another goroutine than its copy's.
+func (p *Pool) NewPurse() *Purse { return &Purse{pool: p, byLane: map[model.LaneID]int64{}} }
+
+// Fits reports whether there is room to keep that much more in memory.
+func (u *Purse) Fits(bytes int64) bool { return u.pool.purses.kept.Load()+bytes <= u.pool.share/keptOf }
+
+// Overdrawn reports whether what could not go to the disk has taken as much again.
+func (u *Purse) Overdrawn() bool { return u.pool.purses.kept.Load()/2 > u.pool.share/keptOf }
+
+// Keep notes a change in what is kept in memory.
+func (u *Purse) Keep(bytes int64) {
+	u.kept += bytes
+	u.pool.purses.kept.Add(bytes)
+}
+
+// Travel reports whether a body from the disk may now go to its lane. If so, it counts until Arrived.
+func (u *Purse) Travel(lane model.LaneID, bytes int64) bool {
+	all, limit := &u.pool.purses, u.pool.share/travellingOf
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if bytes <= smallBody {
+		limit *= 2
+	}
+	if all.travelling > limit && all.byLane[lane] > limit/laneOf {
+		return false
+	}
+	u.move(lane, bytes)
+	return true
+}
+
+// Arrived undoes Travel.
+func (u *Purse) Arrived(lane model.LaneID, bytes int64) {
+	u.pool.purses.mu.Lock()
+	defer u.pool.purses.mu.Unlock()
+	u.move(lane, -bytes)
+}
+
+func (u *Purse) move(lane model.LaneID, bytes int64) {
+	if all := &u.pool.purses; u.byLane != nil {
+		u.byLane[lane] += bytes
+		all.byLane[lane] += bytes
+		all.travelling += bytes
+	}
+}
+
+// Close gives back all that the purse holds. What arrives afterwards does not count.
+func (u *Purse) Close() {
+	u.Keep(-u.kept)
+	u.pool.purses.mu.Lock()
+	defer u.pool.purses.mu.Unlock()
+	for lane, bytes := range u.byLane {
+		u.move(lane, -bytes)
+	}
+	u.byLane = nil
+}

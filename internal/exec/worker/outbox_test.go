@@ -1,0 +1,125 @@
+package worker
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
+)
+
+func meansOf(t *testing.T, memory int64) means {
+	return means{pool: budget.New(memory, nil), files: spill.New(tempDisk(t), 0, quiet), errands: newErrands(nil, 1)}
+}
+
+func outboxOf(t *testing.T, memory int64, sent ...model.Input) *outbox {
+	m := meansOf(t, memory)
+	o := newOutbox(&governor{pool: m.pool, files: m.files})
+	for i := range sent {
+		o.add(&sent[i])
+	}
+	return &o
+}
+
+func numbered(job int, to model.CellID, epoch model.Epoch, size int) *model.Input {
+	body := bytes.Repeat([]byte{byte(job), byte(epoch)}, size/2)
+	return &model.Input{Kind: model.KindCrossing, Cell: to, Source: uint64(cellOf(job)), Seq: uint64(epoch), Epoch: epoch, Check: model.Checksum(body), Body: body}
+}
+
+func TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder(t *testing.T) {
+	const memory, jobs, each = 80 << 20, 64, 1 << 20
+	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
+	before := liveHeap()
+	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, meansOf(t, memory))
+	if err := c.Restore(0, new(journalpb.ShardCheckpoint)); err != nil {
+		t.Fatal(err)
+	}
+	c.outbox.advance(model.Seal{Epoch: 2, Checkpoint: true})
+	for job := 1; job <= jobs; job++ {
+		c.Crossing(numbered(job, cellOf(99), 1, each), false)
+		c.Crossing(numbered(job, cellOf(99), 2, 2), false)
+	}
+	saved := c.outbox.Save(xxhash.New(), true)
+	if held := liveHeap() - before; held > memory/5 || saved.Size() < jobs*each {
+		t.Fatalf("the copy holds %d MiB, with %d MiB in its checkpoint", held>>20, saved.Size()>>20)
+	}
+	if c.Crossing(numbered(jobs+1, model.Grid, 1, each), true); c.ready.crossings[len(c.ready.crossings)-1].Cell != model.Grid {
+		t.Fatal("a crossing to another lane waits too")
+	}
+	if c.parked.complete(2) != 0 {
+		t.Fatal("the epoch counts as handed over while its crossings wait")
+	}
+
+	for _, restored := range []bool{false, true} {
+		if restored {
+			if err := c.RestoreStaged(stored.Memory(nil), saved); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var last [jobs + 2]uint64
+		for ; len(c.ready.crossings) > 0; c.unpark() {
+			if held := liveHeap() - before; held > memory/5 {
+				t.Fatalf("the copy holds %d MiB", held>>20)
+			}
+			for _, sent := range c.ready.crossings {
+				job := model.CellID(sent.Source).Job()
+				if last[job]++; sent.Seq != last[job] || model.Checksum(sent.Body) != sent.Check {
+					t.Fatalf("crossing %d of job %d is out of order, or changed", sent.Seq, job)
+				}
+				if sent.purse != nil {
+					sent.purse.Arrived(sent.Cell.Lane(), int64(len(sent.Body)))
+				}
+			}
+			c.ready.crossings = nil
+		}
+		if slices.ContainsFunc(last[1:jobs+1], func(seq uint64) bool { return seq != 2 }) {
+			t.Errorf("the jobs got through %v", last)
+		}
+	}
+}
+
+func TestACopyThatCatchesUpForgetsWhatHasArrivedAndStillAgrees(t *testing.T) {
+	const epochs, each = 80, 1 << 20
+	for _, semantics := range []uint32{2, model.Semantics} {
+		var sums []uint64
+		for _, settledByNow := range []model.Epoch{0, epochs - 1} {
+			o, hash := outboxOf(t, 80<<20), xxhash.New()
+			o.advance(model.Seal{Epoch: epochs, Semantics: semantics, Checkpoint: true})
+			for epoch := range model.Epoch(epochs) {
+				o.add(numbered(1, cellOf(2), epoch+1, each))
+			}
+			o.forget(settledByNow)
+			forgets := semantics > 2 && settledByNow > 0
+			if held, saved := len(o.sent), o.Save(hash, true); forgets != (held == 1) || forgets != (saved == nil) {
+				t.Errorf("under semantics %d, with epoch %d settled, it holds %d crossings, and keeps the checkpoint: %v", semantics, settledByNow, held, saved != nil)
+			} else if semantics == 2 && hash.Sum64() != xxhash.Sum64(read(t, saved)) {
+				t.Error("a copy of an earlier release would have another digest")
+			}
+			sums = append(sums, hash.Sum64())
+		}
+		if sums[0] != sums[1] {
+			t.Errorf("under semantics %d, the copies disagree", semantics)
+		}
+	}
+}
+
+func TestManySmallSendersWaitOnceTheWorkerIsOverdrawn(t *testing.T) {
+	o := outboxOf(t, 5<<20, *numbered(99, cellOf(9), 1, 2))
+	for epoch := range model.Epoch(100) {
+		for job := 1; job <= 30; job++ {
+			o.add(numbered(job, cellOf(9), epoch+1, 2))
+		}
+	}
+	if waiting := o.hoarders(0); len(waiting) != 30 || slices.Contains(waiting, cellOf(99)) {
+		t.Errorf("cells %v wait", waiting)
+	}
+}

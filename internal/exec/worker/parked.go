@@ -1,0 +1,76 @@
+package worker
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// parked holds, in order, the crossings that wait on the disk for room to travel, and those that their cells sent after them.
+type parked struct {
+	waiting []parkedCrossing
+	// from has the cells that sent them.
+	from map[uint64]bool
+}
+
+type parkedCrossing struct {
+	kept
+	last bool
+}
+
+// Crossing implements shard.Sink.
+func (c *shardCopy) Crossing(in *model.Input, last bool) {
+	next := parkedCrossing{c.outbox.add(in), last}
+	if c.subscriber.AddCrossing(in); in.Epoch <= c.subscriber.News.Settled {
+		return
+	}
+	if c.mayTravel(&next) {
+		c.travel(&next, *in)
+	} else {
+		c.parked.waiting = append(c.parked.waiting, next)
+	}
+}
+
+// mayTravel is asked about a cell's crossings in order. After one no, the rest wait too.
+func (c *shardCopy) mayTravel(p *parkedCrossing) bool {
+	if !c.parked.from[p.Source] && (p.shelved == nil || c.outbox.purse.Travel(p.Cell.Lane(), p.bodyBytes())) {
+		return true
+	}
+	c.parked.from[p.Source] = true
+	return false
+}
+
+func (c *shardCopy) travel(p *parkedCrossing, in model.Input) {
+	next, to := crossing{Input: in, last: p.last}, c.destination(model.CellID(in.Source))
+	if p.shelved != nil {
+		next.purse = c.outbox.purse
+	}
+	to.crossings = append(to.crossings, next)
+}
+
+// unpark sends on those that have room by now, and drops those that another copy has delivered.
+func (c *shardCopy) unpark() {
+	clear(c.parked.from)
+	c.parked.waiting = slices.DeleteFunc(c.parked.waiting, func(p parkedCrossing) bool {
+		if p.Epoch <= c.subscriber.News.Settled {
+			return true
+		}
+		if c.governor.lost != nil || !c.mayTravel(&p) {
+			return false
+		}
+		if in, err := p.read(); err != nil {
+			c.governor.Lost(model.CellID(p.Source), err)
+		} else {
+			c.travel(&p, in)
+		}
+		return true
+	})
+}
+
+// complete lowers an epoch to one through which nothing waits.
+func (p *parked) complete(through model.Epoch) model.Epoch {
+	for i := range p.waiting {
+		through = min(through, p.waiting[i].Epoch-1)
+	}
+	return through
+}

@@ -1,0 +1,12 @@
+# The last worker dies of its own digests
+
+**How it showed.** With one worker left under load, it and the lane's leader grew by 90 MiB a minute until they died.
+
+**Cause.** Both kept every digest until two copies agreed on it.
+
+**Fix.** A copy holds a 128th of the cells' share in digests, and reports only those, which bounds the leader too. Later ones wait on its disk
+until verification goes on.
+
+**Test.** `TestUnverifiedDigestsWaitOnTheDiskAndAreAllReportedInTheEnd`.
+
+**Cost.** While one shard of a lane lacks a second copy for long, the logs of the lane's other shards also stop at that bound.

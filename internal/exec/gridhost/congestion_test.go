@@ -18,6 +18,7 @@ import (
 func TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled(t *testing.T) {
 	const source = "def main(args): pass"
 	c := nodetest.New(t, local.Shape{Journals: 1, Replicas: 1, Epoch: time.Millisecond})
+	c.NodeMemoryMiB = 16 << 10 // or the large jobs would wait for each other
 	isWorker := func(id model.NodeID) bool { return id.Role() == model.Worker }
 	c.Start(slices.DeleteFunc(c.Nodes(), isWorker)...)
 	// A sole replica begins only once a worker has answered.

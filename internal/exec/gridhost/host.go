@@ -38,6 +38,7 @@ type Host struct {
 	schedules schedules
 	jobs      jobUpdates
 	queries   queries
+	live      liveJobs
 	// save is the checkpoint that is being made, if one is.
 	save *save
 }
@@ -133,6 +134,9 @@ func (h *Host) tick() {
 		h.reportSilentAgents()
 		h.toOwnLane(lane.Congested(h.markers.congested()))
 		h.toOwnLane(lane.GridAt(h.seal.Epoch))
+		if h.leading() {
+			h.toOwnLane(lane.LiveJobs(h.live.owners.Clone()))
+		}
 	}
 }
 
@@ -141,7 +145,9 @@ func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint)
 	h.seal, h.unsealed, h.save = model.Seal{Epoch: epoch}, false, nil
 	h.markers, h.schedules, h.jobs = markers{first: epoch + 1}, schedules{}, jobUpdates{since: epoch}
 	h.changes.Restart(epoch)
-	h.grid, err = grid.Load(checkpoint.State)
+	if h.grid, err = grid.Load(checkpoint.State); err == nil {
+		h.live = liveJobsOf(h.grid)
+	}
 	return err
 }
 
@@ -165,6 +171,7 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	h.pushSchedules(outcome.Schedules)
 	h.changes.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
 	h.jobs.add(h.env, seal, outcome)
+	h.live.note(h.grid, outcome.Jobs)
 	if len(outcome.Records) > 0 {
 		digest := model.CellDigest{Epoch: seal.Epoch, Cell: model.Grid, Digest: sha256.Sum256(outcome.Records)}
 		h.subscriber.AddDigest(digest)

@@ -113,6 +113,9 @@ func (l *leader) admitOrHold(h heldOffer) {
 	ordered := h.from.Node.Role() != model.Journal
 	if h.epoch <= l.epoch && !l.deciding() && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue, h.offer.Inputs) {
 		delete(l.held.unordered, offerName{h.from, h.offer.Id})
+		if !l.takeRoom(h) {
+			return
+		}
 		rest := l.admit(h.from, h.offer, h.queue)
 		if len(rest) == 0 {
 			return

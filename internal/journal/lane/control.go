@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/fair"
 )
 
 const (
@@ -53,6 +54,7 @@ type controlDuties struct {
 	crowding  []string
 	spreading spreading
 	rushes    rushes
+	intake    intake
 }
 
 func newControlDuties(l *leader) *controlDuties {
@@ -81,6 +83,8 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.GridAnswer:
 		c.heardCancelling(from.Node, m.Answer)
+	case LiveJobs:
+		c.intake.live = fair.Tally(m)
 	case *meshpb.TakeCheckpoint:
 		c.wantCheckpoint, c.busyUntil = append(c.wantCheckpoint, from), c.env.Uptime()+busyFor
 	case *meshpb.GetSealed:

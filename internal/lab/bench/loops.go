@@ -137,7 +137,7 @@ func (r *run) startLoops(ctx context.Context, name string, providers []*loops.Pr
 		if err != nil {
 			return err
 		}
-		job, err := j.owner.Submit(ctx, req)
+		job, err := load.Submit(ctx, j.owner, req, load.RoomPatience)
 		if j.id = job.GetId(); client.Final(job.GetState()) {
 			return fmt.Errorf("job %d is %v: %v: %s", job.Id, job.State, job.Reason, job.Error)
 		}

@@ -113,7 +113,7 @@ func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
 	r.jobs = append(r.jobs, job)
 	r.mu.Unlock()
 
-	accepted, err := r.as(job).Submit(ctx, req)
+	accepted, err := Submit(ctx, r.as(job), req, RoomPatience)
 	if err != nil {
 		return fmt.Errorf("submitting %s: %w", req.Spec.Name, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -52,8 +53,8 @@ func (o *outbox) take() proto.Message {
 	return takeFirst(&o.urgent, &o.ordinary)
 }
 
-// drain returns when a write fails or the context ends.
-func (o *outbox) drain(ctx context.Context, out io.Writer) error {
+// drain returns when a write fails or the context ends. At each beat, if there are any, it sends an empty result.
+func (o *outbox) drain(ctx context.Context, out io.Writer, beat <-chan time.Time) error {
 	for writer := bufio.NewWriterSize(out, pipeBuffer); ; {
 		for m := o.take(); m != nil; m = o.take() {
 			if _, err := protodelim.MarshalTo(writer, m); err != nil {
@@ -65,6 +66,8 @@ func (o *outbox) drain(ctx context.Context, out io.Writer) error {
 		}
 		select {
 		case <-o.filled:
+		case <-beat:
+			o.put(new(journalpb.ReplayResult), false)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -95,7 +98,7 @@ func ServeWorker(in io.Reader, out io.Writer, open Opener) error {
 			}, out)
 			return nil
 		} else if len(workers) == 0 {
-			s.running.Go(func() { s.fail(fmt.Errorf("answer the replay: %w", results.drain(s.ctx, out))) })
+			s.running.Go(func() { s.fail(fmt.Errorf("answer the replay: %w", results.drain(s.ctx, out, time.Tick(beatEvery)))) })
 		}
 		if number := order.Worker; workers[number] == nil {
 			if order.GetSetup().GetSplit() == 0 {
@@ -133,10 +136,13 @@ func openLink(s *scheduler, machine Machine, name string, receive func(worker in
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
+	conn = watch(conn, func() {
+		s.fail(fmt.Errorf("%s has been silent for %v; check that machine, and run the replay again", name, longestSilence))
+	})
 	l, hangUp := &link{s, newOutbox()}, sync.OnceValue(conn.Close)
 	context.AfterFunc(s.ctx, func() { _ = hangUp() })
 	// A failed write means that the process is gone, which the reader reports with its cause.
-	s.running.Go(func() { _ = l.orders.drain(s.ctx, conn) })
+	s.running.Go(func() { _ = l.orders.drain(s.ctx, conn, nil) })
 	s.running.Go(func() {
 		for reader := bufio.NewReaderSize(conn, pipeBuffer); ; {
 			result := new(journalpb.ReplayResult)

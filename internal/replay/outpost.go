@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -144,8 +145,11 @@ func (o *outpost) report(change func(unsent *journalpb.ReplayResult)) {
 // answer sends results until that fails. Orders are settled only when the whole
 // machine is at rest, since its workers give each other work that the replay does not count.
 func (o *outpost) answer(out io.Writer, number uint32) error {
-	for s, writer := o.scheduler, bufio.NewWriterSize(out, pipeBuffer); ; {
+	for s, writer, beat := o.scheduler, bufio.NewWriterSize(out, pipeBuffer), time.Tick(beatEvery); ; {
+		due := false
 		select {
+		case <-beat:
+			due = true
 		case <-o.news:
 		case <-s.changed:
 		case <-s.ctx.Done():
@@ -157,7 +161,7 @@ func (o *outpost) answer(out io.Writer, number uint32) error {
 			result.Settled, o.taken = o.taken, 0
 		}
 		o.mutex.Unlock()
-		if proto.Size(result) == 0 {
+		if proto.Size(result) == 0 && !due {
 			continue
 		}
 		result.Worker = number

@@ -12,6 +12,8 @@ type Letter struct {
 	// Call is the number of a call on its link, in the call and in its answer.
 	Call uint64
 	Tag  int64
+	// Content is the encoded value.
+	Content []byte
 	// Packed is the body of a crossing that holds only this letter.
 	Packed []byte
 }
@@ -22,7 +24,7 @@ func Letters(body []byte) iter.Seq[Letter] {
 		var e envelope
 		for rest := body; len(rest) > 0; {
 			size, err := e.read(rest)
-			if err != nil || !yield(Letter{e.kind, e.to, e.tag, rest[:size:size]}) {
+			if err != nil || !yield(Letter{e.kind, e.to, e.tag, e.content, rest[:size:size]}) {
 				return
 			}
 			rest = rest[size:]

@@ -36,13 +36,15 @@ func (t thread) String() string {
 	switch t.kind {
 	case "process":
 		return "process " + ProcessName(t.id)
+	case "calls":
+		return fmt.Sprintf("the calls and answers of part %d", t.part)
 	case "reservation":
 		return fmt.Sprintf("reservation %d of part %d", t.id, t.part)
 	}
 	return fmt.Sprintf("the %s of part %d", t.kind, t.part)
 }
 
-// threadOf is false for a crossing, since what one gathers depends on timing. Its messages count where they arrive.
+// threadOf is false for a crossing, since what one gathers depends on timing. Its messages count where they arrive, or in compareMail.
 func threadOf(at spot, r *reprisev1.Record) (thread, bool) {
 	part := at.cell.Part()
 	if pid, ok := processOf(r); ok {
@@ -194,6 +196,10 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 	}
 	// A record has no partner only if the other run is over.
 	over := [2]bool{exhausted[0] && job.EndEpoch != 0, exhausted[1] && other.EndEpoch != 0}
+	allMail, err := s.compareMail(ctx, c, jobs, over, request.Kinds)
+	if err != nil {
+		return nil, err
+	}
 	var differing []*pairing
 	for _, p := range c.threads {
 		if len(p.waiting) > 0 && over[1-p.ahead] {
@@ -207,7 +213,7 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 		return cmp.Or(cmp.Compare(a.position(), b.position()), cmp.Compare(a.thread().String(), b.thread().String()))
 	})
 	result := &reprisev1.Comparison{
-		Settings: settings(job, other), Differing: uint64(len(differing)), Matched: c.matched, Complete: over[0] && over[1],
+		Settings: settings(job, other), Differing: uint64(len(differing)), Matched: c.matched, Complete: over[0] && over[1] && allMail,
 	}
 	for _, p := range differing[:min(len(differing), int(min(cmp.Or(request.Limit, defaultDifferences), maxDifferences)))] {
 		d, err := s.difference(ctx, p)

@@ -83,3 +83,29 @@ def main(args):
 	_, err := u.Diff(t.Context(), &reprisev1.DiffRequest{Job: base, OtherJob: short, Kinds: []string{"nonsense"}}, nil)
 	u.wantError(err, connect.CodeInvalidArgument, "not a kind of record")
 }
+
+func TestDiffSeesWhatIsSentToAService(t *testing.T) {
+	u := start(t)
+	u.submit("def main(args):\n    while True:\n        reply(recv().origin, 'stored')\n", &reprisev1.JobSpec{Serves: "store"})
+	const source = `
+def store(i, value):
+    sleep(0.1 * i)
+    call("store", value)
+
+def main(args):
+    for i, value in enumerate(args["values"]):
+        spawn(store, i, value, watch = True)
+    for _ in args["values"]:
+        recv(kind = "exit")
+`
+	run := func(values string) uint64 {
+		return u.run(source, &reprisev1.JobSpec{Links: []string{"store"}, ArgsJson: `{"values": ` + values + `}`})
+	}
+	first := run("[1, 2]")
+	if c := u.diff(first, run("[2, 1]"), "sent"); c.Differing != 0 || !c.Complete {
+		t.Errorf("the same calls in another order differ: %v", c)
+	}
+	if c := u.diff(first, run("[1, 3]")); c.Differing != 1 || !strings.Contains(c.Differences[0].Thread, "calls") || c.Differences[0].OtherEvent == nil {
+		t.Errorf("got %v", c)
+	}
+}

@@ -1,6 +1,7 @@
 package doclinks
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -124,8 +125,9 @@ func brokenLinks(t *testing.T, files fs.FS) (broken []string, checked int) {
 	return broken, checked
 }
 
+// REPRISE_PAGES names another folder to check, such as an unpacked release.
 func TestEveryLinkResolves(t *testing.T) {
-	broken, checked := brokenLinks(t, os.DirFS("../.."))
+	broken, checked := brokenLinks(t, os.DirFS(cmp.Or(os.Getenv("REPRISE_PAGES"), "../..")))
 	if checked == 0 {
 		t.Fatal("found no link to check")
 	}

@@ -293,3 +293,21 @@ func TestAChangedProgramGetsOnlyWhatTheJobGot(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnchangedContinuationBorrowsAllThatEachProcessGot(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		l, job := generated(t, seed, rules.Latest(), false)
+		next := l.wait(l.continued(job, scripted))
+		l.wantSame(next, scripted)
+		lent := map[string]bool{}
+		name := func(c *reprisev1.Command) string { return fmt.Sprint(c.Part, c.Process, c.Device, c.Value) }
+		for _, c := range l.commands(next) {
+			lent[name(c)] = lent[name(c)] || c.BorrowedJob == job.Id
+		}
+		for _, c := range l.commands(job) {
+			if c.Value != nil && !lent[name(c)] {
+				t.Errorf("%v was not borrowed by its own process", c)
+			}
+		}
+	})
+}

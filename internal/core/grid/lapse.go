@@ -63,7 +63,7 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 			lost = overlap.Length()
 		}
 		missed := !wasOpen && window.End <= span.End
-		if j == nil || overlap.Length() == 0 || lost < Lead && !missed {
+		if j == nil || overlap.Length() == 0 || lost < min(Lead, window.Length()) && !missed {
 			return
 		}
 		paid.charged -= g.refundInName(fault, j, *paid, min(lost, overlap.After(a.madeGood).Length()))

@@ -98,8 +98,11 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 		}
 		opened := &journalpb.Lapse_Opened{Cell: uint64(w.Cell), Id: w.Reservation}
 		// A device that runs freely, or is still at work on a command, has lost nothing.
-		if w.commanded && w.running == nil {
-			opened.Lost = int64(max(0, min(now, w.End)-model.LeaseEnd(a.lease.lapsedAt)))
+		if since := model.LeaseEnd(a.lease.lapsedAt); w.commanded && w.running == nil {
+			if w.movable && w.nextCommand == 1 { // It has waited to hear that it stays.
+				since = w.Start
+			}
+			opened.Lost = int64(max(0, min(now, w.End)-since))
 		}
 		lapse.Opened = append(lapse.Opened, opened)
 	}

@@ -16,7 +16,7 @@ func (l *leader) keepsRules(node model.NodeID, in *model.Input) error {
 		return nil
 	}
 	// The topology is ahead of the seals, and so has the rules under which the input takes effect.
-	inForce, _ := rules.For(l.ledger.Topology.GetSemantics())
+	inForce, _ := rules.For(max(l.Topology.GetSemantics(), l.ledger.Topology.GetSemantics()))
 	var control journalpb.Control
 	if !inForce.LeasesWindows() || proto.Unmarshal(in.Body, &control) == nil && control.Leased {
 		return nil

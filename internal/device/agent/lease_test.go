@@ -1,0 +1,163 @@
+package agent_test
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+func (w *world) confirmations() (heard []*journalpb.Heard) {
+	for _, control := range w.controls {
+		if control.GetHeard() != nil {
+			heard = append(heard, control.GetHeard())
+		}
+	}
+	return heard
+}
+
+func TestNothingStartsAfterTheLeaseAndTheLossIsReported(t *testing.T) {
+	w := newWorld(t, 1)
+	w.schedule.Leased = true
+	w.runTo(100 * ms)
+	w.grant(1, 0, 200*ms, time.Minute)
+	w.runTo(305 * ms)
+	w.frozen = true
+	w.runTo(1250 * ms)
+	w.command(1, 1)
+	w.runTo(1300 * ms)
+	w.command(1, 2)
+	w.runTo(3295 * ms)
+	w.checkStarted("1:1")
+	w.frozen = false
+	w.runTo(3400 * ms)
+	w.checkStarted("1:1", "1:2")
+	if heard := w.confirmations(); len(heard) != 1 || time.Duration(heard[0].GetLapse().GetOpened()[0].GetLost()).Round(100*ms) != 2*time.Second {
+		t.Errorf("it confirmed %v", heard)
+	}
+}
+
+func TestFarWindowsAreForgottenWhenLeasesBegin(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grant(1, 0, 5*time.Second, 6*time.Second)
+	w.runTo(100 * ms)
+	w.command(1, 1)
+	w.runTo(205 * ms)
+	w.frozen = true
+	// From here on come only changes, and none names the window.
+	update := &meshpb.ScheduleUpdate{Schedule: &journalpb.Schedule{Incarnation: w.schedule.Incarnation, AppliedSeq: 1, Leased: true, Confirm: w.epoch + 1}}
+	for epoch := w.epoch; w.sim.Now() < 7*time.Second; epoch++ {
+		w.post(&meshpb.ScheduleUpdate{Epoch: epoch + 1, Since: epoch, Time: int64(at(w.sim.Now())), Schedule: update.Schedule})
+		w.sim.Run(100 * ms)
+	}
+	if w.checkStarted(); len(w.unapplied) != 1 {
+		t.Errorf("it sent %d confirmations", len(w.unapplied))
+	}
+}
+
+// sleeper is a machine whose monotonic clock leaves out the time for which it was suspended.
+type sleeper struct {
+	actor.Env
+	slept *time.Duration
+}
+
+func (e sleeper) Uptime() time.Duration { return e.Env.Uptime() - *e.slept }
+
+func TestAMachineThatSleptStartsNothingUntilItKnowsTheTime(t *testing.T) {
+	w, slept := newWorld(t, 1), new(time.Duration)
+	lane := &journalpb.LaneConfig{Replicas: []uint32{uint32(journalNode)}}
+	topology := &journalpb.Topology{Nodes: []*journalpb.JournalNode{{Id: uint32(journalNode)}}, Lanes: []*journalpb.LaneConfig{lane, lane}}
+	w.node.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.New(sleeper{env, slept}, topology, w.driver) })
+	w.schedule.Leased = true
+	w.runTo(200 * ms)
+	w.tellTime(0)
+	w.grant(1, 0, 300*ms, time.Minute)
+	w.runTo(310 * ms)
+	w.command(1, 1, 2, 3)
+	w.runTo(315 * ms)
+	w.node.Pause()
+	w.frozen = true
+	w.runTo(315*ms + time.Hour)
+	// An update from before the sleep is still in its socket.
+	w.post(&meshpb.ScheduleUpdate{Epoch: w.epoch + 1, Since: w.epoch, Time: int64(at(320 * ms))})
+	*slept = time.Hour
+	w.node.Resume()
+	w.sim.Run(3 * time.Second)
+	w.checkStarted("1:1")
+}
+
+func TestReleasedWindowsAreForgottenBeforeTheirEnds(t *testing.T) {
+	w := newWorld(t, 1)
+	heap := func() int64 {
+		w.items, w.driver.polls, w.driver.acquiredAt = nil, nil, nil
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	const windows = 10_000
+	before := heap()
+	for id := range uint64(windows) {
+		now := w.sim.Now()
+		w.grant(id+1, 0, now+20*ms, now+24*time.Hour)
+		w.runTo(now + 30*ms)
+		w.schedule.Added = nil
+		w.runTo(now + 50*ms)
+	}
+	if kept := heap() - before; kept > 100*windows {
+		t.Errorf("it keeps %d bytes for each", kept/windows)
+	}
+	runtime.KeepAlive(w)
+}
+
+func TestOneJobsCommandsLeaveRoomForAnothers(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grant(1, 0, time.Minute, time.Hour)
+	other := w.window(2, 1, 200*ms, time.Hour)
+	other.Cell = uint64(neighbour)
+	w.schedule.Added = append(w.schedule.Added, other)
+	w.runTo(100 * ms)
+	large := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, 1<<20-256)}}
+	for number := range uint64(128) {
+		w.post(&meshpb.Outputs{Outputs: []*meshpb.Output{{Cell: uint64(holder), Reservation: 1, Number: number + 1, Payload: large}}})
+	}
+	for number := range uint64(3) {
+		w.post(&meshpb.Outputs{Outputs: []*meshpb.Output{{Cell: uint64(neighbour), Reservation: 2, Number: number + 1}}})
+	}
+	w.runTo(time.Second)
+	w.checkStarted("2:1", "2:2", "2:3")
+}
+
+func TestTheLargestSettingsAndOutcomeFitTheirInputs(t *testing.T) {
+	w := newWorld(t, 1)
+	w.driver.holding = true
+	w.grant(1, 0, 100*ms, time.Minute)
+	w.runTo(110 * ms)
+	w.command(1, 1)
+	w.runTo(120 * ms)
+	w.sim.Observe = func(_, _ actor.Addr, msg any) {
+		if offer, ok := msg.(*meshpb.Offer); ok {
+			for in := range model.Inputs(offer.Inputs) {
+				if len(in.Body) > model.MaxBody {
+					t.Errorf("an input has %d bytes", len(in.Body))
+				}
+			}
+		}
+	}
+	w.tell(func(r agent.Reporter) {
+		command := w.driver.running[0].Command
+		r.Settings(command.Window, make([]byte, agent.MaxSettingsBytes))
+		r.Answer(command, &agent.Result{At: at(120 * ms), Flags: model.FlagLast, Payload: make([]byte, model.MaxOutcome)})
+	})
+	w.sim.Run(time.Second)
+	if !slices.ContainsFunc(w.items, func(item savedItem) bool { return len(item.Payload) == model.MaxOutcome }) {
+		t.Error("the outcome was not saved")
+	}
+}

@@ -1,0 +1,251 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+var queueingJob = compiled("queue.star", []byte(`
+def operate(role):
+    if role == "queues":
+        # One command in each of 40 windows, of which the first is a second away.
+        first = now() + 1
+        for i in range(40):
+            run(book("p0/q1", 0.09, at = first + 0.1 * i, wait = False), "once", wait = False)
+        sleep(6)
+    elif role == "leaves early":
+        window = book("p0/q1", 1.5)
+        sleep(1)
+        release(window)
+    elif role == "moves up":
+        emit("error", run(book("p0/q1", 0.2, movable = True), "mine").error)
+    elif role == "gives up":
+        window = book("p0/q1", 4)
+        for i in range(400):
+            run(window, "step", wait = False)
+        sleep(1)
+        release(window)
+    else:
+        book("p0/q1", 2, movable = False)
+        sleep(3)
+
+def main(args):
+    spawn(operate, args["role"], domain = "quantum", watch = True)
+    recv(kind = "exit")
+`))
+
+// cast returns a world without faults whose only jobs have those roles, and start at those times.
+func cast(seed uint64, roles map[time.Duration]string) *world {
+	w := newWorld(seed, nil)
+	w.calm, w.healed = true, true
+	w.net.After(0, func() { w.client.finish() })
+	for at, role := range roles {
+		w.net.After(at*time.Millisecond, func() {
+			w.client.submitProgram(queueingJob(), &reprisev1.JobSpec{ArgsJson: `{"role": "` + role + `"}`})
+			w.client.jobs[len(w.client.jobs)-1].ending = true
+		})
+	}
+	return w
+}
+
+// withholdNews has the first agent hear nothing for a while, which is too short for its silence to be noticed.
+func (w *world) withholdNews(from, until time.Duration) {
+	w.tamper = append(w.tamper, func(_, to actor.Addr, _ any) bool {
+		return to.Node != w.agents[0].ID() || w.net.Now() < from || w.net.Now() >= until
+	})
+}
+
+func (w *world) changeSchedules(change func(to actor.Addr, s *journalpb.Schedule)) {
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		if update, ok := msg.(*meshpb.ScheduleUpdate); ok && update.Schedule != nil {
+			update.Schedule = proto.CloneOf(update.Schedule)
+			change(to, update.Schedule)
+		}
+		return true
+	})
+}
+
+func mustKeepPromises(t *testing.T, w *world) (p *past) {
+	t.Helper()
+	w.misread = func(read *past) { p = read }
+	if violations := w.run().Violations; len(violations) > 0 {
+		t.Fatal(violations)
+	}
+	return p
+}
+
+func replacedAgent(cut time.Duration) *world {
+	w := cast(0, map[time.Duration]string{500: "queues"})
+	w.net.After(2*time.Second, func() { w.replaceAgent(0, 100*time.Millisecond, cut) })
+	return w
+}
+
+func TestFarCommandsOutliveTheirAgentAndNoneRunsTwice(t *testing.T) {
+	t.Parallel()
+	for _, cut := range []time.Duration{0, 5 * time.Second} {
+		w := replacedAgent(cut)
+		mustKeepPromises(t, w)
+		// Without a cut the node restarts once more, within a heartbeat. Window 24 is over a second from that.
+		for id := uint64(24); id <= 40; id++ {
+			if !slices.ContainsFunc(w.devices.runs, func(r run) bool { return r.reservation == id }) {
+				t.Errorf("after a cut of %v, the command of window %d never ran", cut, id)
+			}
+		}
+	}
+}
+
+// The planted bug is a grid that leaves a successor the windows of the incarnation before.
+func TestAWindowThatReachesTwoIncarnationsIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := replacedAgent(5 * time.Second)
+	var announced []*journalpb.Window
+	w.changeSchedules(func(to actor.Addr, s *journalpb.Schedule) {
+		if to.Port == twinPort {
+			s.Added = append(s.Added, announced...)
+		} else {
+			announced = append(announced, s.Added...)
+		}
+	})
+	mustViolate(t, w, Delivery, "twice")
+}
+
+// The journal nodes stop first, the agents run on, and all come back with clocks that say anything.
+func TestNoCommandRunsTwiceAfterAPowerCutWhateverTheClocks(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{0, -3 * time.Second, -time.Hour, 40 * 24 * time.Hour} {
+		w := cast(0, map[time.Duration]string{500: "queues"})
+		w.faultsEnd = 7 * time.Second
+		w.net.After(2*time.Second, func() {
+			for _, m := range w.journals {
+				m.Crash()
+			}
+		})
+		w.net.After(5*time.Second, func() {
+			_, restore := w.powerCut()
+			w.setClocks(skew, w.machines())
+			w.net.After(100*time.Millisecond, restore)
+		})
+		if mustKeepPromises(t, w); len(w.devices.runs) < 10 {
+			t.Errorf("with clocks %v ahead, only %d commands ran", skew, len(w.devices.runs))
+		}
+	}
+}
+
+// The agent has been told of the window's old time, and misses its move.
+func unheardMove() *world {
+	w := cast(0, map[time.Duration]string{500: "leaves early", 700: "moves up", 1900: "comes last"})
+	w.withholdNews(1500*time.Millisecond, 3500*time.Millisecond)
+	return w
+}
+
+func TestAJobWhoseAgentMissesAMoveIsToldByAFault(t *testing.T) {
+	t.Parallel()
+	w := unheardMove()
+	p := mustKeepPromises(t, w)
+	lists := func(job uint64) bool {
+		return slices.ContainsFunc(p.faults, func(f *reprisev1.Fault) bool {
+			return slices.ContainsFunc(f.Affected, func(a *reprisev1.Affected) bool { return a.Job == job })
+		})
+	}
+	jobs := w.client.jobs[len(w.client.jobs)-3:]
+	if w.result.Coverage.Moves == 0 || len(w.devices.runs) > 0 || lists(jobs[0].job.Id) || !lists(jobs[1].job.Id) || !lists(jobs[2].job.Id) {
+		t.Errorf("%d moves, the runs %v, and the faults %v", w.result.Coverage.Moves, w.devices.runs, p.faults)
+	}
+	if w.net.Now() > 20*time.Second {
+		t.Errorf("the command had its outcome only after %v", w.net.Now())
+	}
+}
+
+// The planted bug is an agent that does not know which windows may move.
+func TestACommandAtAWindowsOldTimeIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := unheardMove()
+	w.changeSchedules(func(_ actor.Addr, s *journalpb.Schedule) {
+		for _, window := range s.Added {
+			window.Movable = false
+		}
+	})
+	mustViolate(t, w, Containment, "outside its window")
+}
+
+// A job gives up a window full of commands, and another books at once. The agent hears of neither.
+func unheardRelease() *world {
+	w := cast(0, map[time.Duration]string{500: "gives up", 1700: "comes last"})
+	w.withholdNews(1500*time.Millisecond, 4500*time.Millisecond)
+	return w
+}
+
+func TestTimeThatAnAgentMayStillUseGoesToNoOtherJob(t *testing.T) {
+	t.Parallel()
+	w := unheardRelease()
+	_, byID := mustKeepPromises(t, w).placements()
+	last := w.devices.runs[len(w.devices.runs)-1]
+	if own := byID[commandID{cell: model.CellOf(last.cell.Job(), 0, 1), reservation: 1}]; last.at <= own.lostAt {
+		t.Errorf("no command started after the release, so nothing was shown")
+	}
+}
+
+// The planted bug is an agent without a lease.
+func TestACommandOnOldNewsIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := unheardRelease()
+	w.changeSchedules(func(_ actor.Addr, s *journalpb.Schedule) { s.Leased = false })
+	mustViolate(t, w, Containment, "started")
+}
+
+func TestAnAgentThatKeepsNoLeaseIsRefused(t *testing.T) {
+	t.Parallel()
+	w := cast(0, nil)
+	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+		if offer, ok := msg.(*meshpb.Offer); ok && from.Node == w.agents[0].ID() {
+			var inputs []byte
+			for in := range model.Inputs(offer.Inputs) {
+				control := must[journalpb.Control](in.Body)
+				control.Leased = false
+				in.Body = model.Marshal(control)
+				inputs = in.Append(inputs)
+			}
+			offer.Inputs = inputs
+		}
+		return true
+	})
+	mustViolate(t, w, Progress, "agent-1 is too old for semantics")
+}
+
+// One provider's agent is told of windows of a job that has none with it.
+func TestAnAgentOutlivesTheRefusalOfOneJobsResults(t *testing.T) {
+	t.Parallel()
+	w := newWorld(0, nil)
+	w.calm = true
+	var victim model.CellID
+	w.changeSchedules(func(to actor.Addr, s *journalpb.Schedule) {
+		switch {
+		case len(s.Added) == 0:
+		case to.Node == w.agents[0].ID() && victim == 0:
+			victim = model.CellID(s.Added[0].Cell)
+		case to.Node == w.agents[1].ID() && victim != 0:
+			stray := proto.CloneOf(s.Added[0])
+			stray.Cell, stray.Id, stray.Parts, stray.End = uint64(victim), 1<<40+stray.Cell<<16+stray.Id, 0, stray.Start
+			s.Added = append(s.Added, stray)
+		}
+	})
+	refusals := 0
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if reply, ok := msg.(*meshpb.OfferReply); ok && reply.RefusedCell != 0 {
+			refusals++
+		}
+		return true
+	})
+	if mustKeepPromises(t, w); refusals == 0 {
+		t.Error("nothing was refused")
+	}
+}

@@ -34,7 +34,7 @@ func (a *cellAgents) note(in *model.Input) {
 	}
 	for _, d := range all.Decisions {
 		named, guarded := a.named[in.Cell]
-		agent := max(d.GetGranted().GetAgent(), d.GetShared().GetAgent(), d.GetAgent())
+		agent := max(d.GetGranted().GetAgent(), d.GetShared().GetAgent(), d.GetSuccession().GetAgent(), d.GetAgent())
 		if !guarded && d.GetStart() != nil {
 			a.guard(in.Cell, nil)
 		} else if guarded && agent != 0 && !slices.Contains(named, agent) {

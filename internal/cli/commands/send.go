@@ -1,7 +1,9 @@
 package commands
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,14 +73,14 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 	if o.requestID == "" {
 		session, err = r.api.OpenSession(ctx, onReply)
 	} else {
-		session, err = r.api.ResumeSession(ctx, o.requestID, onReply)
+		session, err = r.api.ResumeSession(ctx, o.sessionName(), onReply)
 	}
 	if err != nil {
 		return err
 	}
 	defer session.Close()
 	if err := session.Send(ctx, o.message); mayBeSaved(err) {
-		return fmt.Errorf("%w. The message may be saved; repeat the command with --request-id %s, and it is saved only once", err, session.Name())
+		return fmt.Errorf("%w. The message may be saved; repeat the command with --request-id %s, and it is saved only once", err, cmp.Or(o.requestID, session.Name()+o.mark()))
 	} else if err != nil {
 		return err
 	}
@@ -100,6 +102,21 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 		err = ctx.Err()
 	}
 	return fmt.Errorf("the message is saved, but %w; `reprise logs %d --kind delivery,rejection,sent` shows what became of it", err, id)
+}
+
+// mark differs for each message, so that a request id which is used again cannot make another message pass for saved.
+func (o *sendOptions) mark() string {
+	m := &o.message
+	sum := sha256.Sum256(fmt.Appendln(nil, m.Job, m.Part, m.Key, m.Tag, m.WantReply, o.raw, string(m.Payload.GetRaw()), m.Payload.GetJson()))
+	return fmt.Sprintf(".%x", sum[:6])
+}
+
+// sessionName undoes the id that a failed command has suggested, and marks any other.
+func (o *sendOptions) sessionName() string {
+	if name, suggested := strings.CutSuffix(o.requestID, o.mark()); suggested {
+		return name
+	}
+	return o.requestID + o.mark()
 }
 
 func mayBeSaved(err error) bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 const (
@@ -52,22 +53,48 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 			}
 			continue
 		}
-		for _, update := range updates {
-			var jobs []*reprisev1.Job
-			for _, job := range update.Jobs {
-				if grid.Visible(job, viewer) {
-					jobs = append(jobs, job)
-				}
-			}
-			if err := sendJobs(stream, jobs, epoch, update.Epoch); err != nil {
-				return err
-			}
-			epoch = update.Epoch
+		if epoch, err = sendUpdates(ctx, stream, visibleIn(updates, viewer), epoch); err != nil {
+			return err
 		}
 		if err := g.await(ctx, more); err != nil {
 			return err
 		}
 	}
+}
+
+// visibleIn returns a viewer's part of each update, so that a watcher which stops reading keeps no more than that.
+func visibleIn(updates []*meshpb.GridUpdate, viewer string) (parts []*meshpb.GridUpdate) {
+	for _, update := range updates {
+		part := &meshpb.GridUpdate{Epoch: update.Epoch}
+		for _, job := range update.Jobs {
+			if grid.Visible(job, viewer) {
+				part.Jobs = append(part.Jobs, job)
+			}
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// sendUpdates returns the epoch through which the watcher is then current.
+func sendUpdates(ctx context.Context, stream *jobStream, updates []*meshpb.GridUpdate, epoch uint64) (uint64, error) {
+	account, size := exchangeOf(ctx), 0
+	for _, update := range updates {
+		size += proto.Size(update)
+	}
+	if size = min(size, largestCharge/2); size >= smallAnswer {
+		if err := account.Hold(size); err != nil {
+			return 0, err
+		}
+		defer account.Release(size)
+	}
+	for _, update := range updates {
+		if err := sendJobs(stream, update.Jobs, epoch, update.Epoch); err != nil {
+			return 0, err
+		}
+		epoch = update.Epoch
+	}
+	return epoch, nil
 }
 
 // resync sends the present state of each job that may have changed after an epoch,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -19,6 +20,8 @@ const (
 
 // undelivered keeps a shard's replies from being lost in silence with both of its copies. See package replies.
 type undelivered struct {
+	// waived says that relays may be of a release that knows nothing of this.
+	waived bool
 	// from is the earliest epoch of a reply that this copy still answers for.
 	from model.Epoch
 	// elsewhere is the epoch through which another copy has delivered them, and told the latest that this one has named.
@@ -45,7 +48,7 @@ func (c *shardCopy) inheritReplies() {
 // sends reports whether an output is to go out now. It keeps one that earlier copies may not have delivered.
 func (c *shardCopy) sends(out *meshpb.Output) bool {
 	u, epoch, verified := &c.undelivered, model.Epoch(out.Epoch), c.subscriber.News.VerifiedAtStart
-	if !replies.Promised(out) || epoch+replies.Margin <= verified || epoch <= min(verified, u.elsewhere) {
+	if !replies.Promised(out) || u.waived || epoch+replies.Margin <= verified || epoch <= min(verified, u.elsewhere) {
 		return epoch > verified
 	}
 	if u.from = min(u.from, epoch); epoch <= verified {
@@ -81,6 +84,10 @@ func (c *shardCopy) deliveredElsewhere(m *meshpb.Delivered) {
 // reviewReplies is called at each tick.
 func (c *shardCopy) reviewReplies() {
 	u := &c.undelivered
+	if u.waived {
+		c.undelivered = undelivered{from: replies.Never, waived: true}
+		return
+	}
 	if c.env.Uptime() >= u.waitUntil {
 		if c.sendInherited(); u.unknown != 0 && !u.announced {
 			c.replies.Lost(u.began)
@@ -101,11 +108,19 @@ func (c *shardCopy) reviewReplies() {
 	}
 }
 
+func (u *undelivered) advance(marker model.Seal) {
+	inForce, err := rules.For(marker.Semantics)
+	u.waived = err == nil && !inForce.AnswersForReplies()
+}
+
 func (c *shardCopy) nameDelivered(through model.Epoch) {
 	c.env.Send(actor.Addr{Node: c.orders.leader, Port: actor.PortMain}, &meshpb.Delivered{Epoch: uint64(through)})
 }
 
 // reportable returns the latest of the complete epochs that may be verified.
 func (c *shardCopy) reportable(complete model.Epoch) model.Epoch {
+	if c.undelivered.waived {
+		return complete
+	}
 	return min(complete, min(complete, c.undelivered.from-1)+replies.Margin)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
 // filledFolder returns an archive with so many segments of lane 1 as are releasable.
@@ -100,5 +101,20 @@ func TestARangePastAnObjectsEndIsDamage(t *testing.T) {
 	})
 	if _, err := a.readRange(t.Context(), "object", 10, 10); !errors.Is(err, history.ErrDamaged) {
 		t.Fatal(err)
+	}
+}
+
+func TestADamagedReceiptCostsOnlyItsOwnEntries(t *testing.T) {
+	t.Parallel()
+	folder := filledFolder(t)
+	if err := os.WriteFile(filepath.Join(folder, "lane-1", "000000000002.receipt"), []byte("damaged"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	a := mustOpen(t, folder)
+	if _, err := a.ReadIndex(t.Context(), 1, 2, 0, index.RowBytes); err != nil {
+		t.Errorf("its summary: %v", err)
+	}
+	if _, err := a.ReadEntries(t.Context(), 1, 2, 1, 2); !errors.Is(err, history.ErrDamaged) {
+		t.Errorf("its entries: %v", err)
 	}
 }

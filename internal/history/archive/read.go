@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"sort"
 
 	"github.com/aws/smithy-go"
@@ -108,7 +109,7 @@ func (a *Archive) ReadIndex(ctx context.Context, lane model.LaneID, segment, off
 			return nil, err
 		}
 	}
-	receipt, holder, err := a.receipt(ctx, segmentID{lane, segment})
+	receipt, holder, err := a.indexReceipt(ctx, segmentID{lane, segment})
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +117,29 @@ func (a *Archive) ReadIndex(ctx context.Context, lane model.LaneID, segment, off
 		return receipt.Row, nil
 	}
 	return holder.readRange(ctx, receipt.Object, offset, size)
+}
+
+// indexReceipt is receipt for a reader of the index, which begins the object and has checksums of its own. A lane's
+// index needs the summaries of all its segments, so one damaged receipt would otherwise cost the whole history.
+func (a *Archive) indexReceipt(ctx context.Context, id segmentID) (*historypb.Receipt, *Archive, error) {
+	receipt, holder, damage := a.receipt(ctx, id)
+	if !errors.Is(damage, errDamaged) {
+		return receipt, holder, damage
+	}
+	holder, stem, err := a.place(ctx, id)
+	if err != nil {
+		return nil, nil, damage
+	}
+	names, err := holder.list(ctx, stem+"journal-")
+	for _, name := range names {
+		object := stem + "journal-" + name
+		if row, err := holder.readRange(ctx, object, 0, index.RowBytes); err == nil && segmentName.MatchString(path.Base(object)) {
+			if _, err := index.ReadSummary(row, id.lane, id.number); err == nil {
+				return &historypb.Receipt{Row: row, Object: object}, holder, nil
+			}
+		}
+	}
+	return nil, nil, errors.Join(damage, err)
 }
 
 // ReadEntries implements index.Archive.
@@ -186,7 +210,7 @@ func (a *Archive) State(ctx context.Context, lane model.LaneID, segment uint64) 
 
 // Summary describes an archived segment.
 func (a *Archive) Summary(ctx context.Context, lane model.LaneID, segment uint64) (*historypb.Summary, error) {
-	receipt, _, err := a.receipt(ctx, segmentID{lane, segment})
+	receipt, _, err := a.indexReceipt(ctx, segmentID{lane, segment})
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
-	"github.com/reprise-grid/reprise/internal/history/rederive"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
@@ -128,7 +127,7 @@ func (c *Catalog) keepUp(ctx context.Context) error {
 
 func (c *Catalog) derive(ctx context.Context, from, through model.Epoch) error {
 	if through > 0 {
-		if err := rederive.Grid(ctx, c.src, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
+		if err := c.deriveAround(ctx, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
 			if err := c.derived(seal, outcome); err != nil {
 				return err
 			}
@@ -230,8 +229,8 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 		}
 		if c.store != nil && c.seal.Epoch >= max(atLeast, 1) {
 			if answer, sound := c.answer(query); sound {
-				c.mu.RUnlock()
-				return answer, nil
+				defer c.mu.RUnlock()
+				return answer, c.store.lostWith(query, answer)
 			}
 		}
 		changed, sealed := c.changed, c.seal.Time

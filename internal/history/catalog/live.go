@@ -26,14 +26,7 @@ func (l *liveJobs) note(job *reprisev1.Job) {
 		l.all.Set(job.Id, job)
 		return
 	} else if was {
-		l.all.Delete(job.Id)
-		for _, reader := range readers(earlier) {
-			if ids := l.of[reader]; ids != nil {
-				if ids.Delete(job.Id); ids.Len() == 0 {
-					delete(l.of, reader)
-				}
-			}
-		}
+		l.drop(earlier)
 	}
 	if ended(job) {
 		return
@@ -44,6 +37,17 @@ func (l *liveJobs) note(job *reprisev1.Job) {
 			l.of[reader] = new(btree.Set[uint64])
 		}
 		l.of[reader].Insert(job.Id)
+	}
+}
+
+func (l *liveJobs) drop(job *reprisev1.Job) {
+	l.all.Delete(job.Id)
+	for _, reader := range readers(job) {
+		if ids := l.of[reader]; ids != nil {
+			if ids.Delete(job.Id); ids.Len() == 0 {
+				delete(l.of, reader)
+			}
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -24,6 +25,8 @@ const (
 	resultsTable
 	// liveTable has one row, with the ids of the live jobs.
 	liveTable
+	// gapTable has one row, if the history has a gap.
+	gapTable
 )
 
 // listedBytes is the largest job that its owner's index repeats, so that a listing reads it in passing.
@@ -54,6 +57,8 @@ type store struct {
 	// opened holds the epoch and time that the files had reached when they were opened.
 	opened model.Seal
 	live   liveJobs
+	// gap is nil unless damaged epochs were passed over.
+	gap *historypb.Gap
 
 	jobs   map[uint64]*reprisev1.Job
 	faults map[uint64]*reprisev1.Fault
@@ -87,6 +92,7 @@ func openStore(fs disk.FS) (*store, error) {
 		requests: map[uint64][]uint64{}, reshared: map[uint64]bool{},
 	}
 	v := &view{store: s}
+	s.gap = load[historypb.Gap](v, gapKey, nil)
 	for ids, id := v.value(runs.Key{Table: liveTable}), uint64(0); len(ids) > 0 && v.err == nil; {
 		step, n := binary.Uvarint(ids)
 		id, ids = id+step, ids[n:]
@@ -156,7 +162,7 @@ func (s *store) save(seal model.Seal) error {
 			}
 		}
 	}
-	if len(s.jobs) > 0 {
+	if len(s.jobs)+len(s.bulk) > 0 {
 		rows[runs.Key{Table: liveTable}] = s.live.encodeIDs()
 	}
 	if v.err != nil {

@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history/rederive"
+)
+
+// Where the archive is damaged, the catalog goes on from the grid's next checkpoint, and takes the jobs and faults that it
+// holds. A job that had ended and been forgotten by then is lost with those epochs, and a question about it fails.
+
+var gapKey = runs.Key{Table: gapTable}
+
+// deriveAround is rederive.Grid, but passes over what is damaged.
+func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, visit func(model.Seal, *grid.Outcome) error) error {
+	for {
+		damage := rederive.Grid(ctx, c.src, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
+			from = seal.Epoch + 1
+			return visit(seal, outcome)
+		})
+		if !cluster.Damaged(damage) {
+			return damage
+		}
+		g, err := c.gridAfter(ctx, from, through)
+		if g == nil {
+			return errors.Join(damage, err)
+		}
+		c.mu.Lock()
+		err = c.store.noteGap(g, fmt.Sprintf("epochs %d to %d cannot be read: %v", max(from, 1), g.Epoch(), damage))
+		c.mu.Unlock()
+		if from = g.Epoch() + 1; err != nil {
+			return err
+		}
+	}
+}
+
+// gridAfter loads the first sound checkpoint from one epoch on and before another, if there is one.
+func (c *Catalog) gridAfter(ctx context.Context, from, before model.Epoch) (*grid.Grid, error) {
+	epochs, err := c.src.Checkpoints(ctx)
+	for _, epoch := range slices.DeleteFunc(epochs, func(epoch model.Epoch) bool { return epoch < from || epoch >= before }) {
+		saved, checkpoint, err := c.src.Checkpoint(ctx, model.ControlLane, 0, epoch)
+		if err == nil && saved == epoch {
+			return grid.Load(checkpoint.GetState())
+		} else if err != nil && !cluster.Damaged(err) {
+			return nil, err
+		}
+	}
+	return nil, err
+}
+
+func (s *store) noteGap(g *grid.Grid, cause string) error {
+	v, known := &view{store: s}, map[uint64]bool{}
+	var lastJob uint64
+	for jobs := new(reprisev1.ListJobsRequest); ; {
+		answer := g.Query(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: jobs}})
+		if lastJob = answer.LastJob; len(answer.Jobs) == 0 {
+			break
+		}
+		for _, job := range answer.Jobs {
+			if earlier := v.job(job.Id); !job.ResultOmitted && (earlier == nil || !ended(earlier)) {
+				job.WaitingFor, known[job.Id] = "", true
+				s.noteJob(job)
+			}
+			jobs.Before = job.Id
+		}
+	}
+	for faults := new(reprisev1.ListFaultsRequest); ; {
+		answer := g.Query(&journalpb.Query{Kind: &journalpb.Query_Faults{Faults: faults}})
+		if len(answer.Faults) == 0 {
+			break
+		}
+		for _, fault := range answer.Faults {
+			s.faults[fault.Id], faults.Before = fault, fault.Id
+		}
+	}
+	for _, job := range s.live.all.Values() {
+		if !known[job.Id] {
+			s.live.drop(job)
+		}
+	}
+	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause}
+	s.bulk[gapKey] = model.Marshal(s.gap)
+	return v.err
+}
+
+// isStale reports whether a job's record is from before a gap in which it ended.
+func (s *store) isStale(job *reprisev1.Job) bool {
+	_, live := s.live.all.Get(job.Id)
+	return s.gap != nil && !live && !ended(job)
+}
+
+// lostWith returns the error for a question about a job whose end lies in a gap.
+func (s *store) lostWith(query *journalpb.Query, answer *journalpb.Answer) error {
+	id := query.GetJob()
+	if id == 0 || id > s.gap.GetLastJob() {
+		return nil
+	}
+	if len(answer.Jobs) > 0 && s.isStale(answer.Jobs[0]) || len(answer.Jobs) == 0 && (&view{store: s}).job(id) == nil {
+		return fmt.Errorf("the history of job %d %w, as %s", id, history.ErrDamaged, s.gap.Cause)
+	}
+	return nil
+}
+
+// Problem says what the catalog lacks, if anything.
+func (c *Catalog) Problem() error {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.store == nil || c.store.gap == nil {
+		return nil
+	}
+	return fmt.Errorf("its catalog may lack jobs up to %d and their faults, as %s. Then delete history/ while the node is stopped", c.store.gap.LastJob, c.store.gap.Cause)
+}

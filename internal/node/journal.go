@@ -51,6 +51,9 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer journal.Close()
+	if err := o.identity.Confirm(journal.Log()); err != nil {
+		return err
+	}
 
 	meshConfig := o.meshConfig(credentials, members)
 	meshConfig.Listen = o.listenAddress(self.MeshAddress)
@@ -65,7 +68,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, historyFolder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal), Term: journal.Log().Term,
-		Client: &http.Client{Transport: credentials.APITransport()},
+		Client: &http.Client{Transport: credentials.APITransport()}, Cluster: o.identity,
 	})
 	if err != nil {
 		return err
@@ -89,6 +92,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
 	})
 	defer api.Close()
+	api.Remember(o.startOperators(mesh, journal, history, fs))
 	api.MountInternal(history.Handler())
 	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })
 	api.MountInternal(recovery.Handler())

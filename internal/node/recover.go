@@ -34,8 +34,6 @@ const (
 	headersWithin = 10 * time.Second
 )
 
-func recoverJournal(context.Context, Options, *pki.Credentials, disk.FS) error { return nil }
-
 // recovery is the node's part in one, which only answers its peers unless the node accepts a loss.
 func (o *Options) recovery(credentials *pki.Credentials, members *access.Members, fs disk.FS) *restore.Recovery {
 	r := &restore.Recovery{
@@ -62,7 +60,7 @@ func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials
 		return nil, err
 	}
 	r.Topology = members.Topology()
-	api := &http.Server{Handler: whileRecovering(r, members), ReadHeaderTimeout: headersWithin, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
+	api := &http.Server{Handler: whileRecovering(r, credentials, members), ReadHeaderTimeout: headersWithin, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
 	defer api.Close()
 	recovered, err := r.Run(ctx, func(address string) error {
 		listener, tlsConfig, err := o.listenAPI(credentials, address)
@@ -79,10 +77,12 @@ func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials
 }
 
 // whileRecovering serves other journal nodes, and tells everyone else what the recovery waits for.
-func whileRecovering(r *restore.Recovery, members *access.Members) http.Handler {
+func whileRecovering(r *restore.Recovery, credentials *pki.Credentials, members *access.Members) http.Handler {
 	path, service := r.Handler()
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if peer, err := pki.Peer(request.TLS); err == nil && peer.Node.Role() == model.Journal && !members.Removed(peer.Node) && strings.HasPrefix(request.URL.Path, path) {
+		peer, err := pki.Peer(request.TLS)
+		trusted := err == nil && peer.Node.Role() == model.Journal && !members.Removed(peer.Node) && credentials.Trusts(request.TLS)
+		if trusted && strings.HasPrefix(request.URL.Path, path) {
 			service.ServeHTTP(w, request)
 			return
 		}

@@ -80,7 +80,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
 			From: r.from, Archive: cluster.ArchiveLocation(), Topology: cluster.Topology(), Node: config.ID(name), Dir: r.data,
-			AuthoritySince: authoritySince, Partial: r.partial,
+			Cluster: cluster.ID, AuthoritySince: authoritySince, Partial: r.partial,
 		}
 		if r.data == "" {
 			options.Dir = cluster.DataDir(options.Node)

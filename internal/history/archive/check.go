@@ -97,7 +97,7 @@ func (a *Archive) checkSegment(ctx context.Context, id segmentID, checked *sync.
 // checkPack excuses a pack that the cluster had lost before it could be archived.
 func (a *Archive) checkPack(ctx context.Context, lane model.LaneID, p *journalpb.Pack) error {
 	_, err := a.ReadPack(ctx, lane, p)
-	for holder := a; holder != nil && errors.Is(err, packs.ErrLost); holder = holder.parent {
+	for holder := a; holder != nil && errors.Is(err, packs.ErrLost); _, holder = holder.lineage() {
 		if readMessage(ctx, holder.bucket, packKey(lane, p)+".lost", new(journalpb.Pack)) == nil {
 			return nil
 		}

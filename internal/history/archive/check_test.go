@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
@@ -116,5 +117,13 @@ func TestADamagedReceiptCostsOnlyItsOwnEntries(t *testing.T) {
 	}
 	if _, err := a.ReadEntries(t.Context(), 1, 2, 1, 2); !errors.Is(err, history.ErrDamaged) {
 		t.Errorf("its entries: %v", err)
+	}
+}
+
+func TestASilentStoreIsSoonGivenUp(t *testing.T) {
+	a := storeWith(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	began := time.Now()
+	if _, err := a.readRange(t.Context(), "object", 10, 10); !errors.Is(err, history.ErrNoArchive) || time.Since(began) > requestTimeout/2 {
+		t.Fatalf("after %s: %v", time.Since(began), err)
 	}
 }

@@ -49,7 +49,8 @@ func (a *Archive) count(ctx context.Context, lane model.LaneID) (count uint64, _
 	if err != nil {
 		return 0, err
 	}
-	if inherited := a.origin.GetSegments(); int(lane) < len(inherited) {
+	origin, _ := a.lineage()
+	if inherited := origin.GetSegments(); int(lane) < len(inherited) {
 		count = inherited[lane]
 	}
 	first, receipts := count, map[uint64]bool{}

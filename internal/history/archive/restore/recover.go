@@ -32,9 +32,6 @@ const (
 	patience = 20 * time.Second
 )
 
-// Peers is unused.
-type Peers any
-
 // Recovery is one journal node's part in going on after a lost majority, which is one decision for the whole cluster.
 //
 // Nodes that accept a loss run no lane at first, so that their logs stand still. The lowest of them waits for the

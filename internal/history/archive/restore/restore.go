@@ -26,6 +26,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -44,6 +45,8 @@ type Options struct {
 	// Topology is the one that the new cluster is configured with.
 	Topology *journalpb.Topology
 	Node     model.NodeID
+	// Cluster is the id in its configuration.
+	Cluster string
 	// Dir is the node's data folder, which must hold no journal.
 	Dir string
 	// AuthoritySince is when the new cluster's authority was made. One from before the history's end may have issued
@@ -107,6 +110,13 @@ func Node(ctx context.Context, o Options) (End, error) {
 	}
 	if err == nil {
 		err = r.writeLog(ctx, work)
+	}
+	if err != nil {
+		return End{}, err
+	}
+	name, err := own.NameRestored(ctx, o.Cluster)
+	if err == nil {
+		err = identity.Restored(dir, name, o.Topology)
 	}
 	if err != nil {
 		return End{}, err

@@ -262,6 +262,8 @@ type LaneConfig struct {
 	Leaving uint32 `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// For a lane that was added: the runs of its founders that began before it, and so have forgotten nothing of it.
 	FoundingRuns []uint64 `protobuf:"fixed64,6,rep,packed,name=founding_runs,json=foundingRuns,proto3" json:"founding_runs,omitempty"`
+	// Nodes that were dropped before the one that is leaving, and were still members then.
+	StillLeaving []uint32 `protobuf:"varint,7,rep,packed,name=still_leaving,json=stillLeaving,proto3" json:"still_leaving,omitempty"`
 	// What each recovery kept of the lane, oldest first.
 	Recoveries    []*Kept `protobuf:"bytes,20,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -336,6 +338,13 @@ func (x *LaneConfig) GetLeaving() uint32 {
 func (x *LaneConfig) GetFoundingRuns() []uint64 {
 	if x != nil {
 		return x.FoundingRuns
+	}
+	return nil
+}
+
+func (x *LaneConfig) GetStillLeaving() []uint32 {
+	if x != nil {
+		return x.StillLeaving
 	}
 	return nil
 }
@@ -1368,7 +1377,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
 	"\vapi_address\x18\x03 \x01(\tR\n" +
-	"apiAddress\"\xf4\x01\n" +
+	"apiAddress\"\x99\x02\n" +
 	"\n" +
 	"LaneConfig\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +
@@ -1377,7 +1386,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"afterEpoch\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\rR\aleaving\x12#\n" +
-	"\rfounding_runs\x18\x06 \x03(\x06R\ffoundingRuns\x128\n" +
+	"\rfounding_runs\x18\x06 \x03(\x06R\ffoundingRuns\x12#\n" +
+	"\rstill_leaving\x18\a \x03(\rR\fstillLeaving\x128\n" +
 	"\n" +
 	"recoveries\x18\x14 \x03(\v2\x18.reprise.journal.v1.KeptR\n" +
 	"recoveries\"0\n" +

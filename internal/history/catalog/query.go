@@ -53,7 +53,9 @@ func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest) []*re
 	var page grid.Page[*reprisev1.Job]
 	owner := request.GetOwner()
 	wanted := func(job *reprisev1.Job) bool { return grid.Visible(job, viewer) && (owner == "" || owner == job.Owner) }
-	add := func(job *reprisev1.Job) bool { return !wanted(job) || v.isStale(job) || page.Add(job, request.GetLimit()) }
+	add := func(job *reprisev1.Job) bool {
+		return !wanted(job) || v.isStale(job) || page.Add(job, request.GetLimit())
+	}
 	reader, table := cmp.Or(viewer, owner), uint64(jobsTable)
 	if request.GetLiveOnly() {
 		v.live.descend(reader, request.GetBefore()-1, add)

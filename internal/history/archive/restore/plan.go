@@ -154,7 +154,8 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 		if config.Recoveries = append(config.Recoveries, kept); lane < len(b.needs) {
 			kept.Index = b.needs[lane]
 		}
-		config.Founders, config.Moved, config.Leaving, config.FoundingRuns = config.Replicas, false, 0, nil
+		config.Founders, config.Moved, config.FoundingRuns = config.Replicas, false, nil
+		config.Leaving, config.StillLeaving = 0, nil
 	}
 	if err := own.AddRecovery(ctx, b.recoveries+1, b.at); err != nil {
 		return nil, err

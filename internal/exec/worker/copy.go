@@ -252,6 +252,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 
 func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.outbox.advance(marker)
+	c.undelivered.advance(marker)
 	c.commands.markedAt = marker.Time
 	return c.cells.Push(in)
 }

@@ -122,11 +122,21 @@ func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 	var marks []stall.Mark
 	if m.Probe != nil {
 		marks = m.Probe(ctx, status)
+	} else if m.Mesh.ID().Role() == model.Agent {
+		marks = m.probeAgent(ctx)
 	}
 	for _, problem := range m.board.Problems(time.Since(m.started), marks...) {
 		status.Problems = append(status.Problems, status.Node+": "+problem)
 	}
 	return status
+}
+
+func (m *Monitor) probeAgent(ctx context.Context) []stall.Mark {
+	mark, answered := Ask[stall.Mark](ctx, m.Mesh, actor.PortMain, stall.Ask{})
+	if !answered {
+		mark = stall.Mark{What: "its work", Cause: "it is too busy to answer"}
+	}
+	return []stall.Mark{mark}
 }
 
 // ownView is Status, and the one trouble that a node cannot report to others.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
@@ -22,15 +23,18 @@ type journal struct {
 	// lasting are the lanes' checkpoints that lie in packs for good. unheld says, by source, whether an upload was offered too soon.
 	lasting []laneCheckpoint
 	unheld  map[uint64]bool
+	// holds are the packs that each upload has asked replicas to hold.
+	holds map[uint64][]*journalpb.Pack
 	// lastActive is the latest epoch that holds an input for a machine.
 	lastActive model.Epoch
 }
 
 func newJournal(w *world) *journal {
-	j := &journal{world: w, unheld: map[uint64]bool{}, entries: make([][][]byte, len(w.topology.Lanes))}
+	j := &journal{world: w, unheld: map[uint64]bool{}, holds: map[uint64][]*journalpb.Pack{}, entries: make([][][]byte, len(w.topology.Lanes))}
 	for lane := range w.topology.Lanes {
 		j.ledgers = append(j.ledgers, ledger.New(model.LaneID(lane)))
 	}
+	w.tamper = append(w.tamper, j.checkClaim)
 	return j
 }
 

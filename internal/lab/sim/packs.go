@@ -72,6 +72,24 @@ func (j *journal) lacking(c laneCheckpoint) (lacking model.NodeID) {
 	return lacking
 }
 
+// checkClaim demands that a replica has the packs on its disk by the time that it says so.
+func (j *journal) checkClaim(from, _ actor.Addr, msg any) bool {
+	switch m := msg.(type) {
+	case *meshpb.HoldPacks:
+		j.holds[m.Upload] = m.Packs
+	case *meshpb.HeldPacks:
+		asked := j.holds[m.Upload]
+		for lane := range j.ledgers {
+			files := packs.Files{FS: j.world.net.Node(from.Node).Disk(), Lane: model.LaneID(lane)}
+			lacks := func(p *journalpb.Pack) bool { return !files.Has(p) }
+			if from.Port == actor.PacksPort(files.Lane) && slices.ContainsFunc(asked[:min(int(m.Count), len(asked))], lacks) {
+				j.world.violated(Saved, "%s claims a pack of lane %d before it has it", from.Node, lane)
+			}
+		}
+	}
+	return true
+}
+
 // noteOffer looks for the packs of a layout as it is first offered. A minority of the disks that held them may have been wiped since.
 func (j *journal) noteOffer(to actor.Addr, msg any) {
 	offer, _ := msg.(*meshpb.Offer)

@@ -12,6 +12,13 @@ import (
 
 func TestPlantedBugsInTheStoreOfPacksAreNoticed(t *testing.T) {
 	for want, bug := range map[string]func(from actor.Addr, msg any) bool{
+		// Replicas say that they hold what they have yet to fetch.
+		"before it has it": func(_ actor.Addr, msg any) bool {
+			if held, ok := msg.(*meshpb.HeldPacks); ok {
+				held.Count = 1 << 20
+			}
+			return true
+		},
 		// Replicas say that they hold what they have failed to fetch.
 		"that no disk held": func(_ actor.Addr, msg any) bool {
 			if held, ok := msg.(*meshpb.HeldPacks); ok {
@@ -28,7 +35,12 @@ func TestPlantedBugsInTheStoreOfPacksAreNoticed(t *testing.T) {
 	} {
 		w := newWorld(1, nil)
 		w.calm = true
-		w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool { return bug(from, msg) })
+		plant := func() { w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool { return bug(from, msg) }) }
+		if want == "that no disk held" {
+			w.net.After(0, plant) // behind the check of claims, which would see it first
+		} else {
+			plant()
+		}
 		if violations := w.run().Violations; !slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Detail, want) }) {
 			t.Errorf("no violation says %q: %v", want, violations)
 		}

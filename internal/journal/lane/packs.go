@@ -75,6 +75,13 @@ func (l *Lane) hasPacks(node model.NodeID) bool {
 	return f.done
 }
 
+// areAMajority is asked of those that hold an offered checkpoint. The offer may be older than a move, after which a leaver deletes its packs.
+func (l *Lane) areAMajority(holders []uint32) bool {
+	replicas := l.Topology.Lanes[l.ID].Replicas
+	others := slices.DeleteFunc(slices.Clone(replicas), func(node uint32) bool { return slices.Contains(holders, node) })
+	return 2*len(others) < len(replicas)
+}
+
 func (l *Lane) receiveAboutPacks(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.AwaitPacks:
@@ -82,6 +89,11 @@ func (l *Lane) receiveAboutPacks(from actor.Addr, msg any) bool {
 		if from.Node.Role() == model.Journal && l.ledger.Index >= m.Index {
 			l.env.Send(l.local(actor.PacksPort(l.ID)), packs.Await{Leader: from, AwaitPacks: m})
 		}
+	case *meshpb.Offer:
+		if l.leader == nil || len(m.Holders) == 0 || l.areAMajority(m.Holders) {
+			return false
+		}
+		l.env.Send(from, &meshpb.OfferReply{Id: m.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: "the replicas that held the packs have left the lane"})
 	case *meshpb.HasPacks:
 		if l.leader != nil {
 			if f := l.leader.fillings[from.Node]; f != nil && m.Asked.GetIndex() >= f.Index {

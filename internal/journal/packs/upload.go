@@ -61,7 +61,9 @@ type Uploaded struct {
 	ID       uint64
 	Layout   *journalpb.Layout
 	Contents Contents
-	Err      error
+	// Holders are those replicas.
+	Holders []uint32
+	Err     error
 }
 
 var (
@@ -180,7 +182,8 @@ func (u *upload) lacksBase() bool {
 }
 
 func (u *upload) end(err error) {
-	u.env.Send(u.copy, Uploaded{ID: u.id, Layout: u.plan.layout, Contents: u.plan.contents, Err: err})
+	holders := slices.DeleteFunc(slices.Clone(u.roles.GetReplicas()), func(node uint32) bool { return u.held[model.NodeID(node)] < len(u.plan.layout.GetPacks()) })
+	u.env.Send(u.copy, Uploaded{ID: u.id, Layout: u.plan.layout, Contents: u.plan.contents, Holders: holders, Err: err})
 	u.env.Stop()
 }
 

@@ -128,18 +128,65 @@ func (x *Crew) GetSlow() []uint32 {
 	return nil
 }
 
+// From a data lane's leader to its other replicas, for the next leader: the workers that have been slow. Times are in a leader's ticks.
+type SlowWorkers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workers       []*SlowWorkers_Worker  `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowWorkers) Reset() {
+	*x = SlowWorkers{}
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowWorkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowWorkers) ProtoMessage() {}
+
+func (x *SlowWorkers) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowWorkers.ProtoReflect.Descriptor instead.
+func (*SlowWorkers) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SlowWorkers) GetWorkers() []*SlowWorkers_Worker {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 // From a lane's leader to its other replicas: the lead moves on the word of this worker or agent.
 type Heeded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Two workers said the same.
+	Backed        bool `protobuf:"varint,3,opt,name=backed,proto3" json:"backed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heeded) Reset() {
 	*x = Heeded{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +198,7 @@ func (x *Heeded) String() string {
 func (*Heeded) ProtoMessage() {}
 
 func (x *Heeded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +211,7 @@ func (x *Heeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heeded.ProtoReflect.Descriptor instead.
 func (*Heeded) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{2}
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Heeded) GetNode() uint32 {
@@ -181,6 +228,74 @@ func (x *Heeded) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Heeded) GetBacked() bool {
+	if x != nil {
+		return x.Backed
+	}
+	return false
+}
+
+type SlowWorkers_Worker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// It gets no copies for that long yet, which is negative once it does, and for so long in all.
+	Left          int32  `protobuf:"zigzag32,2,opt,name=left,proto3" json:"left,omitempty"`
+	Length        uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowWorkers_Worker) Reset() {
+	*x = SlowWorkers_Worker{}
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowWorkers_Worker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowWorkers_Worker) ProtoMessage() {}
+
+func (x *SlowWorkers_Worker) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowWorkers_Worker.ProtoReflect.Descriptor instead.
+func (*SlowWorkers_Worker) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *SlowWorkers_Worker) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *SlowWorkers_Worker) GetLeft() int32 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *SlowWorkers_Worker) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 var File_reprise_mesh_v1_health_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_health_proto_rawDesc = "" +
@@ -191,10 +306,17 @@ const file_reprise_mesh_v1_health_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"0\n" +
 	"\x04Crew\x12\x14\n" +
 	"\x05sound\x18\x01 \x03(\rR\x05sound\x12\x12\n" +
-	"\x04slow\x18\x02 \x03(\rR\x04slow\"0\n" +
+	"\x04slow\x18\x02 \x03(\rR\x04slow\"\x96\x01\n" +
+	"\vSlowWorkers\x12=\n" +
+	"\aworkers\x18\x01 \x03(\v2#.reprise.mesh.v1.SlowWorkers.WorkerR\aworkers\x1aH\n" +
+	"\x06Worker\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\x11R\x04left\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"H\n" +
 	"\x06Heeded\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04termB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06backed\x18\x03 \x01(\bR\x06backedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_health_proto_rawDescOnce sync.Once
@@ -208,18 +330,21 @@ func file_reprise_mesh_v1_health_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_health_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_mesh_v1_health_proto_goTypes = []any{
-	(*Trouble)(nil), // 0: reprise.mesh.v1.Trouble
-	(*Crew)(nil),    // 1: reprise.mesh.v1.Crew
-	(*Heeded)(nil),  // 2: reprise.mesh.v1.Heeded
+	(*Trouble)(nil),            // 0: reprise.mesh.v1.Trouble
+	(*Crew)(nil),               // 1: reprise.mesh.v1.Crew
+	(*SlowWorkers)(nil),        // 2: reprise.mesh.v1.SlowWorkers
+	(*Heeded)(nil),             // 3: reprise.mesh.v1.Heeded
+	(*SlowWorkers_Worker)(nil), // 4: reprise.mesh.v1.SlowWorkers.Worker
 }
 var file_reprise_mesh_v1_health_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: reprise.mesh.v1.SlowWorkers.workers:type_name -> reprise.mesh.v1.SlowWorkers.Worker
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_health_proto_init() }
@@ -233,7 +358,7 @@ func file_reprise_mesh_v1_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_health_proto_rawDesc), len(file_reprise_mesh_v1_health_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

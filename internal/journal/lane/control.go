@@ -193,6 +193,7 @@ func (c *controlDuties) sendRoster(w *placement.Enlisted) {
 func (c *controlDuties) tick() {
 	c.timeCommits()
 	c.askCancelling()
+	c.demoteSlowWorkers()
 	c.advise(0, func(model.NodeID) bool { return false })
 	c.unbalanced = c.roster.Age(goneTicks) || c.unbalanced
 	c.room, c.crowding = c.roster.Room(c.topology.Drained), c.roster.Crowding()

@@ -7,10 +7,15 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// crewLife is how long a lane's word about its workers holds. It is renewed twice a second.
-const crewLife = 1500 * time.Millisecond
+const (
+	// crewLife is how long a lane's word about its workers holds. It is renewed twice a second.
+	crewLife = 1500 * time.Millisecond
+	// verdictTicks apart, the other replicas hear which workers have been slow.
+	verdictTicks = 10
+)
 
 // reached returns the epoch through which a copy has reported its digests and had its crossings stamped.
 func (d *dataDuties) reached(shard int, node model.NodeID) model.Epoch {
@@ -22,8 +27,32 @@ func (d *dataDuties) reached(shard int, node model.NodeID) model.Epoch {
 }
 
 func (d *dataDuties) judgeWorkers() {
-	for _, node := range d.placement.Judge(d.ledger.Seal.Epoch, d.reached) {
+	slow := d.placement.Judge(d.ledger.Seal.Epoch, d.reached)
+	if len(slow) > 0 || d.ticks%verdictTicks == 0 {
+		d.shareVerdicts()
+	}
+	for _, node := range slow {
 		d.env.Log().Warn("a worker is too slow; its copies that lag go elsewhere, and it gets no new ones for a while", "lane", d.ID, "worker", node)
+	}
+}
+
+// shareVerdicts is for the next leader, since a slow worker's complaints may themselves move the lead.
+func (d *dataDuties) shareVerdicts() {
+	m := new(meshpb.SlowWorkers)
+	for _, v := range d.placement.Verdicts() {
+		m.Workers = append(m.Workers, &meshpb.SlowWorkers_Worker{Node: uint32(v.Node), Left: int32(v.Left), Length: uint32(v.Length)})
+	}
+	for _, node := range d.Topology.Lanes[d.ID].Replicas {
+		if len(m.Workers) > 0 {
+			d.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(d.ID)}, m)
+		}
+	}
+}
+
+func (d *dataDuties) upholdVerdicts() {
+	passed := int((d.env.Uptime() - d.vitals.slowAt) / leaderTickEvery)
+	for _, w := range d.vitals.slow.GetWorkers() {
+		d.placement.Uphold(placement.Verdict{Node: model.NodeID(w.Node), Left: int(w.Left) - passed, Length: int(w.Length)})
 	}
 }
 
@@ -41,6 +70,16 @@ func (d *dataDuties) crew() *meshpb.Crew {
 		crew.Slow = append(crew.Slow, uint32(node))
 	}
 	return crew
+}
+
+func (c *controlDuties) demoteSlowWorkers() {
+	for lane := range uint32(len(c.reports)) {
+		for _, node := range c.report(int(lane)).GetCrew().GetSlow() {
+			if id := model.NodeID(node); c.standing(id, lane) == placement.Slow && c.roster.Demote(id, lane, c.env.Uptime()) {
+				c.unbalanced = true
+			}
+		}
+	}
 }
 
 // standing returns what a data lane has lately said of a worker.

@@ -63,6 +63,7 @@ type progress struct {
 func newDataDuties(l *leader) *dataDuties {
 	d := &dataDuties{leader: l, roundTrips: map[model.NodeID]roundTrips{}, stamped: map[copyID]model.Epoch{}}
 	d.markers = newMarkerSources(l)
+	d.upholdVerdicts()
 	return d
 }
 

@@ -18,6 +18,9 @@ const (
 	// One node alone must say so for longer, as a single link may only have stalled.
 	// An agent has no twin to answer for it meanwhile.
 	loneTicks, loneAgentTicks = 10, 4
+	// A worker whose link is too slow for its feeds complains of whoever leads, and each move begins the count of its
+	// progress again. So a leader has judgedWithin to find that out: before a move if it hears the worker, and after any.
+	judgedWithin = 4 * time.Second
 	// The word of agents, or of a lone worker, moves the lead freeMoves times. Then it rests between moves: for firstRest, in
 	// which a leader notices any node's silence, and twice as long each time. It is forgiven after twice longestRest.
 	freeMoves              = 2
@@ -66,33 +69,62 @@ func (h heeded) expire(now time.Duration) {
 }
 
 // rests reports whether a node's word must wait. It holds for the term in which it was heeded.
-func (h heeded) rests(node model.NodeID, term uint64, now time.Duration) bool {
-	last := h[node]
-	return last.moves >= freeMoves && last.term != term && now < last.at+min(firstRest<<min(last.moves-freeMoves, 8), longestRest)
+func (h heeded) rests(node model.NodeID, backed bool, term uint64, now time.Duration) bool {
+	last, rest := h[node], time.Duration(0)
+	if node.Role() == model.Worker {
+		rest = judgedWithin
+	}
+	if !backed && last.moves >= freeMoves {
+		rest = min(firstRest<<min(last.moves-freeMoves, 8), longestRest)
+	}
+	return last.term != 0 && last.term != term && now < last.at+rest
 }
 
-func (l *Lane) noteHeeded(node model.NodeID, term uint64) {
+// judging reports whether the lead has just moved for a worker, which the new leader has yet to judge.
+func (h heeded) judging(now time.Duration) bool {
+	for node, last := range h {
+		if node.Role() == model.Worker && now < last.at+judgedWithin {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Lane) noteHeeded(node model.NodeID, term uint64, backed bool) {
 	if l.vitals.heeded == nil {
 		l.vitals.heeded = heeded{}
 	}
 	if last := l.vitals.heeded[node]; term > last.term {
-		l.vitals.heeded[node] = heeding{last.moves + 1, l.env.Uptime(), term}
+		if last.at, last.term = l.env.Uptime(), term; !backed {
+			last.moves++
+		}
+		l.vitals.heeded[node] = last
 	}
 }
 
-// heed charges a move of the lead to the nodes that asked for it. Two workers that agree are always believed.
-func (l *leader) heed(nodes []model.NodeID) {
-	if workersAgree(nodes) {
-		return
-	}
+// heed charges a move of the lead to the nodes that asked for it.
+func (l *leader) heed(nodes []model.NodeID, backed bool) {
 	for _, node := range nodes {
 		if l.vitals.heeded[node].term == l.term {
 			continue
 		}
-		l.noteHeeded(node, l.term)
+		l.noteHeeded(node, l.term, backed)
 		for _, peer := range l.healthyFollowers() {
-			l.env.Send(actor.Addr{Node: peer, Port: actor.LanePort(l.ID)}, &meshpb.Heeded{Node: uint32(node), Term: l.term})
+			l.env.Send(actor.Addr{Node: peer, Port: actor.LanePort(l.ID)}, &meshpb.Heeded{Node: uint32(node), Term: l.term, Backed: backed})
 		}
+	}
+}
+
+// lonePatience is how many ticks one node's word must last.
+func (l *leader) lonePatience(accusers []model.NodeID) int {
+	data, isData := l.duties.(*dataDuties)
+	switch {
+	case l.reach.strandsAgent(l.env.Self().Node):
+		return loneAgentTicks
+	case isData && slices.ContainsFunc(accusers, data.placement.Judges):
+		return int(judgedWithin / leaderTickEvery)
+	default:
+		return loneTicks
 	}
 }
 
@@ -132,9 +164,12 @@ func (l *Lane) setReach(node model.NodeID, replicas []uint32) {
 // moves end if they tell the truth. The lane's duties come first: they may name a better replica, and rule others out.
 func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 	accusers := l.reach.stranded(l.env.Self().Node)
-	if !workersAgree(accusers) {
-		accusers = slices.DeleteFunc(accusers, func(node model.NodeID) bool { return l.vitals.heeded.rests(node, l.term, l.env.Uptime()) })
+	judging := l.vitals.heeded.judging(l.env.Uptime())
+	if data, ok := l.duties.(*dataDuties); ok {
+		accusers, judging = slices.DeleteFunc(accusers, data.placement.Spares), judging || data.placement.Relieving()
 	}
+	backed := workersAgree(accusers)
+	accusers = slices.DeleteFunc(accusers, func(node model.NodeID) bool { return l.vitals.heeded.rests(node, backed, l.term, l.env.Uptime()) })
 	own := len(accusers)
 	best, fewest := model.NodeID(0), own
 	if own > 0 {
@@ -149,19 +184,17 @@ func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 	}
 	patience := strandedTicks
 	if own-fewest == 1 {
-		if patience = loneTicks; l.reach.strandsAgent(l.env.Self().Node) {
-			patience = loneAgentTicks
-		}
+		patience = l.lonePatience(accusers)
 	}
 	if l.strandedFor == patience {
 		l.env.Log().Warn("workers or agents cannot reach this leader; handing over", "lane", l.ID, "stranded", accusers, "to", best)
 	}
 	if better == 0 && l.strandedFor >= patience {
 		better = best
-		l.heed(accusers)
+		l.heed(accusers, backed)
 	}
 	unfit := model.NodeID(l.Topology.Lanes[l.ID].Replicas[0])
-	if !ruledOut(unfit) && len(l.reach.stranded(unfit)) <= own {
+	if !ruledOut(unfit) && len(l.reach.stranded(unfit)) <= own && !judging {
 		unfit = 0
 	}
 	l.raft.Advise(better, unfit)

@@ -32,6 +32,9 @@ type vitals struct {
 	board    stall.Board
 	troubles map[copyID]trouble
 	heeded   heeded
+	// slow is what a leader last said of its workers, at slowAt.
+	slow   *meshpb.SlowWorkers
+	slowAt time.Duration
 	// overdue has a bit for each of the latest ticks as leader, and longestCommit is the longest wait among those that are set.
 	overdue       uint64
 	longestCommit time.Duration
@@ -68,9 +71,13 @@ func (v *vitals) receive(l *Lane, from actor.Addr, msg any) bool {
 		if int(m.Shard) < l.ID.Shards() {
 			v.troubles[copyID{int(m.Shard), from.Node}] = trouble{fmt.Sprintf("%.*s", maxTroubleRunes, m.Cause), l.env.Uptime()}
 		}
+	case *meshpb.SlowWorkers:
+		if from.Node.Role() == model.Journal {
+			v.slow, v.slowAt = m, l.env.Uptime()
+		}
 	case *meshpb.Heeded:
 		if from.Node.Role() == model.Journal {
-			l.noteHeeded(model.NodeID(m.Node), m.Term)
+			l.noteHeeded(model.NodeID(m.Node), m.Term, m.Backed)
 		}
 	default:
 		return false

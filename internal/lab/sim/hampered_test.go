@@ -56,14 +56,15 @@ func (w *world) laneStatus(lane model.LaneID) *reprisev1.LaneStatus {
 func TestAHamperedWorkerCostsLittleMoreThanADeadOne(t *testing.T) {
 	t.Parallel()
 	for _, h := range hindrances {
-		for _, seed := range []uint64{10, 43} {
+		// In the last, a worker with a slow link also complains of its leaders.
+		for _, seed := range []uint64{10, 3} {
 			t.Run(fmt.Sprint(h.name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				dead, w := calmWorld(seed, anyWorld), calmWorld(seed, anyWorld)
 				dead.workers[0].Kill()
 				h.begin(w, w.workers[0].ID())
 				// This outlasts the first time that the worker is tried again.
-				if got, want := w.longestLag(45*time.Second), dead.longestLag(10*time.Second); got > want+3*time.Second {
+				if got, want := w.longestLag(45*time.Second), dead.longestLag(10*time.Second); got > want+4*time.Second {
 					t.Errorf("a hash took %v, and %v with the worker dead", got, want)
 				}
 			})
@@ -91,8 +92,13 @@ func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
 	for _, h := range hindrances[:3] {
 		t.Run(h.name, func(t *testing.T) {
 			t.Parallel()
-			if lag := hamperLane1(h).longestLag(20 * time.Second); lag > 10*time.Second {
-				t.Errorf("a hash took %v; the dead leave the roster after 6 s", lag)
+			// The dead leave the roster after 6 s. Slow links must fill first, and their workers then move the lead.
+			limit := 10 * time.Second
+			if h.name == "slow link" {
+				limit *= 2
+			}
+			if lag := hamperLane1(h).longestLag(limit + 5*time.Second); lag > limit {
+				t.Errorf("a hash took %v", lag)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ type lap struct {
 	ticks          int
 	// paced says that a twin has kept up for all of this lap.
 	paced bool
-	// finished says that it reached the last lap's goal, and proven that it ever has.
+	// finished says that it reached the last lap's goal, and proven that it ever has, or ran before this leader.
 	finished, proven bool
 	// restarted says that it has gone back to a checkpoint since then.
 	restarted bool
@@ -79,7 +80,8 @@ func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeI
 		laps := slices.DeleteFunc(l.laps[shard], func(p *lap) bool { return !slices.Contains(workers, p.node) })
 		for _, node := range workers {
 			if !slices.ContainsFunc(laps, func(p *lap) bool { return p.node == node }) {
-				laps = append(laps, &lap{node: node, from: reached(shard, node), goal: epoch, paced: true})
+				from := reached(shard, node)
+				laps = append(laps, &lap{node: node, from: from, goal: epoch, paced: true, proven: from > 0})
 			}
 		}
 		l.laps[shard] = laps
@@ -123,7 +125,7 @@ func (l *Lane) lapLength(shard int, p *lap, m *member) int {
 	if p.at == 0 {
 		ticks += int(m.used / fetchedPerTick)
 	}
-	if !p.proven {
+	if !p.proven && !l.slow(p.node) {
 		ticks <<= l.failures[shard]
 	}
 	return ticks
@@ -139,11 +141,53 @@ func (l *Lane) shun(node model.NodeID) bool {
 	if last.ticks == 0 || l.now > last.until+longestShun {
 		ticks = shunTicks
 	}
+	l.Uphold(Verdict{node, ticks, ticks})
+	return true
+}
+
+// Verdict is a slow worker's record: it gets no copies for Left more ticks of Length.
+type Verdict struct {
+	Node         model.NodeID
+	Left, Length int
+}
+
+// Verdicts returns those that still count, in order.
+func (l *Lane) Verdicts() (verdicts []Verdict) {
+	maps.DeleteFunc(l.shunned, func(_ model.NodeID, s shunning) bool { return l.now > s.until+longestShun })
+	for _, node := range slices.Sorted(maps.Keys(l.shunned)) {
+		verdicts = append(verdicts, Verdict{node, l.shunned[node].until - l.now, l.shunned[node].ticks})
+	}
+	return verdicts
+}
+
+// Uphold takes a verdict of an earlier leader.
+func (l *Lane) Uphold(v Verdict) {
 	if l.shunned == nil {
 		l.shunned = map[model.NodeID]shunning{}
 	}
-	l.shunned[node] = shunning{l.now + ticks, ticks}
-	return true
+	l.shunned[v.Node] = shunning{l.now + v.Left, v.Length}
+}
+
+// Judges reports whether a worker is heard and has no verdict, and the lane could do without it.
+func (l *Lane) Judges(node model.NodeID) bool {
+	sound, _ := l.Crew()
+	return slices.Contains(sound, node) && len(sound) >= perLane && l.member(node).silent <= heardTicks
+}
+
+// Spares reports whether a worker is slow, and the lane has two that are not.
+func (l *Lane) Spares(node model.NodeID) bool {
+	sound, _ := l.Crew()
+	return l.slow(node) && len(sound) >= 2
+}
+
+// Relieving reports whether some slow worker's copy is behind.
+func (l *Lane) Relieving() bool {
+	for shard := range l.Workers {
+		if len(l.laggards(shard)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Lane) slow(node model.NodeID) bool { return l.now < l.shunned[node].until }
@@ -189,7 +233,7 @@ func (l *Lane) relieve(shard int, s *Shard) {
 		return
 	}
 	to := l.lightest(shard)
-	spare := to != nil && !l.unwanted(shard, to)
+	spare := to != nil && !l.unwanted(shard, to) && !to.delayed
 	if len(laggards) > 1 && len(l.Workers[shard]) > s.Copies && spare {
 		l.remove(shard, laggards[len(laggards)-1])
 		laggards = laggards[:len(laggards)-1]

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // A worker may reach the control lane, and yet be of no use in a lane that it serves. It keeps that
@@ -56,6 +58,17 @@ func (w *Enlisted) Review(now time.Duration, isNew bool, in func(lane uint32) St
 		changed = changed || counted != w.countsIn(lane)
 	}
 	return changed
+}
+
+// Demote takes a lane's word that a worker is slow, without waiting for it to enlist. It reports whether the seat had counted.
+func (r *Roster) Demote(node model.NodeID, lane uint32, now time.Duration) bool {
+	w := r.byNode[node]
+	return w != nil && w.Review(now, false, func(of uint32) Standing {
+		if of == lane {
+			return Slow
+		}
+		return Unknown
+	})
 }
 
 func (w *Enlisted) countsIn(lane uint32) bool { return w.absences[lane].cause == Unknown }

@@ -188,7 +188,7 @@ func (l *Lane) lightest(shard int) *member {
 	bestCost := 0
 	for _, m := range l.members {
 		cost := m.load + m.crowdingCost(l.bytes[shard])
-		if l.unwanted(shard, m) {
+		if l.unwanted(shard, m) || m.delayed {
 			cost += lastResort
 		}
 		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost) {

@@ -1,0 +1,39 @@
+# Judging a worker by its progress
+
+Every hash waits for two copies of every shard, so a worker that says hello and does too little stops more than a dead one.
+
+## Which copy is at fault
+
+| Option | Verdict |
+|---|---|
+| Replace any copy that lags | A busy job lags anywhere, and would be moved for ever. |
+| Add a third copy while one is current | Cures one slow worker, but hands it new copies at once, and not two that share a shard. |
+| **Blame the worker of a copy that falls behind a twin that keeps up** | Chosen |
+
+A copy has a lap of 2.5 s to reach the epoch at which its lane was, in digests reported and crossings stamped. Large states get longer. One that
+fails, and did not go a quarter faster than the lane either, is behind. If a twin kept up all the while, its worker is slow. So is a worker that hears its
+leader's answers a second late for 1.5 s, which needs no twin.
+
+Each copy that is behind on a slow worker gets a third beside it, and goes once the others have caught up. The worker gets no new copies
+for 30 s, and four times as long each time, up to 32 minutes. That bounds the moves on a machine where everything is slow by turns: soon no worker is left to move to.
+Each new copy of a shard that fails doubles the laps of the next, so a long restore finishes somewhere.
+
+## Seats
+
+A lane tells the control lane whom it hears, and which of those are slow. The others keep their seats, since only there can they show that they have
+recovered, but the seats do not count, and more workers join. A lane gets at most 32 that way, as the fault may be its own.
+
+## What went wrong at first
+
+A swamped link also makes a worker report its leader as out of reach. The lead moved, and the next leader began the laps again and knew no verdict: up to 17 s
+in the simulator. Now followers keep the verdicts, a leader that hears the worker judges it before it hands over, and a worker's word rests for 4 s after a move.
+
+| In the simulator | Longest wait for a hash |
+|---|---|
+| One worker's link carries 5 kB/s, 29 clusters | 2.6 to 4.9 s |
+| The same for all three or four workers of a lane, 14 clusters | 5 to 13 s; the dead leave the roster after 6 s |
+
+## What remains
+
+If both copies of a shard are starved of cores, and their workers run no other shard of the lane, that looks like a busy job. If all of a lane's workers cannot reach
+another lane, that looks like the other lane's outage. `reprise cluster` names the shard or the lane, and nothing is moved.

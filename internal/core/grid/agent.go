@@ -193,8 +193,8 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		g.agents.Set(node, a)
 	}
 	succeeds := g.succeed(a, start.Provider)
-	if in.ordinal != g.omitted {
-		g.revokeAtRestart(in, a, start)
+	if losses := g.unaccounted(in.ordinal, a); in.ordinal != g.omitted {
+		g.revokeAtRestart(in, a, start, losses)
 	}
 	if a.incarnation != in.source {
 		g.renewTenure(a)
@@ -243,8 +243,8 @@ func (g *Grid) checkStart(node model.NodeID, start *journalpb.AgentStart) repris
 }
 
 // revokeAtRestart raises a fault for the windows that the incarnation before
-// may have opened, and for all those of devices that are no longer offered.
-func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart) {
+// may have opened or let pass, and for all those of devices that are no longer offered.
+func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart, passed []loss) {
 	var lost []*reservation
 	var names []string
 	for _, d := range a.devices {
@@ -266,9 +266,10 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart)
 			names = append(names, d.name)
 		}
 	}
-	if len(lost) > 0 {
+	if len(lost)+len(passed) > 0 {
 		f := g.newFault(in.ordinal, reprisev1.Reason_REASON_AGENT_RESTART, "")
 		f.info.Devices = names
 		g.revoke(f, lost)
+		g.addLosers(in.ordinal, passed)
 	}
 }

@@ -32,7 +32,7 @@ type pastWindow struct {
 	expired model.Time
 }
 
-// remember keeps a window that has just expired.
+// remember keeps a window that has just expired. If time has leapt over it, no agent will close it.
 func (g *Grid) remember(r *reservation) {
 	if !g.Rules().LeasesWindows() {
 		return
@@ -41,7 +41,16 @@ func (g *Grid) remember(r *reservation) {
 	for len(d.past) >= maxPastWindows || len(d.past) > 0 && d.past[0].expired+pastRetention <= g.now() {
 		d.past = d.past[1:]
 	}
-	d.past = append(d.past, pastWindow{windowName{r.part.cell, r.id}, r.Span, r.payment, g.now()})
+	// An agent that had lacked news for longer at the seal before would have been taken for silent.
+	span := r.After(min(g.announced, g.now()) - model.Lease - Silence)
+	d.past = append(d.past, pastWindow{windowName{r.part.cell, r.id}, span, r.payment, g.now()})
+	if r.status == granted && r.Start >= max(g.announced, d.agent.toldUntil) {
+		g.tellMissed(r.part, r.id)
+	}
+}
+
+func (g *Grid) tellMissed(p *part, id uint64) {
+	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Missed{Missed: id}}, p)
 }
 
 // loss is a window that has lost time.
@@ -54,8 +63,8 @@ type loss struct {
 }
 
 // makeGood refunds the time that an agent's windows lost in a span, in the name of a fault. The windows
-// that it had open lost what it says, and any other all of its time in that span.
-func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[windowName]model.Time) (losses []loss) {
+// that it had open lost what it says, and any other all of its time in that span. With pastOnly, those that are still held are left out.
+func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[windowName]model.Time, pastOnly bool) (losses []loss) {
 	visit := func(d *device, name windowName, window spans.Span, paid *payment) {
 		j, overlap := g.job(name.cell.Job()), window.Within(span)
 		lost, wasOpen := opened[name]
@@ -66,6 +75,7 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 		if j == nil || overlap.Length() == 0 || lost < min(Lead, window.Length()) && !missed {
 			return
 		}
+		j.project = cmp.Or(j.info.Spec.Project, j.info.Owner) // A job that has ended is loaded without it.
 		paid.charged -= g.refundInName(fault, j, *paid, min(lost, overlap.After(a.madeGood).Length()))
 		losses = append(losses, loss{name, j, d, missed})
 	}
@@ -73,6 +83,9 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 		for i := range d.past {
 			w := &d.past[i]
 			visit(d, w.windowName, w.Span, &w.payment)
+		}
+		if pastOnly {
+			continue
 		}
 		for _, r := range d.appendStarting(nil, 0, span.End) {
 			g.preserve(r.part)
@@ -90,7 +103,7 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 	for _, w := range lapse.Opened {
 		opened[windowName{model.CellID(w.Cell), w.Id}] = model.Time(w.Lost)
 	}
-	losses := g.makeGood(id, a, span, opened)
+	losses := g.makeGood(id, a, span, opened, false)
 	if len(losses) == 0 || id == g.omitted {
 		return
 	}
@@ -107,7 +120,7 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 			g.enterScope(f, l.job)
 		}
 		if p := g.parts[l.cell]; p != nil && l.missed {
-			g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Missed{Missed: l.id}}, p)
+			g.tellMissed(p, l.id)
 		}
 	}
 	g.record(f.record())
@@ -118,11 +131,23 @@ func (g *Grid) silenced(id uint64, down *journalpb.DevicesDown) reprisev1.Reason
 	var losses []loss
 	if devices, _ := g.ownDevices(nil, down.Devices); len(devices) > 0 && g.Rules().LeasesWindows() {
 		a := devices[0].agent
-		losses = g.makeGood(id, a, spans.Span{Start: max(g.now()-Silence+model.Lease, a.madeGood), End: g.now()}, nil)
+		losses = g.makeGood(id, a, spans.Span{Start: max(g.now()-Silence+model.Lease, a.madeGood), End: g.now()}, nil, false)
 	}
 	reason := g.devicesDown(id, nil, down)
-	for _, l := range losses {
-		g.widenScope(id, l.job, l.device, false)
-	}
+	g.addLosers(id, losses)
 	return reason
+}
+
+func (g *Grid) addLosers(fault uint64, losses []loss) {
+	for _, l := range losses {
+		g.widenScope(fault, l.job, l.device, false)
+	}
+}
+
+// unaccounted makes good the windows that have ended since an incarnation, which is being replaced, last spoke for them.
+func (g *Grid) unaccounted(fault uint64, a *agent) []loss {
+	if !g.Rules().LeasesWindows() {
+		return nil
+	}
+	return g.makeGood(fault, a, spans.Span{Start: a.madeGood, End: g.now()}, nil, true)
 }

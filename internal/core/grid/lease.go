@@ -20,7 +20,7 @@ type tenure struct {
 	toldUntil model.Time
 	// earlierLease is when the incarnations before this one, which can confirm nothing, start no more commands.
 	earlierLease model.Time
-	// madeGood is the end of the latest lapse that has been refunded.
+	// madeGood is the time before which every window has been run or refunded.
 	madeGood model.Time
 }
 
@@ -38,7 +38,10 @@ func (g *Grid) beginLeases() {
 		g.touchAgent(a)
 	}
 	g.announced = min(g.announced, announcedAt(g.seal))
-	g.mendSuccessions()
+	// Earlier rules told no part of a succession, and let lanes forget whose results a part may get.
+	for _, a := range g.agents.Values() {
+		g.tellSuccession(a)
+	}
 }
 
 // mayHaveRun returns the time before which an earlier incarnation than one that starts now may have opened any window.
@@ -114,6 +117,7 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 	if heard.Lapse != nil {
 		g.lapsed(id, a, heard.Lapse)
 	}
+	a.madeGood = max(a.madeGood, min(model.Time(heard.Through), g.now()))
 	return accepted
 }
 

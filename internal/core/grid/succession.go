@@ -1,8 +1,6 @@
 package grid
 
 import (
-	"slices"
-
 	"github.com/tidwall/btree"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -66,12 +64,3 @@ func (g *Grid) tellSuccession(a *agent) {
 	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Succession{Succession: news}}, holders.Values()...)
 }
 
-// mendSuccessions tells the parts of successions under rules that told none. Nothing says whose those were.
-func (g *Grid) mendSuccessions() {
-	agents := g.agents.Values()
-	if slices.ContainsFunc(agents, func(a *agent) bool { return a.provider == "" }) {
-		for _, a := range agents {
-			g.tellSuccession(a)
-		}
-	}
-}

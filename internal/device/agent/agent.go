@@ -194,6 +194,7 @@ func (a *Agent) heartbeat() {
 	a.changed = false
 	a.askTime()
 	a.forgetClosed()
+	a.account()
 	// A journal node that has restarted feeds workers at once, and drops their outputs until it hears this.
 	a.listen()
 	if now := a.env.Uptime(); now >= a.refreshAt {

@@ -247,6 +247,9 @@ func (a *Agent) offerResults(d *device, through model.Time) {
 			out.batch = (&model.Item{Flags: model.FlagClosed, Reservation: out.reservation}).Append(out.batch)
 		}
 		a.outbox.results(w)
+		if !early {
+			a.lease.lastEnd = max(a.lease.lastEnd, w.End)
+		}
 		w.outlets, w.running = nil, nil
 		w.cutShort(w.Start) // it takes nothing more, even if the clock steps back
 		a.dropCommands(w)

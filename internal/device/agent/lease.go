@@ -23,6 +23,8 @@ type lease struct {
 	seq uint64
 	// lapsedAt is the time of the last schedule before a lapse that is yet to be reported, or 0.
 	lapsedAt model.Time
+	// lastEnd is the end of the latest window that has run its time, and accounted how far the grid has been told of those.
+	lastEnd, accounted model.Time
 }
 
 // current reports whether the agent may open a window or start a command.
@@ -83,7 +85,18 @@ func (a *Agent) confirm() {
 
 func (a *Agent) sendHeard(lapse *journalpb.Lapse) {
 	a.lease.confirmed = a.epoch
-	a.lease.seq = a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{Epoch: uint64(a.epoch), Lapse: lapse}}})
+	heard := &journalpb.Heard{Epoch: uint64(a.epoch), Lapse: lapse}
+	if a.lease.lapsedAt == 0 {
+		a.lease.accounted, heard.Through = a.gridTime, int64(a.gridTime)
+	}
+	a.lease.seq = a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}})
+}
+
+// account says that the windows which have ended were run. Otherwise the next incarnation's start would count them as lost.
+func (a *Agent) account() {
+	if l := &a.lease; l.inForce && l.lapsedAt == 0 && l.accounted < min(l.lastEnd, a.gridTime) && a.applied >= l.seq {
+		a.sendHeard(nil)
+	}
 }
 
 func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {

@@ -27,7 +27,9 @@ type Heard struct {
 	// It acts on nothing older than the schedule of this epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set if news came too late for it.
-	Lapse         *Lapse `protobuf:"bytes,2,opt,name=lapse,proto3" json:"lapse,omitempty"`
+	Lapse *Lapse `protobuf:"bytes,2,opt,name=lapse,proto3" json:"lapse,omitempty"`
+	// It has run, or reported in a lapse, every window before this time. Its successor's start makes good those that have ended since.
+	Through       int64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *Heard) GetLapse() *Lapse {
 		return x.Lapse
 	}
 	return nil
+}
+
+func (x *Heard) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 // A span in which an agent lacked news. It opened no window then but those that are listed.
@@ -202,10 +211,11 @@ var File_reprise_journal_v1_agent_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"N\n" +
+	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"h\n" +
 	"\x05Heard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
-	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\"\xab\x01\n" +
+	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x03R\athrough\"\xab\x01\n" +
 	"\x05Lapse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x128\n" +

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -23,8 +24,10 @@ const (
 	// A cluster that starts cannot tell wrong clocks from a long stop. It believes one of up to likelyStop, and otherwise goes on from its last seal.
 	likelyStop = 30 * 24 * time.Hour
 	// unsealedRun is how long agents may have run their devices after the last seal before a stop: an idle epoch and an election.
-	// A start that has no clock to go by skips that much, or an agent that has restarted too would run those windows again.
+	// A start that has no clock to go by skips that much. Under rules without leases, an agent that has restarted too would run those windows again.
 	unsealedRun = 2 * idleEpoch
+	// tieBreakWait is how long a start waits for more clocks, while those that it has heard disagree.
+	tieBreakWait = 10 * time.Second
 	// vouchedFor is how far past an operator's word clocks are still believed.
 	vouchedFor = time.Minute
 )
@@ -60,6 +63,8 @@ type wallTime struct {
 	// If known, a majority reads least or later, and a majority reads most or earlier.
 	known       bool
 	least, most model.Time
+	// partial says that some replica's clock has not been heard.
+	partial bool
 	// vouched is the latest time that an operator has called true.
 	vouched model.Time
 }
@@ -83,6 +88,18 @@ type helm struct {
 	// steered says that it has set the time, and behind that it has been waiting to jump since that uptime.
 	steered, behind bool
 	behindSince     time.Duration
+	// tiedSince is the uptime at which a start first found the clocks to disagree, or 0.
+	tiedSince time.Duration
+}
+
+// await leaves the clocks unknown to a cluster that starts, while one more could say which is wrong.
+// With a bare majority, a single wrong one would set the time.
+func (h *helm) await(wall wallTime, uptime time.Duration) wallTime {
+	if !h.known && wall.known && wall.partial && time.Duration(wall.most-wall.least) > clockTolerance {
+		h.tiedSince = cmp.Or(h.tiedSince, uptime)
+		wall.known = uptime-h.tiedSince >= tieBreakWait
+	}
+	return wall
 }
 
 // steer returns the time to seal with, which is after the last seal's. It fails only while no running replica

@@ -161,3 +161,24 @@ func TestAStartWithWrongClocksSkipsWhatAgentsMayHaveUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartWaitsForAThirdClockWhileTwoDisagree(t *testing.T) {
+	for _, c := range []struct {
+		skews []time.Duration
+		waits time.Duration
+	}{{[]time.Duration{0, -time.Hour}, tieBreakWait}, {[]time.Duration{0, 0}, 0}, {[]time.Duration{0, -time.Hour, time.Hour}, 0}} {
+		r, waited := newTimeRig(t), time.Duration(0)
+		for ; ; waited += time.Second {
+			uptime := time.Second + waited
+			for i, skew := range c.skews {
+				r.clocks.add(model.NodeID(i+1), trueStart+model.Time(uptime+skew), 0, uptime)
+			}
+			if r.helm.await(r.clocks.read([]uint32{1, 2, 3}, 1, trueStart+model.Time(uptime), uptime), uptime).known {
+				break
+			}
+		}
+		if waited != c.waits {
+			t.Errorf("with the skews %v, it waits for %v", c.skews, waited)
+		}
+	}
+}

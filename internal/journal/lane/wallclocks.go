@@ -63,7 +63,7 @@ func (c wallClocks) read(replicas []uint32, self model.NodeID, own model.Time, u
 		return wallTime{own: own}
 	}
 	slices.Sort(readings)
-	return wallTime{own: own, known: true, least: readings[len(readings)-majority], most: readings[majority-1]}
+	return wallTime{own: own, known: true, least: readings[len(readings)-majority], most: readings[majority-1], partial: len(readings) < len(replicas)}
 }
 
 func (l *Lane) tellClocks() {
@@ -82,7 +82,7 @@ func (c *controlDuties) wallTime() (wallTime, time.Duration) {
 	own, uptime := c.env.Now(), c.env.Uptime()
 	wall := c.clocks.read(c.topology.Lanes[model.ControlLane].Replicas, c.env.Self().Node, own, uptime)
 	wall.vouched = model.Time(c.topology.TrueTime)
-	return wall, uptime
+	return c.helm.await(wall, uptime), uptime
 }
 
 // wrongClocks lists the clocks that differ from logical time, in order of node.

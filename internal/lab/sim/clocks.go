@@ -21,7 +21,7 @@ type clocks struct {
 	frozen int
 	// skipped is time that a test has let pass without simulating it.
 	skipped time.Duration
-	// restarted says that a journal node has been started again, and endJump ends a jump forward, if there is one.
+	// restarted says that a journal node has been started again, and endJump ends a jump of an hour, if there is one.
 	restarted bool
 	endJump   func()
 }
@@ -36,17 +36,19 @@ func (w *world) setClocks(skew time.Duration, nodes []*simnet.Node) {
 	}
 }
 
-// jumpClocks steps every clock, or those of the journal nodes or of the agents. A cluster that starts has
-// nothing but those clocks to go by, so they jump only once it runs, and forward only until a journal node restarts.
+// jumpClocks steps every clock, or those of the journal nodes or of the agents. A new cluster has nothing but those clocks to go by,
+// so they jump only once it runs. One that restarts takes an hour for a stop, which outlasts the request ids of the simulated
+// client, so the journal nodes' clocks are an hour ahead only until one of them restarts.
 func (w *world) jumpClocks() (model.NodeID, func()) {
 	nodes := pick(w.rand, w.machines(), w.machines()[:len(w.journals)], w.agents)
 	skew := pick(w.rand, time.Hour, year) * pick[time.Duration](w.rand, 1, -1)
-	if w.clocks.last == 0 || w.clocks.endJump != nil || skew > 0 && w.clocks.restarted {
+	believable := skew == time.Hour && nodes[0] == w.journals[0].Node
+	if w.clocks.last == 0 || w.clocks.endJump != nil || believable && w.clocks.restarted {
 		return 0, func() {}
 	}
 	w.setClocks(skew, nodes)
 	end := func() { w.setClocks(0, nodes) }
-	if skew > 0 {
+	if believable {
 		w.clocks.endJump = end
 	}
 	return 0, end

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var queueingJob = compiled("queue.star", []byte(`
@@ -121,7 +122,7 @@ func TestAWindowThatReachesTwoIncarnationsIsNoticed(t *testing.T) {
 // The journal nodes stop first, the agents run on, and all come back with clocks that say anything.
 func TestNoCommandRunsTwiceAfterAPowerCutWhateverTheClocks(t *testing.T) {
 	t.Parallel()
-	for _, skew := range []time.Duration{0, -3 * time.Second, -time.Hour, 40 * 24 * time.Hour} {
+	for _, skew := range []time.Duration{0, -3 * time.Second, -time.Hour, time.Hour, 40 * 24 * time.Hour} {
 		w := cast(0, map[time.Duration]string{500: "queues"})
 		w.faultsEnd = 7 * time.Second
 		w.net.After(2*time.Second, func() {
@@ -131,12 +132,31 @@ func TestNoCommandRunsTwiceAfterAPowerCutWhateverTheClocks(t *testing.T) {
 		})
 		w.net.After(5*time.Second, func() {
 			_, restore := w.powerCut()
-			w.setClocks(skew, w.machines())
+			if w.setClocks(skew, w.machines()); skew == time.Hour {
+				w.clocks.skipped = skew // It passes for a stop.
+			}
 			w.net.After(100*time.Millisecond, restore)
 		})
 		if mustKeepPromises(t, w); len(w.devices.runs) < 10 {
 			t.Errorf("with clocks %v ahead, only %d commands ran", skew, len(w.devices.runs))
 		}
+	}
+}
+
+// A cluster that starts believes clocks that are up to 30 days ahead, even if that passes over windows.
+func TestAStartWithClocksAheadSkipsNoBookedWindow(t *testing.T) {
+	knownbug.Fails(t, `commands ran`)
+	t.Parallel()
+	w := cast(0, map[time.Duration]string{500: "queues"})
+	w.faultsEnd = 3 * time.Second
+	w.net.After(time.Second, func() {
+		_, restore := w.powerCut()
+		w.clocks.skipped = 240 * time.Hour
+		w.setClocks(w.clocks.skipped, w.machines())
+		w.net.After(100*time.Millisecond, restore)
+	})
+	if w.run(); len(w.devices.runs) == 0 {
+		t.Errorf("none of 40 commands ran")
 	}
 }
 

@@ -3,15 +3,24 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// maxGuardedCells is how many of a lane's latest cells it keeps the agents of. A live cell also keeps its own.
-const maxGuardedCells = 1 << 15
+const (
+	// maxGuardedCells is how many of a lane's latest cells it keeps the agents of, even once their jobs have ended.
+	maxGuardedCells = 1 << 15
+	// unguardedFor lets in the last results of windows from before every cell was guarded. The grid names the agents of those that remain.
+	unguardedFor = model.Time(10 * time.Minute)
+)
+
+// unguardedKey names the time until which cells that were named no agent take anyone's results. It is kept like a stream.
+var unguardedKey = streamKey{kind: uint64(model.KindDecision)}
 
 // cellAgents are the agents that decisions have named to each cell since its start. Results wait for the epoch
 // of their window's grant, in which the grid names their agent. So those of any other agent are forged.
@@ -22,33 +31,82 @@ type cellAgents struct {
 	started []model.CellID
 }
 
-func (a *cellAgents) foreign(in *model.Input) bool {
-	named, guarded := a.named[in.Cell]
-	return guarded && !slices.Contains(named, uint32(model.SourceNode(in.Source)))
+// strict reports whether a cell that is not listed takes no results.
+func (s *Streams) strict() bool {
+	_, lenient := s.last[unguardedKey]
+	return s.rules.GuardsEveryCell() && !lenient
 }
 
-func (a *cellAgents) note(in *model.Input) {
+// foreign passes the empty input for no job, which takes the place of results that were refused.
+func (s *Streams) foreign(in *model.Input) bool {
+	named, guarded := s.agents.named[in.Cell]
+	if in.Cell.Job() == 0 && len(in.Body) == 0 {
+		return false
+	}
+	return (guarded || s.strict()) && !slices.Contains(named, uint32(model.SourceNode(in.Source)))
+}
+
+// advanceGuard follows a marker, which may be the lane's first.
+func (s *Streams) advanceGuard(before rules.Set, first bool) {
+	if s.rules.GuardsEveryCell() && !before.GuardsEveryCell() && !first {
+		s.last[unguardedKey] = position{touched: int64(s.now + unguardedFor)}
+	} else if at, lenient := s.last[unguardedKey]; lenient && at.touched <= int64(s.now) {
+		delete(s.last, unguardedKey)
+	}
+}
+
+func (s *Streams) noteAgents(in *model.Input) {
 	var all journalpb.Decisions
 	if proto.Unmarshal(in.Body, &all) != nil {
 		return // as its cell does
 	}
+	a, every := &s.agents, s.rules.GuardsEveryCell()
 	for _, d := range all.Decisions {
 		named, guarded := a.named[in.Cell]
 		agent := max(d.GetGranted().GetAgent(), d.GetShared().GetAgent(), d.GetSuccession().GetAgent(), d.GetAgent())
-		if !guarded && d.GetStart() != nil {
+		if !guarded && (d.GetStart() != nil && !s.strict() || agent != 0 && every) {
+			if guarded = true; !every && len(a.started) == maxGuardedCells {
+				delete(a.named, a.started[0])
+				a.started = a.started[1:]
+			}
 			a.guard(in.Cell, nil)
-		} else if guarded && agent != 0 && !slices.Contains(named, agent) {
+		}
+		if guarded && agent != 0 && !slices.Contains(named, agent) {
 			a.named[in.Cell] = append(slices.Clip(named), agent)
 		}
 	}
 }
 
 func (a *cellAgents) guard(cell model.CellID, named []uint32) {
-	if len(a.started) == maxGuardedCells {
-		delete(a.named, a.started[0])
-		a.started = a.started[1:]
-	}
 	a.named[cell], a.started = named, append(a.started, cell)
+}
+
+// surplus returns the cells that are kept only until their jobs have ended.
+func (a *cellAgents) surplus() []model.CellID {
+	return a.started[:max(0, len(a.started)-maxGuardedCells)]
+}
+
+func (a *cellAgents) appendSurplusJobs(jobs []uint64) []uint64 {
+	for _, cell := range a.surplus() {
+		jobs = append(jobs, uint64(cell.Job()))
+	}
+	return jobs
+}
+
+// forgetEnded takes jobs in order.
+func (a *cellAgents) forgetEnded(jobs []uint64) {
+	surplus := a.surplus()
+	if len(surplus) == 0 {
+		return
+	}
+	kept := slices.DeleteFunc(slices.Clone(surplus), func(cell model.CellID) bool {
+		_, ended := slices.BinarySearch(jobs, uint64(cell.Job()))
+		if ended {
+			delete(a.named, cell)
+		}
+		return ended
+	})
+	a.started = append(kept, a.started[len(surplus):]...)
 }
 
 func (a *cellAgents) clone() cellAgents {

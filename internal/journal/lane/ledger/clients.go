@@ -53,12 +53,14 @@ func (s *Streams) IdleJobs() (jobs []uint64) {
 			jobs = append(jobs, uint64(key.cell.Job()))
 		}
 	}
+	jobs = s.agents.appendSurplusJobs(jobs)
 	slices.Sort(jobs)
 	return slices.Compact(jobs)
 }
 
 // ForgetEnded forgets the idle streams and the horizons of jobs, which are in order.
 func (s *Streams) ForgetEnded(jobs []uint64) {
+	s.agents.forgetEnded(jobs)
 	maps.DeleteFunc(s.last, func(key streamKey, at position) bool {
 		if !s.idleClient(key, at) {
 			return false

@@ -138,16 +138,38 @@ func TestOnlyAgentsThatWereNamedToACellMayGiveItResults(t *testing.T) {
 	decide(2, start)
 	decide(3, &journalpb.Decision{Kind: &journalpb.Decision_Shared{Shared: &journalpb.Shared{Agent: agent(2)}}},
 		&journalpb.Decision{Kind: &journalpb.Decision_Agent{Agent: agent(3)}})
+	decide(4, start, &journalpb.Decision{Kind: &journalpb.Decision_Succession{Succession: &journalpb.Succession{Agent: agent(4)}}})
 	age(t, l, year)
 	for number := 1; number <= 3; number++ {
-		want(t, l, results(1, number), Next)
 		want(t, l, results(2, number), Foreign)
 		want(t, l, results(3, number), Next)
 	}
+	want(t, l, results(1, 1), Next)
+	want(t, l, results(1, 2), Foreign)
 	want(t, l, results(3, 4), Foreign)
-	for job := range model.JobID(maxGuardedCells - 1) {
-		decide(10+job, start)
+	want(t, l, results(4, 4), Next)
+
+	// The oldest are forgotten only once they have ended, and then take nobody's results.
+	for job := range model.JobID(maxGuardedCells) {
+		decide(10+job, start, granted)
 	}
-	want(t, l, results(3, 4), Next)
-	want(t, l, results(2, 4), Foreign)
+	if jobs := l.Streams.IdleJobs(); !slices.Equal(jobs, []uint64{1, 3, 4}) {
+		t.Fatalf("it asks about the jobs %v", jobs)
+	}
+	apply(t, l, model.Input{Kind: model.KindEnded, Body: model.Marshal(&journalpb.JobList{Jobs: []uint64{1, 10}})})
+	age(t, l, time.Hour)
+	want(t, l, results(1, 1), Foreign)
+	want(t, l, results(3, 1), Next)
+	want(t, l, results(3, 4), Foreign)
+	want(t, l, results(10, 1), Next)
+}
+
+func TestResultsFromBeforeEveryCellWasGuardedHaveTimeToArrive(t *testing.T) {
+	l := New(1)
+	late := model.Input{Kind: model.KindResults, Cell: model.CellOf(1, 0, 1), Source: model.SourceOf(model.NodeOf(model.Agent, 1), 1), Seq: 1}
+	pass(t, l, 1, time.Second, false)
+	age(t, l, 9*time.Minute)
+	want(t, l, late, Next)
+	age(t, l, 2*time.Minute)
+	want(t, l, late, Foreign)
 }

@@ -83,7 +83,7 @@ func (s *Streams) Judge(in *model.Input) Verdict {
 	switch {
 	case known && in.Seq <= at.seq:
 		return Duplicate
-	case in.Kind == model.KindResults && s.agents.foreign(in):
+	case in.Kind == model.KindResults && s.foreign(in):
 		return Foreign
 	case !known && in.Kind == model.KindClient && s.mayBeForgotten(in):
 		return Forgotten
@@ -98,7 +98,7 @@ func (s *Streams) Judge(in *model.Input) Verdict {
 // Note records that an input is in the lane.
 func (s *Streams) Note(in *model.Input) {
 	if in.Kind == model.KindDecision && s.rules.IgnoresStrangeAgents() {
-		s.agents.note(in)
+		s.noteAgents(in)
 	}
 	if in.Seq == 0 {
 		return
@@ -115,6 +115,7 @@ func (s *Streams) Note(in *model.Input) {
 // Advance moves to a new epoch, and now and then forgets finished streams.
 func (s *Streams) Advance(seal model.Seal) {
 	first, kept := s.now == 0, s.rules.KeepsStreams()
+	defer s.advanceGuard(s.rules, first)
 	s.rules, _ = rules.For(seal.Semantics) // A leader gets here before the ledger refuses an unknown version.
 	if !first && !kept && s.rules.KeepsStreams() && s.epoch >= sweepEvery {
 		s.last[earlierRulesKey] = position{epoch: s.epoch, touched: int64(s.now) - int64(RetryPeriod)}

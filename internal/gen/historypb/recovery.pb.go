@@ -73,7 +73,9 @@ type StandResponse struct {
 	// The plan that this process has taken up.
 	Plan *RecoveryPlan `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Every lane has had a leader since that plan.
-	Fulfilled     bool `protobuf:"varint,8,opt,name=fulfilled,proto3" json:"fulfilled,omitempty"`
+	Fulfilled bool `protobuf:"varint,8,opt,name=fulfilled,proto3" json:"fulfilled,omitempty"`
+	// Why it has found that no plan can be made.
+	Refusal       string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *StandResponse) GetFulfilled() bool {
 	return false
 }
 
+func (x *StandResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type EntryId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -219,11 +228,10 @@ func (x *EntryId) GetIndex() uint64 {
 type LaneStanding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Last  *EntryId               `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
-	// Only from a recovering node: how far the last seal or marker says that hashes reach, and whether the log begins in the archive.
-	Chained   uint64 `protobuf:"varint,2,opt,name=chained,proto3" json:"chained,omitempty"`
-	Compacted bool   `protobuf:"varint,3,opt,name=compacted,proto3" json:"compacted,omitempty"`
+	// Only from a recovering node: how far the last seal or marker says that hashes reach.
+	Chained uint64 `protobuf:"varint,2,opt,name=chained,proto3" json:"chained,omitempty"`
 	// Only from a running node.
-	Leads         bool `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
+	Leads         bool `protobuf:"varint,3,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,13 +278,6 @@ func (x *LaneStanding) GetChained() uint64 {
 		return x.Chained
 	}
 	return 0
-}
-
-func (x *LaneStanding) GetCompacted() bool {
-	if x != nil {
-		return x.Compacted
-	}
-	return false
 }
 
 func (x *LaneStanding) GetLeads() bool {
@@ -639,7 +640,7 @@ var File_reprise_history_v1_recovery_proto protoreflect.FileDescriptor
 const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/history/v1/recovery.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x0e\n" +
-	"\fStandRequest\"\x91\x03\n" +
+	"\fStandRequest\"\xab\x03\n" +
 	"\rStandResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x128\n" +
@@ -648,19 +649,19 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\afollows\x18\x06 \x01(\rR\afollows\x124\n" +
 	"\x04plan\x18\a \x01(\v2 .reprise.history.v1.RecoveryPlanR\x04plan\x12\x1c\n" +
-	"\tfulfilled\x18\b \x01(\bR\tfulfilled\x1aZ\n" +
+	"\tfulfilled\x18\b \x01(\bR\tfulfilled\x12\x18\n" +
+	"\arefusal\x18\t \x01(\tR\arefusal\x1aZ\n" +
 	"\n" +
 	"LanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .reprise.history.v1.LaneStandingR\x05value:\x028\x01\"3\n" +
 	"\aEntryId\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"o\n" +
 	"\fLaneStanding\x12/\n" +
 	"\x04last\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04last\x12\x18\n" +
-	"\achained\x18\x02 \x01(\x04R\achained\x12\x1c\n" +
-	"\tcompacted\x18\x03 \x01(\bR\tcompacted\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\bR\x05leads\"\xc8\x01\n" +
+	"\achained\x18\x02 \x01(\x04R\achained\x12\x14\n" +
+	"\x05leads\x18\x03 \x01(\bR\x05leads\"\xc8\x01\n" +
 	"\fRecoveryPlan\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\btopology\x18\x02 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x122\n" +

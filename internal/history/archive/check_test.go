@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/index"
@@ -125,5 +127,17 @@ func TestASilentStoreIsSoonGivenUp(t *testing.T) {
 	began := time.Now()
 	if _, err := a.readRange(t.Context(), "object", 10, 10); !errors.Is(err, history.ErrNoArchive) || time.Since(began) > requestTimeout/2 {
 		t.Fatalf("after %s: %v", time.Since(began), err)
+	}
+}
+
+func TestALaneThatEndsLongBeforeTheOthersIsNamed(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t, t.TempDir(), historytest.NewScript(1, model.ControlLane, 0, lastEpoch, 100), replicaOptions{})
+	historytest.Eventually(t, "two segments", func() bool { return r.Epoch() > historytest.CheckpointEvery })
+	for behind, named := range map[time.Duration]bool{time.Minute: false, time.Hour: true} {
+		control := &historypb.Position{Time: int64(historytest.TimeOf(10)) + int64(behind)}
+		if err := r.Archive.lag(t.Context(), []uint64{2}, 1, 10, control); (err != nil) != named {
+			t.Errorf("%s behind: %v", behind, err)
+		}
 	}
 }

@@ -63,7 +63,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	if err != nil {
 		return nil, err
 	}
-	plan, whole, err := draft(s, b, r.Archive)
+	plan, whole, err := draft(s, b)
 	if errors.Is(err, errShort) {
 		return r.planReturn(ctx, s, b, plan)
 	} else if err != nil {
@@ -81,7 +81,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	case errors.Is(err, errLetGo) && b.at != nil:
 		return r.planReturn(ctx, s, b, plan)
 	case errors.Is(err, errLetGo):
-		return nil, refusal{fmt.Errorf("%w; give the nodes the cluster's archive", err)}
+		return nil, refusal{fmt.Errorf("%w, and no archive holds that epoch in every lane; find a later disk of the lane that is behind. No log has been changed", err)}
 	case err != nil:
 		return nil, err
 	}
@@ -108,14 +108,11 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 }
 
 // draft begins a plan with the best logs, and returns an epoch through which they are all whole.
-func draft(s survey, b backup, location string) (plan *historypb.RecoveryPlan, whole uint64, _ error) {
+func draft(s survey, b backup) (plan *historypb.RecoveryPlan, whole uint64, _ error) {
 	plan, whole = new(historypb.RecoveryPlan), math.MaxUint64
 	var furthest uint64
 	for lane, config := range s.topology.Lanes {
 		best := s.best(lane).GetLanes()[uint32(lane)]
-		if best.GetCompacted() && location != "" && b.at == nil {
-			return nil, 0, refusal{fmt.Errorf("the log of lane %d begins in the archive, but %s is empty; mount it, or correct its location. %s", lane, location, withoutArchive)}
-		}
 		plan.Lanes = append(plan.Lanes, &historypb.LanePlan{Best: best.GetLast(), Voters: s.voters(lane)})
 		whole, furthest = min(whole, max(best.GetChained(), config.AfterEpoch)), max(furthest, best.GetChained())
 	}
@@ -135,8 +132,6 @@ func draft(s survey, b backup, location string) (plan *historypb.RecoveryPlan, w
 }
 
 var errShort = errors.New("the archive holds more of some lane than its best log")
-
-const withoutArchive = "To accept a loss without the archive, remove its setting for this start"
 
 // planReturn records in the archive that the whole cluster goes back to its cut, as a restore would.
 func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *historypb.RecoveryPlan) (*historypb.RecoveryPlan, error) {

@@ -153,6 +153,9 @@ func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (
 		if slices.Contains(s.topology.Removed, uint32(r.Node)) {
 			return nil, nil //nolint:nilnil // The node finds that out as it starts.
 		}
+		if refusal := s.answers[r.own.Follows].GetRefusal(); refusal != "" {
+			return nil, errors.New(refusal)
+		}
 		plan, fulfilled := s.plan()
 		led := s.everyLane((*historypb.LaneStanding).GetLeads)
 		if plan != nil && (!fulfilled || led) {
@@ -171,6 +174,8 @@ func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (
 		if err == nil {
 			return r.takeUp(ctx, s, plan, false)
 		} else if errors.As(err, new(refusal)) {
+			r.change(func(own *historypb.StandResponse) { own.Refusal = err.Error() })
+			history.Sleep(ctx, answerWithin) // The others stop with the same words.
 			return nil, err
 		}
 		r.wait(fmt.Sprintf("cannot compare the logs: %v", err))
@@ -182,7 +187,7 @@ func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (
 func (r *Recovery) open(ctx context.Context) error {
 	b, err := readBackup(ctx, r.Archive)
 	if err != nil {
-		return fmt.Errorf("comparing the log with the archive: %w. %s", err, withoutArchive)
+		return fmt.Errorf("comparing the log with the archive: %w. To accept a loss without the archive, remove its setting for this start", err)
 	}
 	log, err := wal.Open(r.FS, wal.Options{})
 	if err != nil {
@@ -196,7 +201,7 @@ func (r *Recovery) open(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		lane.Chained, lane.Compacted = uint64(seal.Chained), log.First(model.LaneID(id)) > 1
+		lane.Chained = uint64(seal.Chained)
 		// A log from before a return to the archive is given up whatever it holds.
 		if lane.Last.Term < r.voidBelow {
 			delete(own.Lanes, id)

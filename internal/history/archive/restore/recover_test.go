@@ -1,11 +1,13 @@
 package restore_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -148,11 +150,16 @@ func TestALaneWithNoLogLeftDoesNotTakeTheOthersWithIt(t *testing.T) {
 	c.Start(c.Nodes()...)
 	awaitHashed(t, c, c.Wait(c.Submit(relay, relayOf(4))).EndEpoch+20)
 	destroy(t, c, replicasOf(c, 1)...)
-	journals := nodesOf(c, model.Journal)
-	c.AcceptLoss = true
-	c.Start(journals[1:]...)
-	err := node.Run(t.Context(), node.Options{Cluster: c.Cluster, ID: journals[0], AcceptLoss: true, Log: node.NewLog(t.Output(), journals[0])})
-	if c.Stop(journals...); err == nil || !strings.Contains(err.Error(), "no log of lane 1 is left") {
-		t.Fatalf("the planner's error: %v", err)
+	var nodes sync.WaitGroup
+	for _, id := range nodesOf(c, model.Journal) {
+		nodes.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			err := node.Run(ctx, node.Options{Cluster: c.Cluster, ID: id, AcceptLoss: true, Log: node.NewLog(t.Output(), id)})
+			if err == nil || !strings.Contains(err.Error(), "no log of lane 1 is left") {
+				t.Errorf("the error of %s: %v", id, err)
+			}
+		})
 	}
+	nodes.Wait()
 }

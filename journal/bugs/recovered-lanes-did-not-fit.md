@@ -1,0 +1,11 @@
+# Lanes did not fit together after a recovery
+
+**How it showed.** With more nodes than replicas, a sound lane committed a marker that stopped its replicas at every start, or a lane never got another marker, or only some nodes went back to the archive.
+
+**Cause.** Each lane, and each node, decided alone.
+
+**Fix.** The [plan](../recovery.md) cuts every lane to what the others hold, or takes all of them back to the archive. A worker that ran on through it starts its copies afresh.
+
+**Tests.** `TestLanesAreCutOnlyWhereTheyRestOnWhatIsLost`, `TestARecoveryGoesOnFromTheBestLogsThatFit`, `TestTheFlagCostsASoundClusterNothing` and `TestALaneWithNoLogLeftDoesNotTakeTheOthersWithIt`.
+
+**Cost.** Every journal node stops for the recovery. Lanes that rest on lost entries lose their later ones too.

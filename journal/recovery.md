@@ -1,0 +1,38 @@
+# One decision after a lost majority
+
+The override used to work lane by lane. Empty nodes could outvote a late survivor, and nothing made the lanes fit together.
+Now a node that accepts a loss runs no lane at first, so that its log stands still. It serves only `RecoveryService`, and tells
+clients what it waits for. The code is in `internal/history/archive/restore`.
+
+## Who is waited for
+
+The lowest recovering node plans, once every other that answers says that it expects so. A node that still runs with a log holds
+the plan up, unless every lane has a leader: then there is no loss, and the flag does nothing.
+
+A silent node may be lost, or late with the best log. Waiting for all would be simplest, but the manual has always asked only for a
+majority of each lane. So the plan goes on after 20 s, unless a lane has no log without that node, or the empty nodes already explain
+the loss and the lane's survivors are too few to hold all that was committed. A node that comes later with a better log stops, and keeps it.
+
+## Where the lanes are cut
+
+Cutting every lane to the last hashed epoch, as a restore does, would throw away what sound lanes saved while one was down, which may
+be hours. The plan instead takes each lane's best log, and cuts only what rests on something that is gone:
+
+| Entry | Rests on |
+|---|---|
+| A marker | Its seal, with the same time |
+| Hashes, and a seal's `settled` | Every lane's digests, and stamps that balance the crossings in them |
+| A stamp | Its epoch in the sender's lane |
+
+That goes round until nothing moves, and leaves logs that a crash could have left. If a lane then ends before the archive's cut,
+the whole cluster goes back to that. If a lane has no log and there is no archive, every node refuses, since the cut would be at that lane's birth.
+
+No log shows whether its last epoch holds the cause of a crossing that another lane has stamped. Running the cells would, at the cost of
+a replay inside the recovery. The stamp is kept if nothing else needs a cut. If that was wrong, the epoch does not balance, which is
+recorded as a divergence, and the cell's next crossing to that lane passes for a repeat.
+
+## Carrying it out
+
+A node that holds a lane's last kept entry appends one of the plan's term, with the lane's voters, and in lane 0 the next topology. No log
+that was given up can win an election against that, and no replica goes on from less. The new log is built beside the old from hard links,
+and installed by renames that the next start finishes. The plan itself is only in memory: if all restart half-way, they plan again from what they hold.

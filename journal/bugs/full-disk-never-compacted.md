@@ -6,6 +6,6 @@
 
 **Fix.** Lasting packs may use the reserve. A follower with under a quarter of it left is sent no entries, but for seals where a majority lacks room.
 
-**Tests.** `TestAFollowerKeepsTheRoomToCompact`.
+**Tests.** `TestANodeInItsReserveFetchesLastingPacks` and `TestAFollowerKeepsTheRoomToCompact`.
 
 **Cost.** A lane with one such follower and one that is down refuses inputs.

@@ -11,7 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/grid"
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -21,8 +20,6 @@ const (
 	responseBytes = 1 << 20
 	// resyncPage is how many jobs a watcher that has missed changes asks for at a time.
 	resyncPage = 1000
-	// keptByGrid is well within the time for which the grid keeps any ended job.
-	keptByGrid = 5 * time.Second
 )
 
 type jobStream = connect.ServerStream[reprisev1.WatchJobsResponse]
@@ -124,21 +121,13 @@ func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (
 		through = cmp.Or(through, present.GetEpoch())
 		return present, err
 	})
-	if err == nil && g.mayHaveLetGo(ctx, after) {
+	if err == nil { // Under load the grid lets go of a job as soon as it has ended.
 		err = send(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.catalog(ctx, query, present) })
 	}
 	if err == nil && len(sent) > 0 {
 		err = stream.Send(&reprisev1.WatchJobsResponse{Epoch: through})
 	}
 	return through, err
-}
-
-// mayHaveLetGo reports whether a job that ended after an epoch may be known only to the catalog.
-func (g *Gateway) mayHaveLetGo(ctx context.Context, after uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	times, err := g.history.Times(ctx, model.Epoch(after), model.Epoch(after))
-	return err != nil || len(times) == 0 || g.uplink.Jobs.Now().Sub(time.Unix(0, int64(times[0]))) > keptByGrid
 }
 
 // sendJobs names the new epoch only in the last response, so that a client that resumes misses none.

@@ -63,4 +63,3 @@ func (g *Grid) tellSuccession(a *agent) {
 	news := &journalpb.Succession{Provider: a.provider, Agent: uint32(a.node)}
 	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Succession{Succession: news}}, holders.Values()...)
 }
-

@@ -93,6 +93,10 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 		return w.end(rootInput, in.Epoch, "offer", "the device had room for reservation %d much sooner", d.Offer)
 	case *journalpb.Decision_Returned:
 		return w.end(rootInput, in.Epoch, "devices_up", "the device of reservation %d came back", d.Returned)
+	case *journalpb.Decision_Missed:
+		return w.end(rootInput, in.Epoch, "missed", "reservation %d ended before its device's agent heard of it", d.Missed)
+	case *journalpb.Decision_Succession:
+		return w.end(rootInput, in.Epoch, "succession", "%v took over the devices of %s", model.NodeID(d.Succession.Agent), d.Succession.Provider)
 	case *journalpb.Decision_Survey:
 		return w.end(rootInput, in.Epoch, "upgrade", "new rules came into force")
 	case *journalpb.Decision_Slow:

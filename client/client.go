@@ -60,6 +60,7 @@ type cluster struct {
 	latency atomic.Int64
 	reached atomic.Bool
 	now     atomic.Pointer[reading]
+	growth  atomic.Pointer[string]
 }
 
 // New returns a client. It connects on first use.
@@ -79,6 +80,7 @@ func New(config Config) (*Client, error) {
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, c}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
 	shared.now.Store(new(reading))
+	shared.growth.Store(&config.Growth)
 	shared.preferred.Store(rand.Int32N(int32(len(config.Endpoints))))
 	return c, nil
 }
@@ -125,7 +127,7 @@ func (c *Client) RetryingFor(d time.Duration) *Client {
 // Config returns the configuration that the client was made from, with the endpoints as the cluster last gave them.
 func (c *Client) Config() Config {
 	config := c.config
-	config.Endpoints, config.Token = c.endpoints.Load().urls, c.token
+	config.Endpoints, config.Growth, config.Token = c.endpoints.Load().urls, *c.growth.Load(), c.token
 	return config
 }
 
@@ -187,10 +189,11 @@ func (a authorizer) RoundTrip(r *http.Request) (*http.Response, error) {
 		r = r.Clone(r.Context())
 		a.caller.identify(r.Header)
 	}
-	response, err := a.next.RoundTrip(r)
+	response, err := a.next.RoundTrip(a.showGrowth(r))
 	if err == nil {
 		a.reached.Store(true)
 		a.readNow(response.Header.Get(nowHeader))
+		a.keepGrowth(response.Header)
 		a.learn(response.Header.Get(endpointsHeader))
 	}
 	return response, err

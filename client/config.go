@@ -27,6 +27,8 @@ type Config struct {
 	ClusterKey ed25519.PublicKey `json:"cluster_key"`
 	// FormerClusterKeys verify what the cluster signed before its key was replaced, the latest first.
 	FormerClusterKeys []ed25519.PublicKey `json:"former_cluster_keys,omitempty"`
+	// Growth is the cluster's word that it has had more journal nodes than it began with. It keeps an old copy of a founder from taking inputs.
+	Growth string `json:"growth,omitempty"`
 	// Pinned keeps a client to Endpoints. Otherwise it follows the cluster as journal nodes come and go.
 	Pinned bool `json:"-"`
 }

@@ -31,7 +31,8 @@ func (o Options) inOwnCluster(ctx context.Context, fs disk.FS, run func(context.
 	for {
 		running, stop := context.WithCancelCause(ctx)
 		record, err := identity.Open(identity.Config{
-			Self: o.ID, Disk: fs, ID: o.Cluster.ID, Founding: o.Cluster.Topology(), Archive: o.Cluster.Archive, Stop: stop, Log: o.Log,
+			Self: o.ID, Disk: fs, ID: o.Cluster.ID, Founding: o.Cluster.Topology(), Archive: o.Cluster.Archive,
+			AcceptLoss: o.AcceptLoss, Stop: stop, Log: o.Log,
 		})
 		if err != nil {
 			stop(nil)

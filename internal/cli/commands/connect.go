@@ -69,18 +69,19 @@ func loadClientConfig(path string) (client.Config, error) {
 // rememberEndpoints saves the journal nodes that a command has learned of, so that the file outlives those it began with.
 func rememberEndpoints(out *printer, path string, loaded client.Config, api *client.Client) {
 	learned := api.Config()
-	if slices.Equal(learned.Endpoints, loaded.Endpoints) {
+	moved := !slices.Equal(learned.Endpoints, loaded.Endpoints)
+	if !moved && learned.Growth == loaded.Growth {
 		return
 	}
 	path = clientConfigPath(path)
 	// The command may have changed the file's other fields.
 	if saved, err := client.LoadConfig(path); err == nil {
-		saved.Endpoints = learned.Endpoints
+		saved.Endpoints, saved.Growth = learned.Endpoints, learned.Growth
 		learned = saved
 	}
-	if err := learned.Save(path); err != nil {
+	if err := learned.Save(path); err != nil && moved {
 		out.note("The journal nodes are now %s, but %s cannot be updated: %v", strings.Join(learned.Endpoints, ", "), path, err)
-	} else {
+	} else if moved {
 		out.note("The journal nodes have changed; updated %s.", path)
 	}
 }

@@ -87,7 +87,12 @@ type Identity struct {
 	// The topology that the cluster was founded with, if the node knows.
 	Founding *Topology `protobuf:"bytes,4,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The setting of an archive that some node has seen to be the cluster's.
-	Archive       string `protobuf:"bytes,5,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive string `protobuf:"bytes,5,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The latest word of growth that it has.
+	Growth *Growth `protobuf:"bytes,6,opt,name=growth,proto3" json:"growth,omitempty"`
+	// Word that has shown its disk to be an old copy, and word that its operator has set aside by accepting a loss.
+	Outgrown      *Growth `protobuf:"bytes,7,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
+	GivenUp       *Growth `protobuf:"bytes,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +162,90 @@ func (x *Identity) GetArchive() string {
 	return ""
 }
 
+func (x *Identity) GetGrowth() *Growth {
+	if x != nil {
+		return x.Growth
+	}
+	return nil
+}
+
+func (x *Identity) GetOutgrown() *Growth {
+	if x != nil {
+		return x.Outgrown
+	}
+	return nil
+}
+
+func (x *Identity) GetGivenUp() *Growth {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+// Word that a cluster has had so many journal nodes, removed ones included.
+type Growth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the control lane's term. An accepted loss begins a later one, and may give nodes up.
+	Era      uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Journals uint32 `protobuf:"varint,2,opt,name=journals,proto3" json:"journals,omitempty"`
+	// An HMAC of those and the cluster's name, under the key that signs evidence.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Growth) Reset() {
+	*x = Growth{}
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Growth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Growth) ProtoMessage() {}
+
+func (x *Growth) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Growth.ProtoReflect.Descriptor instead.
+func (*Growth) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Growth) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Growth) GetJournals() uint32 {
+	if x != nil {
+		return x.Journals
+	}
+	return 0
+}
+
+func (x *Growth) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // An archive's object "cluster".
 type ArchiveOwner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -169,7 +258,7 @@ type ArchiveOwner struct {
 
 func (x *ArchiveOwner) Reset() {
 	*x = ArchiveOwner{}
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +270,7 @@ func (x *ArchiveOwner) String() string {
 func (*ArchiveOwner) ProtoMessage() {}
 
 func (x *ArchiveOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +283,7 @@ func (x *ArchiveOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveOwner.ProtoReflect.Descriptor instead.
 func (*ArchiveOwner) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveOwner) GetFormat() uint32 {
@@ -224,7 +313,7 @@ type Operators struct {
 
 func (x *Operators) Reset() {
 	*x = Operators{}
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +325,7 @@ func (x *Operators) String() string {
 func (*Operators) ProtoMessage() {}
 
 func (x *Operators) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +338,7 @@ func (x *Operators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operators.ProtoReflect.Descriptor instead.
 func (*Operators) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Operators) GetFormat() uint32 {
@@ -273,13 +362,20 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"!reprise/journal/v1/identity.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"7\n" +
 	"\vClusterName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\arestore\x18\x02 \x01(\tR\arestore\"\xc1\x01\n" +
+	"\arestore\x18\x02 \x01(\tR\arestore\"\xe4\x02\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x12\x14\n" +
 	"\x05blank\x18\x03 \x01(\bR\x05blank\x128\n" +
 	"\bfounding\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\bfounding\x12\x18\n" +
-	"\aarchive\x18\x05 \x01(\tR\aarchive\"[\n" +
+	"\aarchive\x18\x05 \x01(\tR\aarchive\x122\n" +
+	"\x06growth\x18\x06 \x01(\v2\x1a.reprise.journal.v1.GrowthR\x06growth\x126\n" +
+	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x125\n" +
+	"\bgiven_up\x18\b \x01(\v2\x1a.reprise.journal.v1.GrowthR\agivenUp\"T\n" +
+	"\x06Growth\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
+	"\bjournals\x18\x02 \x01(\rR\bjournals\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"[\n" +
 	"\fArchiveOwner\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\"V\n" +
@@ -299,25 +395,29 @@ func file_reprise_journal_v1_identity_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_identity_proto_rawDescData
 }
 
-var file_reprise_journal_v1_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_journal_v1_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_journal_v1_identity_proto_goTypes = []any{
 	(*ClusterName)(nil),  // 0: reprise.journal.v1.ClusterName
 	(*Identity)(nil),     // 1: reprise.journal.v1.Identity
-	(*ArchiveOwner)(nil), // 2: reprise.journal.v1.ArchiveOwner
-	(*Operators)(nil),    // 3: reprise.journal.v1.Operators
-	(*Topology)(nil),     // 4: reprise.journal.v1.Topology
-	(*Token)(nil),        // 5: reprise.journal.v1.Token
+	(*Growth)(nil),       // 2: reprise.journal.v1.Growth
+	(*ArchiveOwner)(nil), // 3: reprise.journal.v1.ArchiveOwner
+	(*Operators)(nil),    // 4: reprise.journal.v1.Operators
+	(*Topology)(nil),     // 5: reprise.journal.v1.Topology
+	(*Token)(nil),        // 6: reprise.journal.v1.Token
 }
 var file_reprise_journal_v1_identity_proto_depIdxs = []int32{
 	0, // 0: reprise.journal.v1.Identity.name:type_name -> reprise.journal.v1.ClusterName
-	4, // 1: reprise.journal.v1.Identity.founding:type_name -> reprise.journal.v1.Topology
-	0, // 2: reprise.journal.v1.ArchiveOwner.name:type_name -> reprise.journal.v1.ClusterName
-	5, // 3: reprise.journal.v1.Operators.tokens:type_name -> reprise.journal.v1.Token
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: reprise.journal.v1.Identity.founding:type_name -> reprise.journal.v1.Topology
+	2, // 2: reprise.journal.v1.Identity.growth:type_name -> reprise.journal.v1.Growth
+	2, // 3: reprise.journal.v1.Identity.outgrown:type_name -> reprise.journal.v1.Growth
+	2, // 4: reprise.journal.v1.Identity.given_up:type_name -> reprise.journal.v1.Growth
+	0, // 5: reprise.journal.v1.ArchiveOwner.name:type_name -> reprise.journal.v1.ClusterName
+	6, // 6: reprise.journal.v1.Operators.tokens:type_name -> reprise.journal.v1.Token
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_identity_proto_init() }
@@ -333,7 +433,7 @@ func file_reprise_journal_v1_identity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_identity_proto_rawDesc), len(file_reprise_journal_v1_identity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,8 @@ type Config struct {
 	ID       string
 	Founding *journalpb.Topology
 	Archive  string
+	// AcceptLoss lets a journal node go on although its cluster has outgrown it.
+	AcceptLoss bool
 	// Stop is called when the node finds itself in another cluster than its folder or its configuration says.
 	Stop func(error)
 	Log  *slog.Logger
@@ -58,12 +60,15 @@ type Record struct {
 	unchanged bool
 	log       *wal.Log
 	heard     map[model.NodeID]voice
+	// brought is the word of growth that peers have shown before there was a listener.
+	brought  map[model.NodeID]*journalpb.Growth
+	listener func(*journalpb.Growth)
 }
 
 // Open reads a node's record, or begins one. It refuses a folder that holds the journal of another cluster, or of one with
 // another shape. What else another cluster has left there is dropped.
 func Open(cfg Config) (*Record, error) {
-	r := &Record{Config: cfg, heard: map[model.NodeID]voice{}}
+	r := &Record{Config: cfg, heard: map[model.NodeID]voice{}, brought: map[model.NodeID]*journalpb.Growth{}}
 	journal := holdsJournal(cfg.Disk)
 	if journal && !r.isJournal() {
 		return nil, fmt.Errorf("its data folder holds a journal; give %s a folder of its own", cfg.Self)
@@ -110,6 +115,13 @@ func Open(cfg Config) (*Record, error) {
 // resume takes up the record of a folder that is this cluster's.
 func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
 	r.known.Name.Restore, r.known.Archive, r.known.Blank = saved.GetName().GetRestore(), saved.Archive, saved.Blank
+	r.known.Growth, r.known.GivenUp = saved.Growth, saved.GivenUp
+	if saved.Outgrown != nil && journal {
+		if !r.AcceptLoss {
+			return errOutgrown
+		}
+		r.known.GivenUp = saved.Outgrown
+	}
 	switch {
 	case saved.Founding == nil || saved.Blank:
 	case journal:

@@ -30,6 +30,9 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	defer r.mu.Unlock()
 	r.settle()
 	err := r.conflict(from, said)
+	if err == nil {
+		r.hearOfGrowth(from, said.Growth)
+	}
 	if from.Role() != model.Journal {
 		return err
 	}

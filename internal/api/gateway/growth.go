@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+)
+
+// GrowthHeader holds word that the cluster has grown. A client keeps the latest that it was given, and sends it with every request.
+const GrowthHeader = "Reprise-Growth"
+
+const growthCheckEvery = 250 * time.Millisecond
+
+// growthGuard hands out word of the cluster's growth, and holds what comes back against the control lane.
+// The word is signed, so that no researcher or provider can stop a sound node with it.
+type growthGuard struct {
+	*Gateway
+	record *identity.Record
+	checks singleflight.Group
+
+	mu sync.Mutex
+	// own is the control lane's word, and text is how a header has it.
+	own  *journalpb.Growth
+	text string
+	// shown is the latest that anyone has shown, and cleared the latest that has been found to be no fault of this node's.
+	shown, cleared *journalpb.Growth
+}
+
+// Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called. Call it before Serve.
+func (g *Gateway) Witness(record *identity.Record) (stop func()) {
+	guard := &growthGuard{Gateway: g, record: record}
+	record.Listen(func(growth *journalpb.Growth) { guard.hear(growth) })
+	ctx, cancel := context.WithCancel(context.Background())
+	g.server.Handler = guard.wrap(ctx, g.server.Handler)
+	var checking sync.WaitGroup
+	checking.Go(func() {
+		for ; ctx.Err() == nil; history.Sleep(ctx, growthCheckEvery) {
+			guard.mu.Lock()
+			told := max(guard.own.GetJournals(), record.Founders())
+			guard.mu.Unlock()
+			if guard.inDoubt() || identity.JournalsEver(g.uplink.Topology()) > told {
+				_ = guard.check(ctx) // It is tried again.
+			}
+		}
+	})
+	return func() {
+		cancel()
+		checking.Wait()
+	}
+}
+
+func (w *growthGuard) sign(era uint64, journals uint32) []byte {
+	mac, name := hmac.New(sha256.New, w.signer().Seed()), w.record.Name()
+	fmt.Fprintf(mac, "growth %q %q %d %d", name.Id, name.Restore, era, journals)
+	return mac.Sum(nil)
+}
+
+// hear takes word that has been shown, and reports whether it is this cluster's.
+func (w *growthGuard) hear(growth *journalpb.Growth) bool {
+	if !hmac.Equal(growth.Signature, w.sign(growth.Era, growth.Journals)) {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if identity.Later(growth, w.shown) {
+		w.shown = growth
+	}
+	return true
+}
+
+func (w *growthGuard) inDoubt() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return identity.Later(w.shown, w.own) && identity.Later(w.shown, w.cleared) && w.shown.Journals > identity.JournalsEver(w.uplink.Topology())
+}
+
+// check asks the control lane how far the cluster has grown, and stops the node if that is less than it has been shown.
+func (w *growthGuard) check(ctx context.Context) error {
+	_, err, _ := w.checks.Do("", func() (any, error) {
+		w.mu.Lock()
+		shown := w.shown
+		w.mu.Unlock()
+		own, err := w.ask(ctx)
+		if err == nil && identity.Later(shown, own) {
+			err = w.record.Outgrown(shown)
+		}
+		if err != nil {
+			return nil, err
+		}
+		w.record.Tell(own)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.own, w.text, w.cleared = own, base64.RawURLEncoding.EncodeToString(model.Marshal(own)), shown
+		return nil, nil
+	})
+	return err
+}
+
+// ask returns the control lane's word. It reflects all that was saved before, so a node that is only behind is not taken for an old copy.
+func (w *growthGuard) ask(ctx context.Context) (*journalpb.Growth, error) {
+	now, err := w.uplink.Query(ctx, &journalpb.Query{})
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := uplink.AskLeader[*meshpb.Sealed](ctx, w.uplink, model.ControlLane, &meshpb.GetSealed{})
+	if err != nil {
+		return nil, err
+	}
+	leader, err := uplink.AskLeader[*meshpb.Leader](ctx, w.uplink, model.ControlLane, &meshpb.WhoLeads{})
+	if err != nil {
+		return nil, err
+	}
+	if sealed.Epoch < now.Epoch || leader.Node == 0 {
+		return nil, producer.NoMajority(model.ControlLane)
+	}
+	era, journals := archive.EraOf(leader.Term), identity.JournalsEver(sealed.Topology)
+	return &journalpb.Growth{Era: era, Journals: journals, Signature: w.sign(era, journals)}, nil
+}
+
+func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		w.mu.Lock()
+		own, text := w.own, w.text
+		w.mu.Unlock()
+		if brought := r.Header.Get(GrowthHeader); brought != text {
+			growth := new(journalpb.Growth)
+			data, err := base64.RawURLEncoding.DecodeString(brought)
+			genuine := err == nil && len(data) > 0 && proto.Unmarshal(data, growth) == nil && w.hear(growth)
+			if own != nil && (!genuine || identity.Later(own, growth)) {
+				out.Header().Set(GrowthHeader, text)
+			}
+		}
+		// What works without a majority changes no lane, and reading the journal is how nodes catch up.
+		waits := strings.HasPrefix(r.URL.Path, "/reprise.v1.") &&
+			r.URL.Path != reprisev1connect.RepriseServiceGetClusterProcedure && r.URL.Path != reprisev1connect.RepriseServiceDeclareLostProcedure
+		for waits && w.inDoubt() {
+			if err := errors.Join(w.check(ctx), r.Context().Err()); err != nil {
+				refuseHTTP(out, r, connect.NewError(connect.CodeUnavailable, w.explain(err)))
+				return
+			}
+		}
+		next.ServeHTTP(out, r)
+	})
+}

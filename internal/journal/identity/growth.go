@@ -1,0 +1,75 @@
+package identity
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// A copy of a founder's machine from before the cluster grew has nothing that shows its age. So journal nodes hand out
+// word of their growth, which every other node and every client keeps, and shows to whichever journal node it meets.
+
+var errOutgrown = errors.New("the cluster has had more journal nodes than this node's lanes know of, so its disk is an old copy, and has gone on " +
+	"without the others; keep a copy of its folder, and start it with an empty one and the present configuration. If the others are gone for good, use --accept-loss")
+
+// Later reports whether one word of growth comes after another. Either may be nil.
+func Later(a, b *journalpb.Growth) bool {
+	return cmp.Or(cmp.Compare(a.GetEra(), b.GetEra()), cmp.Compare(a.GetJournals(), b.GetJournals())) > 0
+}
+
+// JournalsEver counts the journal nodes that a cluster has had, which only an accepted loss can lower.
+func JournalsEver(topology *journalpb.Topology) uint32 {
+	removed := slices.DeleteFunc(slices.Clone(topology.GetRemoved()), func(id uint32) bool { return model.NodeID(id).Role() != model.Journal })
+	return uint32(len(topology.GetNodes()) + len(removed))
+}
+
+// Founders counts the journal nodes that the cluster began with.
+func (r *Record) Founders() uint32 { return JournalsEver(r.Founding) }
+
+// Tell has a journal node's introductions carry word of growth.
+func (r *Record) Tell(growth *journalpb.Growth) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.change(func(next *journalpb.Identity) { next.Growth = growth })
+}
+
+// Listen has a journal node pass on the word that its peers have brought, and will. Any of it may be forged.
+func (r *Record) Listen(heard func(*journalpb.Growth)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.listener = heard
+	for _, growth := range r.brought {
+		heard(growth)
+	}
+}
+
+func (r *Record) hearOfGrowth(from model.NodeID, growth *journalpb.Growth) {
+	switch {
+	case growth == nil:
+	case r.listener != nil:
+		r.listener(growth)
+	case r.isJournal():
+		r.brought[from] = growth
+	case from.Role() == model.Journal && Later(growth, r.known.Growth):
+		r.change(func(next *journalpb.Identity) { next.Growth = growth })
+	}
+}
+
+// Outgrown stops, for good, a journal node whose control lane lacks a growth that has happened.
+// It returns nil if the operator has accepted that loss.
+func (r *Record) Outgrown(growth *journalpb.Growth) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.AcceptLoss && Later(growth, r.known.GivenUp) {
+		r.change(func(next *journalpb.Identity) { next.GivenUp = growth })
+	}
+	if !Later(growth, r.known.GivenUp) {
+		return nil
+	}
+	r.change(func(next *journalpb.Identity) { next.Outgrown = growth })
+	r.Stop(errOutgrown)
+	return errOutgrown
+}

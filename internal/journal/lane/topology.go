@@ -70,7 +70,7 @@ func NextTopology(current, wanted *journalpb.Topology, epoch model.Epoch) (*jour
 		}
 		next.Lanes[i] = &journalpb.LaneConfig{Replicas: lane.Replicas, Founders: lane.Replicas, FoundingRuns: lane.FoundingRuns, AfterEpoch: uint64(epoch)}
 		if i < len(current.Lanes) {
-			next.Lanes[i] = withReplicas(current.Lanes[i], lane.Replicas)
+			next.Lanes[i] = withReplicas(current.Lanes[i], lane)
 		}
 	}
 	return next, nil
@@ -80,14 +80,23 @@ func NextTopology(current, wanted *journalpb.Topology, epoch model.Epoch) (*jour
 func gridHosts(t *journalpb.Topology) []model.NodeID {
 	control := t.Lanes[model.ControlLane]
 	hosts := nodeIDs(control.Replicas)
-	if leaver := control.Leaving; leaver != 0 && !slices.Contains(control.Replicas, leaver) && !slices.Contains(t.Removed, leaver) {
-		hosts = append(hosts, model.NodeID(leaver))
+	for _, leaver := range Leavers(control) {
+		if !slices.Contains(t.Removed, leaver) {
+			hosts = append(hosts, model.NodeID(leaver))
+		}
 	}
 	return hosts
 }
 
-func withReplicas(current *journalpb.LaneConfig, replicas []uint32) *journalpb.LaneConfig {
-	next := proto.CloneOf(current)
+// Leavers lists the nodes that a lane no longer wants, and that may still be its voters.
+func Leavers(config *journalpb.LaneConfig) []uint32 {
+	leavers := slices.Compact(slices.Sorted(slices.Values(append([]uint32{config.Leaving}, config.StillLeaving...))))
+	return slices.DeleteFunc(leavers, func(id uint32) bool { return id == 0 || slices.Contains(config.Replicas, id) })
+}
+
+func withReplicas(current, wanted *journalpb.LaneConfig) *journalpb.LaneConfig {
+	next, replicas := proto.CloneOf(current), wanted.Replicas
+	next.StillLeaving = wanted.StillLeaving
 	next.Replicas, next.Moved = replicas, current.Moved || len(replicas) != len(current.Replicas)
 	for _, id := range current.Replicas {
 		if !slices.Contains(replicas, id) {

@@ -112,6 +112,13 @@ func (p *plan) move(lane int, target []uint32) {
 	case working <= len(step)/2 && working < len(step)-1:
 		p.await("lane %d would have %d working replicas of %d; start those that are down, or move them first", lane, working, len(step))
 	default:
+		// A newcomer may be given up while the one whose place it was to take is still a voter.
+		config.StillLeaving = nil
+		for _, node := range p.next.Nodes {
+			if findReplica(status, name(node.Id)) != nil && !slices.Contains(config.Replicas, node.Id) {
+				config.StillLeaving = append(config.StillLeaving, node.Id)
+			}
+		}
 		config.Replicas = step
 	}
 }

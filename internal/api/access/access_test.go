@@ -114,6 +114,22 @@ func TestRevocationEndsOpenCalls(t *testing.T) {
 	})
 }
 
+func TestOpenCallsEndWithoutNewsOfARevocation(t *testing.T) {
+	for want, change := range map[error]func(*fixture){
+		ErrUnconfirmed: func(f *fixture) { f.edit(func() { f.down = true }) },
+		ErrRevoked:     func(f *fixture) { f.save("ada's", "ada", true) },
+	} {
+		withTable(t, func(t *testing.T, f *fixture) {
+			changeAt := time.Now().Add(time.Minute)
+			time.AfterFunc(time.Minute, func() { change(f) })
+			expect(t, f.call("/stream", "ada's"), want.Error())
+			if after := time.Since(changeAt); after < 0 || after > trustAge {
+				t.Errorf("it ended %v after the change", after)
+			}
+		})
+	}
+}
+
 func TestMissedRevocationIsBounded(t *testing.T) {
 	withTable(t, func(t *testing.T, f *fixture) {
 		expect(t, f.call("/", "ada's"), "{ada false}")

@@ -255,6 +255,33 @@ func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown bool) (
 	return g, time.Now(), nil
 }
 
+// watch keeps the table current for an open request, whose token was valid at that time, and ends the request if it cannot.
+func (t *Tokens) watch(ctx context.Context, end context.CancelCauseFunc, confirmed time.Time) (stop func() bool) {
+	// Most requests are over before there is anything to do.
+	return time.AfterFunc(min(refreshAge, trustAge-time.Since(confirmed)), func() {
+		for {
+			t.mu.Lock()
+			age := time.Since(t.loaded)
+			t.mu.Unlock()
+			left := trustAge - min(age, time.Since(confirmed))
+			if left <= 0 {
+				end(ErrUnconfirmed)
+				return
+			}
+			wait := refreshAge - age
+			if wait <= 0 {
+				wait = refreshAge
+				t.request()
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(min(wait, left)):
+			}
+		}
+	}).Stop
+}
+
 // Authenticate passes on the requests that carry a valid token, with their Caller, and
 // ends their contexts when it is revoked. A node that cannot reach a majority refuses
 // and ends all requests, except that for the paths given it goes by the tokens that it last knew.
@@ -280,7 +307,7 @@ func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown boo
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, nil, connect.NewError(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
 	}
-	g, _, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown)
+	g, confirmed, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -289,8 +316,11 @@ func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown boo
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, callerKey{}, caller))
-	stop := context.AfterFunc(g.valid, func() { cancel(ErrRevoked) })
-	return ctx, func() { stop(); cancel(nil) }, nil
+	stop, stopWatching := context.AfterFunc(g.valid, func() { cancel(ErrRevoked) }), func() bool { return false }
+	if !lastKnown {
+		stopWatching = t.watch(ctx, cancel, confirmed)
+	}
+	return ctx, func() { stop(); stopWatching(); cancel(nil) }, nil
 }
 
 // callerOf returns who acts with a grant, which may be nil.

@@ -4,8 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -20,6 +26,7 @@ func (s *Stage) revoke(ctx context.Context, id model.NodeID) error {
 		return err
 	}
 	renewed, err := s.Cluster.NodeCredentials(id)
+	wantEnded := s.FollowJournal(ctx, s.Load.Recorder, old)
 	if err == nil {
 		err = s.operator().Revoke(ctx, id.String(), renewed.Summary().Ends, true)
 	}
@@ -27,6 +34,7 @@ func (s *Stage) revoke(ctx context.Context, id model.NodeID) error {
 		return err
 	}
 	s.TryCredentials(ctx, s.Load.Recorder, old, renewed)
+	wantEnded()
 	s.hold(ctx)
 	return s.goesOn(ctx)
 }
@@ -37,6 +45,35 @@ func (s *Stage) TryCredentials(ctx context.Context, recorder *trace.Recorder, re
 		url := direct.Endpoints()[0]
 		recorder.Must(trace.Access, "showing a renewed certificate to "+url, connectAs(ctx, renewed, url))
 		recorder.Try(trace.Access, url+" takes a revoked certificate", false, connectAs(ctx, revoked, url) == nil)
+	}
+}
+
+// FollowJournal opens an endless read with a journal node's key. The function that it returns demands that the read ends.
+func (s *Stage) FollowJournal(ctx context.Context, recorder *trace.Recorder, key *pki.Credentials) (wantEnded func()) {
+	const endsWithin = 5 * time.Second
+	if key.Node.Role() != model.Journal {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	transport := key.APITransport()
+	var reads sync.WaitGroup
+	for _, direct := range s.Load.Direct {
+		service := historypbconnect.NewHistoryServiceClient(&http.Client{Transport: transport}, direct.Endpoints()[0])
+		stream, err := service.Read(ctx, connect.NewRequest(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE, FromEpoch: 1, ThroughEpoch: 1 << 40, Carried: true}))
+		if recorder.Must(trace.Access, "reading the journal with a valid key", err) {
+			reads.Go(func() {
+				for stream.Receive() {
+					continue
+				}
+			})
+		}
+	}
+	return func() {
+		defer transport.CloseIdleConnections()
+		defer cancel()
+		defer time.AfterFunc(endsWithin, cancel).Stop()
+		reads.Wait()
+		recorder.Try(trace.Access, "a revoked key goes on reading the journal", false, ctx.Err() != nil)
 	}
 }
 

@@ -92,6 +92,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
 	})
 	defer api.Close()
+	defer api.Witness(o.identity)()
 	api.Remember(o.startOperators(mesh, journal, history, fs))
 	api.MountInternal(history.Handler())
 	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })

@@ -167,6 +167,11 @@ func (k *Keeper) Problems() []string {
 		if err := r.index.Problem(); err != nil {
 			problems = append(problems, fmt.Sprintf("%s: lane %d is not being indexed: %v", k.config.Self, id, err))
 		}
+		if r.catalog != nil {
+			if err := r.catalog.Problem(); err != nil {
+				problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
+			}
+		}
 		if r.archiver != nil {
 			if err := r.archiver.Problem(); err != nil {
 				problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))

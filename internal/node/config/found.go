@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -29,7 +30,7 @@ func Found(dir string, c *Cluster, providers []string) error {
 	if err := c.checkVacant(); err != nil {
 		return err
 	}
-	c.Semantics = model.Semantics
+	c.ID, c.Semantics = rand.Text(), model.Semantics
 	token := pki.NewToken()
 	c.OperatorTokenHash = pki.HashToken(token).String()
 	if err := c.validate(); err != nil {

@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/node/config"
+)
+
+func TestAnOldCopyOfAGrownClustersFounderIsFoundOut(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	t.Cleanup(func() { u.ok("down") })
+	u.ok("up", "--detach", "--journals", "1", "--lanes", "1", "--workers", "2", "--providers", "alpha")
+	u.ok("down")
+	folder, image := filepath.Join(u.dir, ".reprise"), filepath.Join(u.dir, "image")
+	u.must(os.CopyFS(image, os.DirFS(folder)))
+	u.ok("up", "--detach")
+	u.change("add-journal")
+	u.change("add-journal")
+	for _, lane := range []string{"0", "1"} {
+		u.change("replicas", lane, "journal-1", "journal-2", "journal-3")
+	}
+	u.write("one.star", "def main(args): return 1")
+	u.ok("submit", "one.star", "--wait")
+
+	// Word that is not the cluster's own stops nothing.
+	knowing, err := client.LoadConfig(filepath.Join(folder, "client.json"))
+	u.must(err)
+	forged := knowing
+	const three, nine = "EAM", "EAk" // how the word begins for so many journal nodes
+	u.contains(knowing.Growth, three)
+	forged.Growth = nine + strings.TrimPrefix(knowing.Growth, three)
+	u.must(forged.Save(filepath.Join(u.dir, "forged.json")))
+	u.ok("submit", "one.star", "--wait", "--config", "forged.json")
+	u.ok("down")
+
+	founder := config.ID("journal-1")
+	for _, witness := range []string{"a client", "an agent"} {
+		copied := u
+		copied.dir = t.TempDir()
+		u.must(os.CopyFS(filepath.Join(copied.dir, ".reprise"), os.DirFS(image)))
+		cluster := copied.cluster()
+		t.Cleanup(func() { copied.ok("down") })
+		agent := cluster.DataDir(config.ID("agent-1"))
+		copied.ok("up", "--detach") // Nothing on that machine can tell.
+		if witness == "a client" {
+			knowing.Endpoints = knowing.Endpoints[:1]
+			api, err := client.New(knowing)
+			u.must(err)
+			defer api.Close()
+			if _, err := api.API().Submit(t.Context(), connect.NewRequest(&reprisev1.SubmitRequest{Source: u.read("one.star")})); err == nil {
+				t.Error("the copy takes a job from a client that knows better")
+			}
+		} else {
+			u.must(cluster.StopNode(config.ID("agent-1")))
+			u.must(os.RemoveAll(agent))
+			u.must(os.CopyFS(agent, os.DirFS(filepath.Join(folder, "data", "agent-1"))))
+			u.must(cluster.StartNode(config.ID("agent-1")))
+		}
+		u.eventually(witness+" stops the copy", func() bool { return cluster.PID(founder) == 0 })
+		copied.ok("down")
+		copied.fails("its disk is an old copy", "node", "journal-1", "--cluster", ".reprise/reprise.toml")
+	}
+
+	u.must(os.RemoveAll(u.cluster().DataDir(founder)))
+	u.ok("up", "--detach")
+	u.json("jobs").is("jobs.#", 2)
+}

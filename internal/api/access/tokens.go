@@ -33,7 +33,7 @@ const (
 var ErrRevoked = errors.New("the token has been revoked; ask an operator for a new one")
 
 // ErrUnconfirmed is the cause with which it ends when its node can no longer tell whether that is so.
-var ErrUnconfirmed = errors.New("this node has not heard from a majority that the token is still valid; try another")
+var ErrUnconfirmed = errors.New("this node has not heard from a majority that the token is still valid; retry the same request at another node")
 
 // Memory is what a node knows the operators by while it cannot reach a majority, also after a restart.
 type Memory interface {

@@ -72,6 +72,7 @@ type upload struct {
 	// packing says that the bytes are on their way to the replicas. The lane is then offered only their layout.
 	packing bool
 	layout  *journalpb.Layout
+	holders []uint32
 }
 
 func (u *uploads) cut(epoch model.Epoch, resumeIndex uint64) {
@@ -183,7 +184,7 @@ func (f *Subscriber) uploaded(m packs.Uploaded) {
 			u.saved = nil
 		}
 	default:
-		a.packing, a.layout, u.known, u.afresh = false, m.Layout, m.Contents, false
+		a.packing, a.layout, a.holders, u.known, u.afresh = false, m.Layout, m.Holders, m.Contents, false
 		f.sendChunks(a, f.env.Uptime())
 	}
 }
@@ -214,7 +215,7 @@ func (f *Subscriber) sendChunks(a *upload, now time.Duration) {
 			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
 			Body: body,
 		}
-		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil)})
+		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil), Holders: a.holders})
 	}
 }
 
@@ -222,6 +223,10 @@ func (f *Subscriber) chunkAnswered(m *meshpb.OfferReply) bool {
 	a := f.uploads.active
 	if a == nil || m.Id-a.source-1 >= a.total {
 		return false
+	}
+	if m.Status == meshpb.OfferReply_STATUS_INVALID && a.layout != nil {
+		f.uploads.active = nil // The lane has moved, so the packs go to its present replicas.
+		return true
 	}
 	// Chunks are saved in order, so one answer covers those before it.
 	if seq := m.Id - a.source; m.Status == meshpb.OfferReply_STATUS_SAVED && seq > a.acked {

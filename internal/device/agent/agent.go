@@ -174,6 +174,7 @@ func (a *Agent) Flush() {
 		a.confirm()
 		a.runDevices()
 	}
+	a.lease.startBy.Store(int64(a.currentUntil()))
 	a.outbox.producer.Flush()
 }
 

@@ -61,7 +61,7 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 	if w == nil || w.until <= w.Start || number < w.nextCommand || number-w.nextCommand >= maxCommandsAhead || w.queued[number] != nil {
 		return
 	}
-	command := &Command{Window: &w.Window, Number: number, Tag: output.GetTag(), Payload: output.GetPayload()}
+	command := &Command{Window: &w.Window, Number: number, Tag: output.GetTag(), Payload: output.GetPayload(), startBy: &a.lease.startBy}
 	d := a.devices[w.Device]
 	urgent := number == w.nextCommand && (w == d.acquired || w == d.next())
 	if !urgent && !a.pool.fits(command) {

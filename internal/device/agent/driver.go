@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"sync/atomic"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -118,6 +120,14 @@ type Command struct {
 	// Tag is the program's label, which its answers carry back.
 	Tag     int64
 	Payload *reprisev1.Payload
+
+	startBy *atomic.Int64
+}
+
+// MayStart is for a driver that has made the command wait. It reports whether the agent's news is still
+// recent enough to start it at that time, which may become true again. It is safe on any goroutine.
+func (c *Command) MayStart(now model.Time) bool {
+	return c.startBy == nil || now < model.Time(c.startBy.Load())
 }
 
 // Result is one thing that a device produced.

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -25,11 +27,21 @@ type lease struct {
 	lapsedAt model.Time
 	// lastEnd is the end of the latest window that has run its time, and accounted how far the grid has been told of those.
 	lastEnd, accounted model.Time
+	// startBy is currentUntil for the driver's goroutines, as of the last schedule that the devices have followed.
+	startBy atomic.Int64
 }
 
 // current reports whether the agent may open a window or start a command.
-func (a *Agent) current(now model.Time) bool {
-	return a.clock.slept == 0 && (!a.lease.inForce || now < model.LeaseEnd(a.gridTime))
+func (a *Agent) current(now model.Time) bool { return now < a.currentUntil() }
+
+func (a *Agent) currentUntil() model.Time {
+	switch {
+	case a.clock.slept != 0:
+		return 0
+	case a.lease.inForce:
+		return model.LeaseEnd(a.gridTime)
+	}
+	return math.MaxInt64
 }
 
 // noteNews comes before an update is applied.

@@ -32,13 +32,20 @@ func TestNothingStartsAfterTheLeaseAndTheLossIsReported(t *testing.T) {
 	w.frozen = true
 	w.runTo(1250 * ms)
 	w.command(1, 1)
+	w.runTo(1255 * ms)
+	first := w.driver.running[0].Command
 	w.runTo(1300 * ms)
 	w.command(1, 2)
+	if first.MayStart(at(1300 * ms)) {
+		t.Error("a command that its driver has held back may start after the lease")
+	}
 	w.runTo(3295 * ms)
 	w.checkStarted("1:1")
 	w.frozen = false
 	w.runTo(3400 * ms)
-	w.checkStarted("1:1", "1:2")
+	if w.checkStarted("1:1", "1:2"); !first.MayStart(at(3400 * ms)) {
+		t.Error("news has not let it start")
+	}
 	if heard := w.confirmations(); len(heard) != 1 || time.Duration(heard[0].GetLapse().GetOpened()[0].GetLost()).Round(100*ms) != 2*time.Second {
 		t.Errorf("it confirmed %v", heard)
 	}

@@ -24,6 +24,8 @@ const (
 	askTicks = silentTicks / 2
 	// keptChanges of an agent's schedule spare it a whole one when it lags a little.
 	keptChanges = 128
+	// A change to over largestChange windows may not fit a message. An agent that missed it could never be told again, so it gets a whole schedule.
+	largestChange = 1 << 16
 )
 
 // schedules is what the host knows of each agent.
@@ -71,6 +73,10 @@ func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 		a := h.agent(node)
 		if !known {
 			a.changed--
+		}
+		if len(change.Added)+len(change.Removed) > largestChange {
+			a.changed, a.changes = h.seal.Epoch, nil
+			continue
 		}
 		update := h.update(a.changed, change)
 		a.changed, a.changes = h.seal.Epoch, append(a.changes[max(0, len(a.changes)+1-keptChanges):], update)

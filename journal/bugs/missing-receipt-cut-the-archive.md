@@ -9,3 +9,5 @@
 **Tests.** `TestAMissingReceiptIsNotTheEnd` and `TestALaneThatEndsLongBeforeTheOthersIsNamed`.
 
 **Cost.** A listing of each lane. A copy that lacks only the last three minutes of a lane still looks like an archive that was behind.
+
+**What failed.** The library's listing of a folder fails if a temporary file goes meanwhile, so a folder is read directly (`TestAListingOutlastsFilesThatComeAndGo`).

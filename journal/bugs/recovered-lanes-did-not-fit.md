@@ -9,3 +9,6 @@
 **Tests.** `TestLanesAreCutOnlyWhereTheyRestOnWhatIsLost`, `TestARecoveryGoesOnFromTheBestLogsThatFit`, `TestTheFlagCostsASoundClusterNothing` and `TestALaneWithNoLogLeftDoesNotTakeTheOthersWithIt`.
 
 **Cost.** Every journal node stops for the recovery. Lanes that rest on lost entries lose their later ones too.
+
+**What failed.** A lane that was cut to before its first marker took its own past in the archive for another cluster's. The archive's name now vouches for it
+(`TestALaneThatARecoveryBeganAgainIsArchivedBesideItsPast`).

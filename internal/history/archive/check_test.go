@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -138,6 +139,38 @@ func TestALaneThatEndsLongBeforeTheOthersIsNamed(t *testing.T) {
 		control := &historypb.Position{Time: int64(historytest.TimeOf(10)) + int64(behind)}
 		if err := r.Archive.lag(t.Context(), []uint64{2}, 1, 10, control); (err != nil) != named {
 			t.Errorf("%s behind: %v", behind, err)
+		}
+	}
+}
+
+func TestALaneThatARecoveryBeganAgainIsArchivedBesideItsPast(t *testing.T) {
+	t.Parallel()
+	ours, folder := &owner{id: "ours"}, t.TempDir()
+	ours.start(t, folder, model.ControlLane)
+	past := ours.start(t, folder, 1)
+	past.awaitCompacted(t)
+	past.stop()
+	startReplica(t, folder, historytest.NewScript(2, 1, 3, lastEpoch, 100), replicaOptions{era: 1, cluster: ours}).awaitCompacted(t)
+}
+
+func TestAListingOutlastsFilesThatComeAndGo(t *testing.T) {
+	t.Parallel()
+	folder := filledFolder(t)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	writer.Go(func() {
+		for name := filepath.Join(folder, "lane-1", "upload.tmp"); ctx.Err() == nil; {
+			if err := errors.Join(os.WriteFile(name, nil, 0o600), os.Remove(name)); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	a := mustOpen(t, folder)
+	for range 2000 {
+		if _, err := a.Last(ctx, 1); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

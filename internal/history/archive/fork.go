@@ -153,8 +153,10 @@ func (a *Archiver) abandons(ctx context.Context, archived *historypb.Summary, re
 		})
 		return entry, err
 	}}
-	if archived.Number == 0 {
-		// All clusters begin at the same position, so only the first seal shows whose archive it is.
+	// All clusters begin at the same position. Unless the archive's name vouches for a
+	// lane that a recovery has begun again, only the first seal shows whose it is.
+	vouched := a.standing.Named && (lane.Lane != model.ControlLane || a.Cluster.Name().GetId() != "")
+	if archived.Number == 0 && !vouched {
 		_, entries, err := a.Archive.seals(ctx, archived)
 		if err != nil || entries[0] > reached {
 			return false, err

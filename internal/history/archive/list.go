@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -13,15 +17,29 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// listedAtOnce is large, since a folder is read whole for each page.
-const listedAtOnce = 1 << 20
+const listedAtOnce = 1000
 
 // segmentName matches a receipt or a segment's object, and gives its number, its fork and whether it is the receipt.
 var segmentName = regexp.MustCompile(`^(\d{12})\.(?:fork-(\d{1,9})\.)?(?:(receipt)|journal-\d+(?:-\d+)?)$`)
 
+// list returns what follows a prefix in the names that have it, within one folder.
 func (a *Archive) list(ctx context.Context, prefix string) (names []string, _ error) {
 	if err := a.connect(ctx); err != nil {
 		return nil, err
+	}
+	// Fileblob's listing fails if a writer's temporary file goes meanwhile.
+	if a.folder != "" {
+		folder, start := path.Split(prefix)
+		files, err := os.ReadDir(filepath.Join(a.folder, folder))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, a.unreadable(err)
+		}
+		for _, file := range files {
+			if rest, found := strings.CutPrefix(file.Name(), start); found {
+				names = append(names, rest)
+			}
+		}
+		return names, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()

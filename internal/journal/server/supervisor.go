@@ -155,7 +155,7 @@ func (s *supervisor) mayBeMember(id model.LaneID, config *journalpb.LaneConfig) 
 	case s.wanted(config):
 		return true
 	default:
-		return !d.dropped && (s.log.Last(id) > 0 || config.Leaving == uint32(s.cfg.ID))
+		return !d.dropped && (s.log.Last(id) > 0 || slices.Contains(lane.Leavers(config), uint32(s.cfg.ID)))
 	}
 }
 

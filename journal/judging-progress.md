@@ -12,10 +12,10 @@ Every hash waits for two copies of every shard, so a worker that says hello and 
 
 A copy has a lap of 2.5 s to reach the epoch at which its lane was, in digests reported and crossings stamped. Large states get longer. One that
 fails, and did not go a quarter faster than the lane either, is behind. If a twin kept up all the while, its worker is slow. So is a worker that hears its
-leader's answers a second late for 1.5 s, which needs no twin.
+leader's answers a second late for 1.5 s, which needs no twin. So is one that cannot reach another lane, once that lane has answered its leader for 3 s.
 
 Each copy that is behind on a slow worker gets a third beside it, and goes once the others have caught up. The worker gets no new copies
-for 30 s, and four times as long each time, up to 32 minutes. That bounds the moves on a machine where everything is slow by turns: soon no worker is left to move to.
+for 30 s, and four times as long each time, up to 32 minutes, or until it restarts. That bounds the moves on a machine where everything is slow by turns: soon no worker is left to move to.
 Each new copy of a shard that fails doubles the laps of the next, so a long restore finishes somewhere.
 
 ## Seats
@@ -35,5 +35,5 @@ in the simulator. Now followers keep the verdicts, a leader that hears the worke
 
 ## What remains
 
-If both copies of a shard are starved of cores, and their workers run no other shard of the lane, that looks like a busy job. If all of a lane's workers cannot reach
-another lane, that looks like the other lane's outage. `reprise cluster` names the shard or the lane, and nothing is moved.
+If both copies of a shard are starved of cores, and their workers run no other shard of the lane, that looks like a busy job.
+`reprise cluster` names the shard, and nothing is moved.

@@ -42,6 +42,7 @@ type dataDuties struct {
 	first      [model.ShardsPerLane]model.NodeID
 	roundTrips map[model.NodeID]roundTrips
 	inquiries  inquiries
+	cuts       cuts
 
 	wakeSoon bool
 	reported progress
@@ -63,6 +64,7 @@ type progress struct {
 func newDataDuties(l *leader) *dataDuties {
 	d := &dataDuties{leader: l, roundTrips: map[model.NodeID]roundTrips{}, stamped: map[copyID]model.Epoch{}}
 	d.markers = newMarkerSources(l)
+	d.cuts = cuts{map[model.NodeID]cutWord{}, map[model.LaneID]ledSpan{}}
 	d.upholdVerdicts()
 	return d
 }
@@ -78,6 +80,10 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 		d.inquire(from, m)
 	case *meshpb.Progress:
 		d.progressed(from, m)
+	case *meshpb.LanesUnreached:
+		d.noteCut(from.Node, m)
+	case *meshpb.Leader:
+		d.noteLed(from, m)
 	case *meshpb.Hello:
 		if from.Node.Role() == model.Worker {
 			d.hello(from, m)
@@ -98,6 +104,7 @@ func (d *dataDuties) tick() {
 		d.millicores += shards[i].Millicores
 	}
 	if d.ticks++; d.ticks > adoptTicks {
+		d.checkCuts()
 		d.judgeWorkers()
 		d.placement.Tick(deadTicks, &shards)
 	}

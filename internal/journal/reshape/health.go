@@ -130,7 +130,7 @@ func packProblems(node *reprisev1.NodeStatus) (problems []string) {
 // SlowWorkers warns of those that a lane does without for now. The lane has got round them, so nothing waits for that to pass.
 func SlowWorkers(lane *reprisev1.LaneStatus) (warnings []string) {
 	for _, worker := range lane.SlowWorkers {
-		warnings = append(warnings, fmt.Sprintf("%s has been too slow for lane %d, and gets no new copies for a while; check its machine and its links", worker, lane.Lane))
+		warnings = append(warnings, fmt.Sprintf("%s has been too slow for lane %d, or cut off, and gets no new copies for a while; check its machine and its links", worker, lane.Lane))
 	}
 	return warnings
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -26,15 +27,19 @@ var hindrances = []hindrance{
 			w.net.Cut(m.ID(), worker)
 		}
 	}},
-	{"cut off from lane 1", func(w *world, worker model.NodeID) {
-		w.drop(func(from, to actor.Addr, _ any) bool { return from.Node == worker && to.Port == actor.LanePort(1) })
-	}},
+	cutOffFrom(1),
 	{"copies stand still", func(w *world, worker model.NodeID) {
 		w.drop(func(_, to actor.Addr, msg any) bool {
 			_, feed := msg.(*meshpb.Feed)
 			return feed && to.Node == worker
 		})
 	}},
+}
+
+func cutOffFrom(lane model.LaneID) hindrance {
+	return hindrance{fmt.Sprint("cut off from lane ", lane), func(w *world, worker model.NodeID) {
+		w.drop(func(from, to actor.Addr, _ any) bool { return from.Node == worker && to.Port == actor.LanePort(lane) })
+	}}
 }
 
 func (w *world) drop(lost func(from, to actor.Addr, msg any) bool) {

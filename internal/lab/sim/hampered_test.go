@@ -104,6 +104,36 @@ func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
 	}
 }
 
+// Their own lane hears them well, and no twin does better.
+func TestWorkersThatCannotReachAnotherLaneAreReplaced(t *testing.T) {
+	t.Parallel()
+	for _, other := range []model.LaneID{model.ControlLane, 2} {
+		t.Run(fmt.Sprint("lane ", other), func(t *testing.T) {
+			t.Parallel()
+			w := hamperLane1(cutOffFrom(other))
+			if lag := w.longestLag(20 * time.Second); lag > 12*time.Second {
+				t.Errorf("a hash took %v", lag)
+			}
+			want := fmt.Sprint("cannot reach lane ", other)
+			if problems := w.laneStatus(1).GetProblems(); !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, want) }) {
+				t.Errorf("the problems are %q", problems)
+			}
+		})
+	}
+}
+
+func TestTheOutageOfAnotherLaneIsNoMarkAgainstAWorker(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(0, func(w *world) bool { return len(w.topology.Lanes) == 3 })
+	end := w.net.Now() + 8*time.Second
+	w.drop(func(_, to actor.Addr, _ any) bool { return to.Port == actor.LanePort(2) && w.net.Now() < end })
+	for range 14 {
+		if w.net.Run(time.Second); len(w.laneStatus(1).GetSlowWorkers()) > 0 {
+			t.Fatalf("at %v, %v count as slow", w.net.Now(), w.laneStatus(1).GetSlowWorkers())
+		}
+	}
+}
+
 // The planted bug is a lane that does not say whom it hears.
 func TestWorkersThatKeepTheirSeatsAreNoticed(t *testing.T) {
 	t.Parallel()

@@ -25,6 +25,8 @@ const (
 	longDelay, delayedTicks = time.Second, 15
 	// A slow worker gets no copies for shunTicks, and four times as long each time, up to longestShun.
 	shunTicks, longestShun = 300, 64 * 300
+	// A fault that shows without any copies needs no such trials: the worker gets them again barTicks after it ends.
+	barTicks = 30
 )
 
 // lap follows one copy from some epoch to the one at which its lane was at the time.
@@ -50,7 +52,11 @@ func (p *lap) gains(epoch model.Epoch) bool {
 }
 
 // shunning keeps copies from a worker until that tick. It outlasts the worker's membership, as a swamped link also breaks.
-type shunning struct{ until, ticks int }
+type shunning struct {
+	until, ticks int
+	// away says that the worker has since been taken for dead.
+	away bool
+}
 
 // NoteDelay takes how late the answers to a worker's hellos are.
 func (l *Lane) NoteDelay(node model.NodeID, delay time.Duration) {
@@ -71,8 +77,10 @@ func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeI
 	}
 	for _, m := range l.members {
 		if m.delayed && m.silent <= heardTicks {
-			if m.delayedFor++; m.delayedFor >= delayedTicks {
+			if m.delayedFor++; m.delayedFor == delayedTicks {
 				shun(m.node)
+			} else if m.delayedFor > delayedTicks {
+				l.Bar(m.node)
 			}
 		}
 	}
@@ -165,7 +173,27 @@ func (l *Lane) Uphold(v Verdict) {
 	if l.shunned == nil {
 		l.shunned = map[model.NodeID]shunning{}
 	}
-	l.shunned[v.Node] = shunning{l.now + v.Left, v.Length}
+	l.shunned[v.Node] = shunning{until: l.now + v.Left, ticks: v.Length}
+}
+
+// Bar treats a worker as slow for as long as it is called at each tick.
+func (l *Lane) Bar(node model.NodeID) {
+	if s := l.shunned[node]; l.member(node) != nil && s.until < l.now+barTicks {
+		l.Uphold(Verdict{node, barTicks, s.ticks})
+	}
+}
+
+func (l *Lane) noteAway(node model.NodeID) {
+	if s := l.shunned[node]; l.slow(node) {
+		l.shunned[node] = shunning{s.until, s.ticks, true}
+	}
+}
+
+// noteRestart gives a slow worker its next trial at once, since its machine may have been mended.
+func (l *Lane) noteRestart(node model.NodeID) {
+	if s := l.shunned[node]; s.away {
+		l.Uphold(Verdict{node, 0, s.ticks})
+	}
 }
 
 // Judges reports whether a worker is heard and has no verdict, and the lane could do without it.

@@ -76,6 +76,17 @@ func TestSlowWorkersLoseTheirCopiesAndGetThemBackOnceWell(t *testing.T) {
 	}
 }
 
+func TestASlowWorkerIsTriedAgainAtOnceAfterARestart(t *testing.T) {
+	r := newRace(1, 2, 3)
+	r.race(60, slowOn(1))
+	r.alive = []model.NodeID{2, 3}
+	r.race(2*silenceLimit, slowOn())
+	r.alive = append(r.alive, 1)
+	if r.race(30, slowOn()); len(r.shardsOf(1)) == 0 {
+		t.Error("it has no copies")
+	}
+}
+
 func TestASlowWorkerIsTriedLessAndLessOften(t *testing.T) {
 	r := newRace(1, 2, 3)
 	if r.race(36_000, slowOn(1)); r.started > 5*11 {

@@ -75,7 +75,9 @@ func (l *Lane) Hello(node model.NodeID, leaving bool, running []int) {
 	m := l.member(node)
 	if m == nil {
 		m = &member{node: node}
-		l.members = append(l.members, m)
+		if l.members = append(l.members, m); len(running) == 0 {
+			l.noteRestart(node)
+		}
 		for _, shard := range running {
 			if workers := l.Workers[shard]; len(workers) < 3 && !slices.Contains(workers, node) && node != l.outvoted[shard] {
 				l.Workers[shard] = slices.Insert(slices.Clone(workers), min(1, len(workers)), node)
@@ -126,6 +128,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		for shard := range l.Workers {
 			l.remove(shard, m.node)
 		}
+		l.noteAway(m.node)
 		return true
 	})
 	for shard := range shards {

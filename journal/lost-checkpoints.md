@@ -18,5 +18,5 @@ The damage had piled up because a node that restarts read no old packs, and its 
 With that, the same seed repairs about 800 packs and loses no checkpoint. So the fall-back has tests of its own, which delete them.
 
 Simulator seed 770299 lost one without any damage. An upload asked once who the lane's replicas were, two of them moved, and only those that had left got the packs.
-It now asks again before it ends, which costs a round trip. Two moves between that answer and the commit would still lose it; the leader could refuse such a
-checkpoint, but that needs the holders in the offer, and the fall-back above covers the loss.
+It now asks again before it ends, which costs a round trip. Two moves between that answer and the commit would still lose it, so the leader
+[refuses such a checkpoint](bugs/checkpoint-named-after-its-holders-left.md).

@@ -160,6 +160,14 @@ func TestAnEmptyNodeWithAnotherShapeIsKeptOut(t *testing.T) {
 	}
 }
 
+func TestAWorkerWithAnotherShapeSaysSo(t *testing.T) {
+	all, worker := journals(t, ""), newNode(t, model.Worker, 1)
+	worker.cfg.Founding = founding(1, 3)
+	meet(worker.start(), all[0])
+	meet(worker, all[1])
+	wantError(t, worker.stopped, "says lanes = 1")
+}
+
 func TestNodesOfAnEarlierReleaseOutvoteAnotherShape(t *testing.T) {
 	wrong := newNode(t, model.Journal, 2)
 	wrong.cfg.Founding = founding(2, 1)

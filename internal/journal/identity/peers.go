@@ -68,19 +68,26 @@ func (r *Record) learn(next, said *journalpb.Identity) {
 }
 
 // conflict says how a peer's cluster differs from this node's, if it does. Both come to the same verdict.
-// Only journal nodes must agree on the configuration, since others' place no replica.
+// Only journal nodes are kept apart for their configuration, since others' place no replica.
 func (r *Record) conflict(from model.NodeID, said *journalpb.Identity) error {
 	own, journals := r.introduction.Load(), r.isJournal() && from.Role() == model.Journal
 	switch {
 	case journals && said.GetName().GetId() != own.Name.Id:
 		return fmt.Errorf("%s is of the cluster with the id %q, but this node's configuration says %q; give every node the same file", from, said.GetName().GetId(), own.Name.Id)
-	case journals && own.Founding != nil && said.Founding != nil && shape(own.Founding) != shape(said.Founding):
-		return fmt.Errorf("%s has a cluster founded with %s, but this node's configuration says %s; give every node the file that it was founded with",
-			from, shape(said.Founding), shape(own.Founding))
+	case journals && own.Founding != nil && r.otherShape(from, said) != nil:
+		return r.otherShape(from, said)
 	case !own.Blank && !said.Blank && said.GetName().GetRestore() != own.Name.Restore:
 		return fmt.Errorf("%s and this node are on different sides of a restore; keep a copy of the folder that was left behind, and start its node with an empty one", from)
 	}
 	return nil
+}
+
+func (r *Record) otherShape(from model.NodeID, said *journalpb.Identity) error {
+	if said.Founding == nil || shape(said.Founding) == shape(r.Founding) {
+		return nil
+	}
+	return fmt.Errorf("%s has a cluster founded with %s, but this node's configuration says %s; give every node the file that it was founded with",
+		from, shape(said.Founding), shape(r.Founding))
 }
 
 // hear stops the node once most journal nodes are of another cluster. One or two cannot, so that a stray stops no sound node.
@@ -96,15 +103,20 @@ func (r *Record) hear(from model.NodeID, v voice) {
 		theirs  *journalpb.ClusterName
 	)
 	for node, v := range r.heard {
+		err := r.conflict(node, v.said)
+		// A worker or an agent with another shape forks nothing, but would seem well and miss whole lanes.
+		if err == nil && !r.isJournal() && r.unchanged {
+			err = r.otherShape(node, v.said)
+		}
 		// Empty nodes are no evidence against one that has a history.
-		if err := r.conflict(node, v.said); err != nil && (!v.said.Blank || !holdsState) {
+		if err != nil && (!v.said.Blank || !holdsState) {
 			against, reason, theirs = against+1, err, v.said.GetName()
 		}
 	}
 	if 2*against <= max(voices, len(r.Founding.Nodes)) {
 		return
 	}
-	if r.isJournal() && (holdsState || theirs.GetRestore() == r.known.Name.Restore) {
+	if r.isJournal() && holdsState || theirs.GetRestore() == r.known.Name.Restore {
 		r.Stop(reason)
 	} else {
 		r.Stop(adrift{theirs.GetRestore()})

@@ -1,0 +1,49 @@
+# The cluster's identity
+
+## Problem
+
+Nothing said which cluster a thing belonged to, but for certificates, and a restore may keep those. An edited file, a worker's old folder, an empty mount point and
+another cluster's archive all passed, and each lost data or stopped the cluster.
+
+## Design
+
+A cluster's **name** is the `id` that `init` or `up` writes into its configuration, and a random word from the restore that began it, if one did. Clusters of earlier
+releases have an empty id. Its **shape** is `lanes`, `replicas`, `semantics` and the founders' names.
+
+| Where | Holds | Checked |
+|---|---|---|
+| A data folder's `identity` | Name and shape | At each start. A journal of another name or shape stops the node. Others' leftovers are dropped. |
+| The first message of a link | The same | Nodes that differ do not talk. One that most journal nodes differ from stops, or if it has no journal, follows them. |
+| The archive's `cluster` | The name | Before each upload, release and recovery |
+
+An empty folder is **blank**: it learns its restore from the first journal node that is not, or from the archive. So does one whose file is damaged.
+Blank nodes do not count against a node that has a history, and no single node can stop another. Otherwise one slip would be an outage.
+
+A folder of an earlier release has no file. Its shape is read from the control lane's first topology, or confirmed by a peer. Once such a cluster has changed its
+topology, its files are no longer compared, since they decide nothing and may have drifted. Nodes of an earlier release skip the introduction as an unknown message. The topologies that they send are heard in its place.
+
+An empty archive may be named only by a replica of the control lane whose log is whole, in a cluster that has never seen an archive at that location. Nodes save that
+they have, and tell each other, so a new machine without its mount knows too. An archive of an earlier release is named once the control lane has found its own segment there.
+Those clusters all have the same empty name, so each segment must also go on from the archive's history: a lane's first needs the control lane's seal of the same time.
+
+| Option | Verdict |
+|---|---|
+| The name in the topology | Giving old clusters one needs a change of topology that no operator asked for, and an empty node could not say that it has none yet. |
+| The name in certificates | It cannot be mistyped, but a restore in place keeps it, and new credentials would lose it. |
+| A restore that begins above all earlier terms | It mends the witnesses, but not their saved topologies, and the highest term is unknown. |
+| Go by the saved shape, and ignore the file | The next empty disk would go by the file. |
+
+## Growth
+
+An image of a founder from before the cluster grew has a right name and shape. Only something newer can tell, so journal nodes hand out word of how many of them there have
+ever been. Other nodes keep it in their `identity`, and clients in `client.json`. A node that is shown more than it knows holds requests back, and asks its control lane with
+a read that needs a majority. If that lane knows no more either, it has gone on without the others, and the node stops for good.
+
+The word is signed with the cluster's key, or any researcher or provider could stop a sound cluster. It names the control lane's era, so an accepted loss outdates it. It counts
+nodes and not topologies, so that going back to a copy of a whole folder, as before an upgrade, is not taken for a fork.
+
+## What is left
+
+- An old image serves until something newer reaches it. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed with a later key than it has.
+- If the archive is unmounted when a cluster first uses it, the mount point becomes the archive. The nodes say so once the mount hides it, and it can be moved.
+- A recovery with no log left cannot tell the archives of two clusters of earlier releases apart.

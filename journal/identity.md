@@ -17,7 +17,7 @@ releases have an empty id. Its **shape** is `lanes`, `replicas`, `semantics` and
 | The archive's `cluster` | The name | Before each upload, release and recovery |
 
 An empty folder is **blank**: it learns its restore from the first journal node that is not, or from the archive. So does one whose file is damaged.
-Blank nodes do not count against a node that has a history, and no single node can stop another. Otherwise one slip would be an outage.
+Blank nodes do not count against a node that has a history, and a minority stops nobody. Otherwise one slip would be an outage.
 
 A folder of an earlier release has no file. Its shape is read from the control lane's first topology, or confirmed by a peer. Once such a cluster has changed its
 topology, its files are no longer compared, since they decide nothing and may have drifted. Nodes of an earlier release skip the introduction as an unknown message. The topologies that they send are heard in its place.

@@ -65,7 +65,7 @@ class Transport(PerProcess):
         self.retry_for_s = retry_for_s
         self.preferred = 0
         self.reached = False
-        self._topology_version = 0
+        self._topology_version, self._growth = 0, config.growth
         self._now, self._heard_at = (0, ""), 0.0
         super().__init__()
 
@@ -159,11 +159,14 @@ class Transport(PerProcess):
         self, method: str, headers: dict[str, str], body: bytes, attempts: "Attempts"
     ) -> Iterator[httpx.Response]:
         url = f"{attempts.endpoint.rstrip('/')}/reprise.v1.RepriseService/{method}"
+        if self._growth:
+            headers = {**headers, "Reprise-Growth": self._growth}
         with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
             self.reached = True
             epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
             self._now, self._heard_at = (max(int(epoch) - _EPOCH_SLACK, 0), now), time.time()
             self._learn(response.headers.get("Reprise-Endpoints", "0"))
+            self._growth = response.headers.get("Reprise-Growth", self._growth)
             if response.status_code != httpx.codes.OK:
                 transient = NoRoom if "Reprise-No-Room" in response.headers else Transient
                 raise _refusal(_error_of(response), response.headers.get("Retry-After-Ms"), transient)

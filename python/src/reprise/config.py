@@ -19,12 +19,16 @@ class Config:
     endpoints: tuple[str, ...]
     ca: str = field(repr=False)
     token: str = field(repr=False)
+    growth: str = field(default="", repr=False)
+    """The cluster's word that it has grown, which keeps an old copy of a founder from taking inputs."""
 
     def __post_init__(self) -> None:
         if not self.endpoints or not all(str(endpoint).startswith("https://") for endpoint in self.endpoints):
             raise ConfigError('"endpoints" must list the journal nodes, each like "https://host:7400"')
         if not (isinstance(self.token, str) and self.token.isascii() and self.token.isprintable() and self.token):
             raise ConfigError('"token" must be one line, as `reprise token` printed it')
+        if not (isinstance(self.growth, str) and self.growth.isascii() and self.growth.isprintable()):
+            raise ConfigError('"growth" must be as the cluster gave it; delete it')
 
     @classmethod
     def load(cls, path: str | os.PathLike[str] | None = None) -> "Config":
@@ -32,7 +36,7 @@ class Config:
         file = Path(path or os.environ.get("REPRISE_CONFIG") or _DEFAULT_PATH)
         try:
             content = json.loads(read_text(file))
-            return cls(tuple(content["endpoints"]), content["ca"], content["token"])
+            return cls(tuple(content["endpoints"]), content["ca"], content["token"], content.get("growth", ""))
         except OSError as error:
             raise ConfigError(f"cannot read {file}: {error.strerror}; {_ADVICE}") from error
         except KeyError as error:

@@ -81,15 +81,24 @@ func (a *Archive) Begun(ctx context.Context) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for _, prefix := range []string{originKey, "lane-"} {
-		found, _, err := a.bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
-		if err != nil {
-			return false, a.unreadable(err)
-		}
-		if len(found) > 0 {
-			return true, nil
+		if found, err := a.holdsAny(ctx, prefix); found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil
+}
+
+// holdsAny reports whether some name begins with a prefix. Unlike a folder, a bucket would list all that lies beneath.
+func (a *Archive) holdsAny(ctx context.Context, prefix string) (bool, error) {
+	if a.folder != "" {
+		names, err := a.list(ctx, prefix)
+		return len(names) > 0, err
+	}
+	found, _, err := a.bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: prefix})
+	if err != nil {
+		return false, a.unreadable(err)
+	}
+	return len(found) > 0, nil
 }
 
 // name gives the archive a name unless it has one, and returns the one that it has then.

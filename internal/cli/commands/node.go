@@ -61,7 +61,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
-		"vote although peers cannot show this disk to be current; confirmed inputs may be lost")
+		"after a lost majority, go on from the logs that are left; give it to every journal node. Confirmed inputs may be lost")
 	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
 	flags.StringVar(&skew, "skew-clock-by", "", "to rehearse a wrong clock, add the duration in `FILE`, such as -1h, to this node's")
 	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -217,9 +218,13 @@ func (p *plan) setSemantics(version uint32) error {
 	case version < inForce:
 		return fmt.Errorf("semantics version %d is in force, and there is no way back", inForce)
 	}
+	next, _ := rules.For(version) // Every node refuses an unknown one below.
 	for _, node := range p.status.Nodes {
-		switch {
-		case roleOf(node) == model.Agent:
+		known, _ := rules.For(min(node.Semantics, model.Semantics))
+		switch agent := roleOf(node) == model.Agent; {
+		case agent && node.Up && next.LeasesWindows() && !known.LeasesWindows():
+			return fmt.Errorf("%s runs release %s, and would be refused under semantics %d; upgrade it first, or have its provider stop it", node.Node, node.Release, version)
+		case agent:
 		case !node.Up:
 			return fmt.Errorf("%s is down, so its release is unknown; start it, or remove it", node.Node)
 		case node.Semantics < version:

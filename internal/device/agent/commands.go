@@ -72,7 +72,6 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 	}
 	w.queued[number] = command
 	a.pool.add(command, 1)
-	w.commanded = true
 	a.activate(d)
 	a.due = true
 }

@@ -54,8 +54,8 @@ type window struct {
 	cause model.Epoch
 	// closing says that cause has been raised for the closing item.
 	begun, closing bool
-	// opened says that the driver has had it, commanded that a command has come for it, and removed that it has left the schedule.
-	opened, commanded, removed bool
+	// opened says that the driver has had it, runsFreely that it has had results without a command, and removed that it has left the schedule.
+	opened, runsFreely, removed bool
 	// movable says that the grid may move it until just before its start.
 	movable bool
 

@@ -122,10 +122,10 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 			continue
 		}
 		opened := &journalpb.Lapse_Opened{Cell: uint64(w.Cell), Id: w.Reservation}
-		// A device that runs freely, or is still at work on a command, has lost nothing.
-		if since := model.LeaseEnd(a.lease.lapsedAt); w.commanded && w.running == nil {
-			if w.movable && w.nextCommand == 1 { // It has waited to hear that it stays.
-				since = w.Start
+		// A device that runs freely, or is still at work on a command, has lost nothing. Any other's commands may not even have come.
+		if since := model.LeaseEnd(a.lease.lapsedAt); !w.runsFreely && w.running == nil {
+			if w.nextCommand == 1 {
+				since = max(w.Start, a.lease.lapsedAt)
 			}
 			opened.Lost = int64(max(0, min(now, w.End)-since))
 		}

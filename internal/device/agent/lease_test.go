@@ -14,13 +14,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-func (w *world) confirmations() (heard []*journalpb.Heard) {
+func (w *world) lapses() (lapses []*journalpb.Lapse) {
 	for _, control := range w.controls {
-		if control.GetHeard() != nil {
-			heard = append(heard, control.GetHeard())
+		if lapse := control.GetHeard().GetLapse(); lapse != nil {
+			lapses = append(lapses, lapse)
 		}
 	}
-	return heard
+	return lapses
 }
 
 func TestNothingStartsAfterTheLeaseAndTheLossIsReported(t *testing.T) {
@@ -46,8 +46,27 @@ func TestNothingStartsAfterTheLeaseAndTheLossIsReported(t *testing.T) {
 	if w.checkStarted("1:1", "1:2"); !first.MayStart(at(3400 * ms)) {
 		t.Error("news has not let it start")
 	}
-	if heard := w.confirmations(); len(heard) != 1 || time.Duration(heard[0].GetLapse().GetOpened()[0].GetLost()).Round(100*ms) != 2*time.Second {
-		t.Errorf("it confirmed %v", heard)
+	if lapses := w.lapses(); len(lapses) != 1 || time.Duration(lapses[0].GetOpened()[0].GetLost()).Round(100*ms) != 2*time.Second {
+		t.Errorf("it reported %v", lapses)
+	}
+}
+
+func TestALapseCostsAWindowWhoseCommandsNeverCameButNotOneThatRunsFreely(t *testing.T) {
+	w := newWorld(t, 1)
+	w.schedule.Leased, w.driver.period = true, 10*ms
+	w.grant(1, 0, 400*ms, time.Minute)
+	w.grant(2, 1, 400*ms, 900*ms)
+	w.runTo(305 * ms)
+	w.frozen = true
+	w.runTo(2 * time.Second)
+	w.frozen = false
+	w.runTo(2100 * ms)
+	lost := map[uint64]time.Duration{}
+	for _, opened := range w.lapses()[0].GetOpened() {
+		lost[opened.GetId()] = time.Duration(opened.GetLost())
+	}
+	if len(lost) != 2 || lost[1] != 0 || lost[2] != 500*ms {
+		t.Errorf("the windows lost %v", lost)
 	}
 }
 

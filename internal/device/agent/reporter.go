@@ -28,6 +28,7 @@ func (r reporter) Result(device int, result *Result) *Window {
 	if latest < 0 || !begun[latest].contains(result.At) {
 		return nil
 	}
+	begun[latest].runsFreely = true
 	r.add(begun[latest], 0, result.Tag, result)
 	return &begun[latest].Window
 }

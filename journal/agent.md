@@ -42,6 +42,8 @@ control-lane election, those closes wait; all other results keep flowing.
 
 ## No lease
 
+This proved wrong, and semantics 3 has [leases](leases.md).
+
 An agent that hears no updates keeps running the windows it knows. Stopping after a timeout would turn every long
 election into idle devices. Granted windows never move, so the worst it can do is run a window that has since been
 released or revoked, whose results the cell rejects by reservation id. Two incarnations that can reach the same

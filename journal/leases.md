@@ -1,0 +1,51 @@
+# A window belongs to one incarnation
+
+Commands ran twice whenever two incarnations of an agent knew one window. A restart revoked only what was 50 ms away, and the rest
+was left to clocks. Two attempts to narrow that hole failed.
+
+## At most once
+
+| Option | Verdict |
+|---|---|
+| A new incarnation waits out the old one's lease | It trusts clocks, which a power cut sets back. |
+| A cell binds each command to an incarnation, and holds it until its window is near | A part that is behind would miss its windows. A restart would also change jobs outside any fault's scope. |
+| **The grid announces a window a second ahead, and a new incarnation revokes all that were announced** | Chosen |
+
+A command belongs to one window id, and an agent runs only windows that a schedule naming it has had. Seals' times only rise, so the
+proof needs no clock. A revoked window comes back under a new id by the path that outages use. Cells keep no new state.
+
+The second spans an idle epoch and an election. A longer one would cost more commands at each restart.
+
+## Only inside the window
+
+An agent opens no window and starts no command once the horizon of its latest schedule has passed. That bounds old news, and three
+rules deal with the second that is left.
+
+| Change | Rule | Rejected |
+|---|---|---|
+| A window is given up with commands open | Its cell says so. Its time within the second stays closed until the agent confirms, or after a restart, until the old lease is over. | Closing every released window: each loop of book, run and release would wait a second. |
+| A movable window moves | The agent starts commands in it only on a schedule from when it can no longer move. | Recalling it first, which doubles the idle time of free-running devices. |
+| Any other window moves | Only before it is announced. Such moves gain a second or more anyway. | |
+
+Time that an agent lost is over when the grid learns of it. So the fault lists the jobs and refunds them, and acts on no process: a slow election
+should not terminate a job with `abort`. The grid keeps ten seconds of ended windows, so that an agent cannot name jobs that it never served. An agent
+that never returns is covered by the fault for its silence, or by its successor's start.
+
+## Sending commands
+
+A copy sends a window's commands when it is announced, 256 or 2 MiB at a time, and again at 512 KiB a second while nothing moves. That follows the
+latest marker, not the cell, so a part that is busy or on the disk loses nothing. It changes no record, and holds under all rules.
+
+## The switch
+
+An incarnation that runs at the switch knows a quarter of an hour of windows. It forgets the far ones and confirms. Until then they count as announced, so
+a successor loses them. An old agent never confirms: it counts as silent, and its next report is refused with the reason.
+
+## Costs and limits
+
+- Devices start nothing once the control lane has been down for a second.
+- A restart revokes a second of windows, not 50 ms.
+- The first command in a movable window may wait an epoch.
+- A command that is running when news stops goes on, at most to its window's end. So does a free-running device.
+- A journal that loses committed entries, by `--accept-loss` or a restore, also forgets what it announced.
+- A process that was replaced before the switch, and is still cut off, keeps its old windows.

@@ -30,5 +30,5 @@ stays listed, as refunded quota does. A charge that needs it uses it up, and mak
 
 ## Outside the account
 
-Ended jobs and stored programs have bounds of their own. Request ids of ended jobs are bounded only by the rate of starts and their ten minutes. A
-project's list of refunds, with the faults that it names, lasts until its period ends or the time is booked again.
+Ended jobs and stored programs have bounds of their own, and ended jobs' request ids are bounded by the rate of starts and their ten minutes. A project
+lists the refunds of 16,384 jobs, and keeps their faults. A booking that needs an older refund makes no heir.

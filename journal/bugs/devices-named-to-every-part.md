@@ -6,6 +6,7 @@
 other notice waits in the grid until there is room.
 
 **Fix.** In semantics 3 an order to terminate names no devices, which a cell never read. Another notice to a job of several parts names about
-2 KiB of them, and then only those on which its own part has lost a window. Epochs that earlier rules made too large are carried in pieces.
+2 KiB of them, and then only those on which its own part has lost a window. Word that a booking waits names as few.
+Epochs that earlier rules made too large are carried in pieces.
 
-**Test.** `TestNoticesDoNotGrowWithPartsTimesDevices`.
+**Tests.** `TestNoticesDoNotGrowWithPartsTimesDevices`, `TestWordOfAWaitNamesOnlySoManyDevices`.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -290,5 +292,47 @@ func TestAnOwnersJointBookingsShareABoundOnSearching(t *testing.T) {
 	}
 	if d.seal(500 * ms); !findsTheHole(2) {
 		t.Error("its bound has not recovered")
+	}
+}
+
+func TestAFlappingDevicesFaultsAreForgottenSoon(t *testing.T) {
+	d, agent := newDriver(), agentSource(1, 0)
+	d.apply(agentStart(agent, "p", 2), devicesDown(agent, "p/1"))
+	for range 2000 {
+		d.apply(devicesDown(agent, "p/0"), devicesUp(agent, "p/0"))
+	}
+	d.seal(ms)
+	d.seal(20 * second)
+	if kept := d.Query(&journalpb.Query{Kind: &journalpb.Query_Faults{}}).Faults; len(kept) != 1 || kept[0].Devices[0] != "p/1" {
+		t.Errorf("%d faults are kept, want only the one that lasts", len(kept))
+	}
+}
+
+func TestAProjectListsOnlySoManyRefunds(t *testing.T) {
+	d := newDriver()
+	d.apply(agentStart(agentSource(1, 0), "p", 1), control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Quota{
+		Quota: &journalpb.Quota{Project: "ada", Allowance: int64(hour)},
+	}}))
+	for job := 1; job <= 20_000; job++ {
+		if d.apply(submit("ada", "", program, nil), requests(cellOf(job, 0), book(1, "p/0", ms)), fails(cellOf(job, 0), "a bug")); job%1000 == 0 {
+			d.seal(minute)
+		}
+	}
+	var saved journalpb.GridState
+	d.seal(hour)
+	if must(t, proto.Unmarshal(d.Save(), &saved)); len(saved.Faults) != 16_384 || saved.Projects[0].Refunded != int64(16_384*ms) {
+		t.Errorf("%d faults are kept, for refunds of %d", len(saved.Faults), saved.Projects[0].Refunded)
+	}
+}
+
+func TestWordOfAWaitNamesOnlySoManyDevices(t *testing.T) {
+	d, provider := newDriver(), strings.Repeat("p", 200)
+	anywhere := book(1, "", second)
+	anywhere.GetBook().Domain = reprisev1.Domain_DOMAIN_QUANTUM
+	d.apply(agentStart(agentSource(1, 0), provider, 1000), devicesDown(agentSource(1, 0), deviceNames(provider, 1000)...), submit("ada", "", program, nil))
+	d.seal(ms)
+	d.apply(requests(cellOf(1, 0), anywhere))
+	if told := d.seal(ms).Decisions[0]; len(told.Body) > 4<<10 || len(decisionsOf(t, told)[0].GetWaiting().GetAlsoDown()) == 0 {
+		t.Errorf("the answer has %d bytes", len(told.Body))
 	}
 }

@@ -122,8 +122,10 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.expireReservations()
 	g.forgetJobs()
 	sweeps := before/sweepInterval != g.now()/sweepInterval
-	if sweeps {
+	if sweeps || g.faultRetention() == minRetention && before/minRetention != g.now()/minRetention {
 		g.forgetFaults()
+	}
+	if sweeps {
 		g.forgetPrograms()
 		g.forgetChanges()
 		g.accounts.sweep(g.now())

@@ -56,6 +56,10 @@ const (
 	maxEndedBytes = 4 << 20
 	// Past burstEndedBytes, they are kept only for their epoch.
 	burstEndedBytes = 32 << 20
+	// Past manyFaults, one is kept only for minRetention once its scope can grow no more.
+	manyFaults = 1024
+	// maxRefunds bounds a project's list. What the oldest job was refunded then becomes like any other room in the quota.
+	maxRefunds      = 16_384
 	maxProgramBytes = 32 << 20
 	sweepInterval   = model.Time(time.Minute)
 )

@@ -140,9 +140,13 @@ func (g *Grid) withhold(r *reservation, book *journalpb.Book) {
 	waiting := &journalpb.Waiting{Id: r.id, Device: r.device.name, Fault: r.fault}
 	if g.Rules().FollowsOutages() {
 		waiting.Paid = r.charged > 0
+		bytes := 0
 		for _, d := range r.device.agent.devices {
+			if bytes >= noticeBytes && g.Rules().ShortensNotices() {
+				break
+			}
 			if book.Device == "" && d != r.device && d.domain == r.device.domain && slices.Contains(d.down, r.fault) && len(waiting.AlsoDown) < maxNames {
-				waiting.AlsoDown = append(waiting.AlsoDown, d.name)
+				waiting.AlsoDown, bytes = append(waiting.AlsoDown, d.name), bytes+len(d.name)
 			}
 		}
 	}

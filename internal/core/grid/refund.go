@@ -36,6 +36,10 @@ func (g *Grid) refundInName(fault uint64, j *job, paid payment, lost model.Time)
 	refund := project.Refunds[i]
 	project.Refunded, refund.Amount = project.Refunded+amount, refund.Amount+amount
 	refund.Faults = withFault(refund.Faults, fault)
+	if len(project.Refunds) > maxRefunds && g.Rules().CountsBytes() {
+		project.Refunded -= project.Refunds[0].Amount
+		project.Refunds = project.Refunds[1:]
+	}
 	return amount
 }
 

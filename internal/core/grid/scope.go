@@ -155,7 +155,16 @@ func (g *Grid) keepFault(id uint64, until model.Time) {
 	}
 }
 
+// faultRetention returns how long a fault is kept after its scope could last grow. No decision depends on that.
+func (g *Grid) faultRetention() model.Time {
+	if g.faults.Len() > manyFaults && g.Rules().CountsBytes() {
+		return minRetention
+	}
+	return retention
+}
+
 func (g *Grid) forgetFaults() {
+	kept := g.faultRetention()
 	for _, d := range g.devices.Values() {
 		for _, id := range d.down {
 			g.keepFault(id, g.now())
@@ -175,7 +184,7 @@ func (g *Grid) forgetFaults() {
 		}
 	}
 	for _, f := range g.faults.Values() {
-		if f.keepUntil+retention <= g.now() && !g.canLeaveHeirs(f) {
+		if f.keepUntil+kept <= g.now() && !g.canLeaveHeirs(f) {
 			g.faults.Delete(f.info.Id)
 		}
 	}

@@ -1,7 +1,7 @@
 package rules
 
 // CountsBytes says that the grid refuses jobs and bookings past their owner's share of its room, and
-// lets go of ended jobs at once when they are very large. Before, only counts were bounded.
+// lets go sooner of ended jobs, faults and refunds when there are very many. Before, their sums had no bound.
 func (s Set) CountsBytes() bool { return s.Version() >= 3 }
 
 // ForgetsDevices says that the grid forgets a device that is no longer offered, once nothing refers to it.

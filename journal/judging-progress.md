@@ -36,4 +36,6 @@ in the simulator. Now followers keep the verdicts, a leader that hears the worke
 ## What remains
 
 If both copies of a shard are starved of cores, and their workers run no other shard of the lane, that looks like a busy job.
-`reprise cluster` names the shard, and nothing is moved.
+`reprise cluster` names the shard, and nothing is moved. The same goes for a worker that is starved of cores, if its shard sends so much that the twin has to wait for it within a lap.
+
+When all workers catch up after a long outage on too few cores, each may be found slow in turn, and shards then run a third copy until they are current.

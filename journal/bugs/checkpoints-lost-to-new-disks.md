@@ -11,3 +11,6 @@ takes from the archive. A pack counts until every peer and the archive have deni
 **Tests.** `TestAReplacedDiskIsNotWellUntilItHasItsPacksAndItsCatalog`, `TestPacksThatNoPeerHasComeFromTheArchive`.
 
 **Cost.** Both commands take as long as the copying. A node of an earlier release reports no packs, and is not waited for.
+
+If every replica loses a checkpoint at once before it is archived, and the log has been cut up to it, copies still cannot start: they are never
+fed from the archive. That is beyond the fault model. `reprise cluster` names it, and a restore cures it.

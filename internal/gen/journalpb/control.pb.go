@@ -22,6 +22,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WrongSend_Kind int32
+
+const (
+	WrongSend_KIND_REPLY    WrongSend_Kind = 0
+	WrongSend_KIND_COMMAND  WrongSend_Kind = 1
+	WrongSend_KIND_CROSSING WrongSend_Kind = 2
+)
+
+// Enum value maps for WrongSend_Kind.
+var (
+	WrongSend_Kind_name = map[int32]string{
+		0: "KIND_REPLY",
+		1: "KIND_COMMAND",
+		2: "KIND_CROSSING",
+	}
+	WrongSend_Kind_value = map[string]int32{
+		"KIND_REPLY":    0,
+		"KIND_COMMAND":  1,
+		"KIND_CROSSING": 2,
+	}
+)
+
+func (x WrongSend_Kind) Enum() *WrongSend_Kind {
+	p := new(WrongSend_Kind)
+	*p = x
+	return p
+}
+
+func (x WrongSend_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WrongSend_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_journal_v1_control_proto_enumTypes[0].Descriptor()
+}
+
+func (WrongSend_Kind) Type() protoreflect.EnumType {
+	return &file_reprise_journal_v1_control_proto_enumTypes[0]
+}
+
+func (x WrongSend_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WrongSend_Kind.Descriptor instead.
+func (WrongSend_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13, 0}
+}
+
 // The body of a control input: something the outside world tells the grid.
 // One with no kind set does nothing, but keeps its place in the numbering.
 type Control struct {
@@ -1070,7 +1119,9 @@ type Divergence struct {
 	Cell uint64 `protobuf:"varint,6,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The stamps of these epochs are not the crossings that the agreed copies sent: some copy went
 	// wrong, and may have died before it was compared. It covers every shard, and names none.
-	Unbalanced    bool `protobuf:"varint,7,opt,name=unbalanced,proto3" json:"unbalanced,omitempty"`
+	Unbalanced bool `protobuf:"varint,7,opt,name=unbalanced,proto3" json:"unbalanced,omitempty"`
+	// What took effect in these epochs, though the agreed copies never sent it. If set, no copy is named, and only the grid takes note. Since semantics 3.
+	Sends         []*WrongSend `protobuf:"bytes,8,rep,name=sends,proto3" json:"sends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1205,92 @@ func (x *Divergence) GetUnbalanced() bool {
 	return false
 }
 
+func (x *Divergence) GetSends() []*WrongSend {
+	if x != nil {
+		return x.Sends
+	}
+	return nil
+}
+
+// A reply, command or crossing that one copy alone has sent.
+type WrongSend struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  WrongSend_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=reprise.journal.v1.WrongSend_Kind" json:"kind,omitempty"`
+	Cell  uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The destination of a crossing.
+	To uint64 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	// It is a stamp of an unbalanced epoch that no copy remembers, and so may well be right.
+	Unchecked     bool `protobuf:"varint,5,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongSend) Reset() {
+	*x = WrongSend{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongSend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongSend) ProtoMessage() {}
+
+func (x *WrongSend) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongSend.ProtoReflect.Descriptor instead.
+func (*WrongSend) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WrongSend) GetKind() WrongSend_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return WrongSend_KIND_REPLY
+}
+
+func (x *WrongSend) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *WrongSend) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WrongSend) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *WrongSend) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
+}
+
 // The journal holds a token's SHA-256, never the token.
 type Token struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1169,7 +1306,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1318,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1331,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Token) GetId() string {
@@ -1245,7 +1382,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1394,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1407,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Quota) GetProject() string {
@@ -1313,7 +1450,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1462,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1475,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1380,7 +1517,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1529,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1587,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1599,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1796,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x19\n" +
 	"\bfor_good\x18\x05 \x01(\bR\aforGood\"%\n" +
 	"\tDevicesUp\x12\x18\n" +
-	"\adevices\x18\x01 \x03(\tR\adevices\"\xc6\x01\n" +
+	"\adevices\x18\x01 \x03(\tR\adevices\"\xfb\x01\n" +
 	"\n" +
 	"Divergence\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1671,7 +1808,19 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04cell\x18\x06 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
 	"unbalanced\x18\a \x01(\bR\n" +
-	"unbalanced\"u\n" +
+	"unbalanced\x123\n" +
+	"\x05sends\x18\b \x03(\v2\x1d.reprise.journal.v1.WrongSendR\x05sends\"\xd8\x01\n" +
+	"\tWrongSend\x126\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\".reprise.journal.v1.WrongSend.KindR\x04kind\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x1c\n" +
+	"\tunchecked\x18\x05 \x01(\bR\tunchecked\";\n" +
+	"\x04Kind\x12\x0e\n" +
+	"\n" +
+	"KIND_REPLY\x10\x00\x12\x10\n" +
+	"\fKIND_COMMAND\x10\x01\x12\x11\n" +
+	"\rKIND_CROSSING\x10\x02\"u\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
@@ -1702,61 +1851,66 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_control_proto_rawDescData
 }
 
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
-	(*Control)(nil),           // 0: reprise.journal.v1.Control
-	(*Overload)(nil),          // 1: reprise.journal.v1.Overload
-	(*Steer)(nil),             // 2: reprise.journal.v1.Steer
-	(*Shed)(nil),              // 3: reprise.journal.v1.Shed
-	(*Program)(nil),           // 4: reprise.journal.v1.Program
-	(*Submit)(nil),            // 5: reprise.journal.v1.Submit
-	(*Loan)(nil),              // 6: reprise.journal.v1.Loan
-	(*Share)(nil),             // 7: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 8: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 9: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 10: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 11: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 12: reprise.journal.v1.Divergence
-	(*Token)(nil),             // 13: reprise.journal.v1.Token
-	(*Quota)(nil),             // 14: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 15: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 16: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 17: reprise.journal.v1.Loan.Outcome
-	(*Heard)(nil),             // 18: reprise.journal.v1.Heard
-	(*reprisev1.JobSpec)(nil), // 19: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 20: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 21: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 22: reprise.v1.Domain
+	(WrongSend_Kind)(0),       // 0: reprise.journal.v1.WrongSend.Kind
+	(*Control)(nil),           // 1: reprise.journal.v1.Control
+	(*Overload)(nil),          // 2: reprise.journal.v1.Overload
+	(*Steer)(nil),             // 3: reprise.journal.v1.Steer
+	(*Shed)(nil),              // 4: reprise.journal.v1.Shed
+	(*Program)(nil),           // 5: reprise.journal.v1.Program
+	(*Submit)(nil),            // 6: reprise.journal.v1.Submit
+	(*Loan)(nil),              // 7: reprise.journal.v1.Loan
+	(*Share)(nil),             // 8: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 9: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),     // 10: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 11: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 12: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 13: reprise.journal.v1.Divergence
+	(*WrongSend)(nil),         // 14: reprise.journal.v1.WrongSend
+	(*Token)(nil),             // 15: reprise.journal.v1.Token
+	(*Quota)(nil),             // 16: reprise.journal.v1.Quota
+	(*Maintenance)(nil),       // 17: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 18: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 19: reprise.journal.v1.Loan.Outcome
+	(*Heard)(nil),             // 20: reprise.journal.v1.Heard
+	(*reprisev1.JobSpec)(nil), // 21: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 22: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 23: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 24: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
-	5,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	7,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	8,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	10, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	11, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	12, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	13, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	14, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	15, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
-	3,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	9,  // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	18, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
-	1,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
-	2,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
-	16, // 14: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	19, // 15: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	4,  // 16: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	6,  // 17: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	17, // 18: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	20, // 19: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	21, // 20: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	22, // 21: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	21, // 22: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
+	8,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	9,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	11, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	12, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	13, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	15, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	16, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	17, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	4,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
+	10, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	20, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
+	3,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
+	18, // 14: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	21, // 15: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	5,  // 16: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	7,  // 17: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	19, // 18: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	22, // 19: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	23, // 20: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	14, // 21: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 22: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	24, // 23: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	23, // 24: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1790,13 +1944,14 @@ func file_reprise_journal_v1_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_reprise_journal_v1_control_proto_goTypes,
 		DependencyIndexes: file_reprise_journal_v1_control_proto_depIdxs,
+		EnumInfos:         file_reprise_journal_v1_control_proto_enumTypes,
 		MessageInfos:      file_reprise_journal_v1_control_proto_msgTypes,
 	}.Build()
 	File_reprise_journal_v1_control_proto = out.File

@@ -59,13 +59,30 @@ func newCappedCluster(t *testing.T) *cappedCluster {
 	c.Binary, c.NodeMemoryMiB = reprise, budgetMiB
 	must(0, c.Save())(t)
 	t.Cleanup(func() { must(0, c.Stop())(t) })
-	must(0, c.Start(t.Context()))(t)
-	for _, id := range c.Nodes() {
-		must(0, unix.Prlimit(c.PID(id), unix.RLIMIT_DATA, &unix.Rlimit{Cur: capMiB << 20, Max: capMiB << 20}, nil))(t)
-	}
+	c.start()
 	c.api = must(c.Client())(t).RetryingFor(commandLimit)
 	t.Cleanup(c.api.Close)
 	return c
+}
+
+func (c *cappedCluster) start() {
+	must(0, c.Start(c.t.Context()))(c.t)
+	for _, id := range c.Nodes() {
+		must(0, unix.Prlimit(c.PID(id), unix.RLIMIT_DATA, &unix.Rlimit{Cur: capMiB << 20, Max: capMiB << 20}, nil))(c.t)
+	}
+}
+
+// untilDeath ends when a node other than the spared one dies, so that the test fails at once.
+func (c *cappedCluster) untilDeath(spared model.NodeID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), commandLimit)
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if slices.ContainsFunc(c.Nodes(), func(id model.NodeID) bool { return id != spared && c.PID(id) == 0 }) {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // hoard starts a job whose parts each keep mib, in pieces of that many KiB.
@@ -103,15 +120,8 @@ func (c *cappedCluster) checkNodes(killed model.NodeID) {
 func TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies(t *testing.T) {
 	c, lost := newCappedCluster(t), model.NodeOf(model.Worker, 1)
 	defer c.checkNodes(lost)
-	ctx, cancel := context.WithTimeout(t.Context(), commandLimit)
+	ctx, cancel := c.untilDeath(lost)
 	defer cancel()
-	go func() { // so that a node's death fails the test at once
-		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			if slices.ContainsFunc(c.Nodes(), func(id model.NodeID) bool { return id != lost && c.PID(id) == 0 }) {
-				cancel()
-			}
-		}
-	}()
 	pieces := map[uint64]int{}
 	var small, large []*reprisev1.Job
 	start := func(parts uint32, mib, piece int) *reprisev1.Job {

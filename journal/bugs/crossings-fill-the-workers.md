@@ -14,10 +14,10 @@ and restored from one. If even the entries take twice the account, the cells tha
 Under semantics 3, copies compare an outbox by the sum of its marks. So a copy that holds 64 MiB of crossings that have arrived forgets them,
 and compares the next checkpoint without keeping it. Under earlier semantics it keeps them on the disk, with about 200 bytes each in memory.
 
+With a full disk too, a crossing is forgotten as soon as it has arrived, and cells wait to grow while half of their share is on its way. That also needs semantics 3.
+
 **Tests.** `TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder`, `TestACopyThatCatchesUpForgetsWhatHasArrivedAndStillAgrees`,
-`TestManySmallSendersWaitOnceTheWorkerIsOverdrawn`.
+`TestManySmallSendersWaitOnceTheWorkerIsOverdrawn`, `TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived`, and under a cap,
+`TestBurstsOfArgumentsAndResultsKillNoNodeAlsoAfterARestart`.
 
-**Cost.** A shard may skip one checkpoint after an outage.
-
-**Open.** With under 2 GiB free on its disk too, a worker keeps the bodies in memory. Cells then wait once they have sent, but one epoch's
-results must all be held before that epoch can settle.
+**Cost.** A shard may skip one checkpoint after an outage, or while its worker's disk is full.

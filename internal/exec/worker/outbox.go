@@ -48,6 +48,8 @@ type outbox struct {
 type kept struct {
 	model.Input
 	shelved stored.Bytes
+	// forgotten says that the outbox had no room for it anywhere, so it is in memory only until it has arrived.
+	forgotten bool
 }
 
 func (k *kept) bodyBytes() int64 {
@@ -77,6 +79,9 @@ func (o *outbox) add(in *model.Input) kept {
 		if k.shelved = o.governor.shelve(in.Body); k.shelved != nil {
 			k.Body = nil
 			o.onDisk++
+		} else if k.forgotten = rules.Of(o.oldest()).SumsOutboxes(); k.forgotten {
+			o.forgotten[k.Epoch] += k.Mark()
+			return k
 		}
 	}
 	o.purse.Keep(k.memory())

@@ -123,3 +123,29 @@ func TestManySmallSendersWaitOnceTheWorkerIsOverdrawn(t *testing.T) {
 		t.Errorf("cells %v wait", waiting)
 	}
 }
+
+func TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived(t *testing.T) {
+	const memory, each = 80 << 20, 1 << 20
+	c := newFedCopy(t)
+	c.governor.pool, c.governor.files = budget.New(memory, nil), spill.New(&faultyDisk{FS: tempDisk(t), full: true}, 0, quiet)
+	c.outbox = newOutbox(&c.governor)
+	c.outbox.advance(model.Seal{Epoch: 1, Semantics: model.Semantics})
+	mayGrow := func() bool {
+		account := c.governor.Open(cellOf(99))
+		defer account.Close()
+		return account.Room(each) > 0
+	}
+	for job := 1; mayGrow(); job++ {
+		if c.Crossing(numbered(job, model.Grid, 1, each), true); job*each > memory/5 {
+			t.Fatalf("%d results are in memory", job)
+		}
+	}
+	for _, sent := range c.ready.crossings {
+		if sent.purse != nil {
+			sent.purse.Arrived(sent.Cell.Lane(), int64(len(sent.Body)))
+		}
+	}
+	if !mayGrow() {
+		t.Error("cells wait for an epoch that cannot settle without them")
+	}
+}

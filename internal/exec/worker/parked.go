@@ -42,8 +42,11 @@ func (c *shardCopy) mayTravel(p *parkedCrossing) bool {
 
 func (c *shardCopy) travel(p *parkedCrossing, in model.Input) {
 	next, to := crossing{Input: in, last: p.last}, c.destination(model.CellID(in.Source))
-	if p.shelved != nil {
+	if p.shelved != nil || p.forgotten {
 		next.purse = c.outbox.purse
+	}
+	if p.forgotten {
+		next.purse.Force(in.Cell.Lane(), p.bodyBytes())
 	}
 	to.crossings = append(to.crossings, next)
 }

@@ -152,6 +152,8 @@ func (a *Account) Room(allocating int64) int64 {
 	size, total, step := a.size+allocating, p.total-p.overrun()+allocating, int64(4)
 	switch {
 	case p.runner == a:
+	case size > a.admitted+p.share/smallOf && p.jammed():
+		return 0
 	case total <= p.share/2:
 		step = 2
 	case !a.Leaving() && total <= p.share+p.share/4:

@@ -14,6 +14,8 @@ const (
 	keptOf, travellingOf, allowanceOf = 4, 8, 128
 	// A lane with under one part in laneOf of what may travel takes more, so one that is down holds up no other.
 	laneOf = 8
+	// With one part in jammedOf of the share on its way, which takes a full disk, cells wait to grow.
+	jammedOf = 2
 	// A body of up to smallBody may travel when larger ones have filled the way.
 	smallBody = 16 << 10
 )
@@ -68,12 +70,21 @@ func (u *Purse) Travel(lane model.LaneID, bytes int64) bool {
 	return true
 }
 
-// Arrived undoes Travel.
-func (u *Purse) Arrived(lane model.LaneID, bytes int64) {
+// Force is Travel for a body that has nowhere to wait.
+func (u *Purse) Force(lane model.LaneID, bytes int64) {
 	u.pool.purses.mu.Lock()
 	defer u.pool.purses.mu.Unlock()
-	u.move(lane, -bytes)
+	u.move(lane, bytes)
 }
+
+func (p *Pool) jammed() bool {
+	p.purses.mu.Lock()
+	defer p.purses.mu.Unlock()
+	return p.purses.travelling > p.share/jammedOf
+}
+
+// Arrived undoes Travel and Force.
+func (u *Purse) Arrived(lane model.LaneID, bytes int64) { u.Force(lane, -bytes) }
 
 func (u *Purse) move(lane model.LaneID, bytes int64) {
 	if all := &u.pool.purses; u.byLane != nil {

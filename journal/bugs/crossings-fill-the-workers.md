@@ -11,13 +11,17 @@ in case a checkpoint lay ahead.
 Those travel to their lanes a few at a time, in each cell's order, and a lane that is down holds up no other. A large outbox is saved to a file
 and restored from one. If even the entries take twice the account, the cells that send more than the average wait.
 
+The inputs that pile up behind waiting cells had a bound for each copy too, and were most of a worker's heap while it caught up. Beyond 4 MiB
+for each copy, they now have half of the cells' share between them.
+
 Under semantics 3, copies compare an outbox by the sum of its marks. So a copy that holds 64 MiB of crossings that have arrived forgets them,
 and compares the next checkpoint without keeping it. Under earlier semantics it keeps them on the disk, with about 200 bytes each in memory.
 
 With a full disk too, a crossing is forgotten as soon as it has arrived, and cells wait to grow while half of their share is on its way. That also needs semantics 3.
 
 **Tests.** `TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder`, `TestACopyThatCatchesUpForgetsWhatHasArrivedAndStillAgrees`,
-`TestManySmallSendersWaitOnceTheWorkerIsOverdrawn`, `TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived`, and under a cap,
+`TestManySmallSendersWaitOnceTheWorkerIsOverdrawn`, `TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived`,
+`TestCopiesWhoseCellsWaitShareOneBoundOnTheirInputs`, and under a cap,
 `TestBurstsOfArgumentsAndResultsKillNoNodeAlsoAfterARestart`.
 
 **Cost.** A shard may skip one checkpoint after an outage, or while its worker's disk is full.

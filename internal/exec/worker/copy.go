@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -257,7 +258,12 @@ func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	return c.cells.Push(in)
 }
 
-func (c *shardCopy) Push(in *model.Input) error { return c.cells.Push(in) }
+func (c *shardCopy) Push(in *model.Input) error {
+	if c.cells.Unfinished() > farBehind {
+		in.Body = bytes.Clone(in.Body) // or an input that waits would keep its whole message, which no backlog counts
+	}
+	return c.cells.Push(in)
+}
 
 // destination returns where something that a cell sends should go.
 func (c *shardCopy) destination(from model.CellID) *sent {

@@ -19,6 +19,8 @@ const (
 	heldBacklog = 16 << 20
 	// busyBacklog is the same for cells that compute too slowly, while memory is plentiful. It is meant to last until they have a ceiling.
 	busyBacklog = 96 << 20
+	// While some cell is that many epochs behind, inputs are copied out of their feed.
+	farBehind = 20
 	// smallBacklog is not worth a look at the memory.
 	smallBacklog = 1 << 20
 )
@@ -153,10 +155,12 @@ func (c *shardCopy) throttle() {
 
 // Backlog decides how much more of the feed may come.
 func (c *shardCopy) Backlog() int {
+	backlog := c.cells.Backlog()
+	room := c.outbox.purse.Backlog(int64(backlog))
+	beyond := func(allowed int64) int { return max(0, backlog-int(min(allowed, room))) }
 	if !c.cells.Held() {
-		backlog := c.cells.Backlog()
 		if backlog > smallBacklog && c.governor.errands > 0 && !c.running && !c.governor.pool.Filling() {
-			return max(0, backlog-busyBacklog)
+			return beyond(busyBacklog)
 		}
 		return backlog
 	}
@@ -164,7 +168,7 @@ func (c *shardCopy) Backlog() int {
 	if slices.ContainsFunc(c.governor.pool.Leaving(&c.governor), c.cells.AwaitsMarker) {
 		return 0
 	}
-	return max(0, c.cells.Backlog()-heldBacklog)
+	return beyond(heldBacklog)
 }
 
 // roomFor returns what is left of the cells' share for one lane, beside the worker's others.

@@ -124,7 +124,9 @@ func (o *outbox) drop(through model.Epoch, each func(*kept)) {
 		each(k)
 	}
 	clear(o.sent[len(left):])
-	o.sent = left
+	if o.sent = left; cap(left) > 4*max(len(left), keptCrossings) {
+		o.sent = slices.Clone(left)
+	}
 	o.purse.Keep(-freed)
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -147,5 +148,27 @@ func TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived(t *testing.T) {
 	}
 	if !mayGrow() {
 		t.Error("cells wait for an epoch that cannot settle without them")
+	}
+}
+
+func TestCopiesWhoseCellsWaitShareOneBoundOnTheirInputs(t *testing.T) {
+	const memory, shards, each = 200 << 20, 8, 1 << 20
+	m, backlog := meansOf(t, memory), 0
+	for range shards {
+		c := newShardCopy(actortest.NewEnv(actor.Addr{}), 1, 0, orders{}, nil, new(cell.Programs), nil, m)
+		if err := errors.Join(c.Restore(0, new(journalpb.ShardCheckpoint)), c.Push(new(markerOf(1, false)))); err != nil {
+			t.Fatal(err)
+		}
+		for c.Backlog() < each {
+			if err := c.Push(&model.Input{Kind: model.KindClient, Cell: cellOf(1), Body: make([]byte, each)}); err != nil {
+				t.Fatal(err)
+			}
+			c.cells.Throttle([]model.CellID{cellOf(1)})
+			c.cells.Run(sliceFuel)
+		}
+		backlog += c.cells.Backlog()
+	}
+	if backlog < heldBacklog || backlog > memory/5 {
+		t.Errorf("the copies hold %d MiB of inputs", backlog>>20)
 	}
 }

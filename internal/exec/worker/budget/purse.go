@@ -9,9 +9,10 @@ import (
 
 // Beside its cells, a worker holds the crossings that they have sent, until those are settled. They get a part
 // of its memory, and the rest lie on the disk. Those come back a few at a time, to travel to their lanes.
+// It also holds the inputs that cells have yet to take. Beyond their part, those stay in the lanes.
 const (
 	// These are parts of the cells' share.
-	keptOf, travellingOf, allowanceOf = 4, 8, 128
+	keptOf, travellingOf, backlogOf, allowanceOf = 4, 8, 2, 128
 	// A lane with under one part in laneOf of what may travel takes more, so one that is down holds up no other.
 	laneOf = 8
 	// With one part in jammedOf of the share on its way, which takes a full disk, cells wait to grow.
@@ -22,7 +23,7 @@ const (
 
 // purses is the sum of all copies' Purses.
 type purses struct {
-	kept atomic.Int64
+	kept, backlog atomic.Int64
 
 	mu         sync.Mutex
 	travelling int64
@@ -31,8 +32,8 @@ type purses struct {
 
 // Purse is one run of a copy's part of that memory.
 type Purse struct {
-	pool *Pool
-	kept int64
+	pool          *Pool
+	kept, backlog int64
 	// byLane is what travels, and nil after Close. The lock of purses guards it.
 	byLane map[model.LaneID]int64
 }
@@ -53,6 +54,13 @@ func (u *Purse) Overdrawn() bool { return u.pool.purses.kept.Load()/2 > u.pool.s
 func (u *Purse) Keep(bytes int64) {
 	u.kept += bytes
 	u.pool.purses.kept.Add(bytes)
+}
+
+// Backlog notes how much of its feed the copy holds, and returns how much the other copies leave it.
+func (u *Purse) Backlog(bytes int64) (room int64) {
+	all := u.pool.purses.backlog.Add(bytes - u.backlog)
+	u.backlog = bytes
+	return max(0, u.pool.share/backlogOf-(all-bytes))
 }
 
 // Travel reports whether a body from the disk may now go to its lane. If so, it counts until Arrived.
@@ -97,6 +105,7 @@ func (u *Purse) move(lane model.LaneID, bytes int64) {
 // Close gives back all that the purse holds. What arrives afterwards does not count.
 func (u *Purse) Close() {
 	u.Keep(-u.kept)
+	u.Backlog(0)
 	u.pool.purses.mu.Lock()
 	defer u.pool.purses.mu.Unlock()
 	for lane, bytes := range u.byLane {

@@ -69,7 +69,7 @@ func (*governor) Start(task func(pause func())) (resume func()) { return startOn
 
 // shelve returns nil if the disk has no room.
 func (g *governor) shelve(data []byte) stored.Bytes {
-	file, err := g.Create(int64(len(data)))
+	file, err := g.files.CreateBrief(int64(len(data)))
 	if err == nil {
 		_, err = file.Write(data)
 	}

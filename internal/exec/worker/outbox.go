@@ -205,7 +205,7 @@ func (o *outbox) Save(hash io.Writer, wanted bool) stored.Bytes {
 	var file stored.File = new(stored.Buffer)
 	var err error
 	if size > o.governor.pool.Allowance() {
-		file, err = o.governor.Create(size)
+		file, err = o.governor.files.CreateBrief(size)
 	}
 	if err != nil || o.pack(file, due) != nil {
 		return nil

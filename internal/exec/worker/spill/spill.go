@@ -37,7 +37,8 @@ type Store struct {
 	fs      disk.FS
 	reserve int64
 	log     *slog.Logger
-	shared  *file
+	// What is soon dropped shares other files than what may stay for days, which would keep it on the disk.
+	lasting, brief *file
 	// usedBefore and failing keep the log to changes.
 	usedBefore, failing bool
 }
@@ -48,10 +49,15 @@ func New(fs disk.FS, reserve int64, log *slog.Logger) *Store {
 }
 
 // Create returns an empty file, if there is room for about that many bytes.
-func (s *Store) Create(bytes int64) (stored.File, error) {
+func (s *Store) Create(bytes int64) (stored.File, error) { return s.createIn(&s.lasting, bytes) }
+
+// CreateBrief is Create for what is dropped as soon as its epoch is settled.
+func (s *Store) CreateBrief(bytes int64) (stored.File, error) { return s.createIn(&s.brief, bytes) }
+
+func (s *Store) createIn(shared **file, bytes int64) (stored.File, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f, err := s.create(bytes)
+	f, err := s.create(shared, bytes)
 	switch {
 	case err != nil && !s.failing:
 		s.log.Warn("memory is short and so is the disk, so parts that need memory wait; free some space or add workers", "error", err)
@@ -62,18 +68,18 @@ func (s *Store) Create(bytes int64) (stored.File, error) {
 	return f, err
 }
 
-func (s *Store) create(bytes int64) (stored.File, error) {
+func (s *Store) create(shared **file, bytes int64) (stored.File, error) {
 	if bytes > smallBytes {
 		return s.open(bytes)
 	}
-	if s.shared == nil || !s.shared.takesMore() {
-		shared, err := s.open(bytes)
+	if *shared == nil || !(*shared).takesMore() {
+		next, err := s.open(bytes)
 		if err != nil {
 			return nil, err
 		}
-		s.shared = shared
+		*shared = next
 	}
-	return &extents{in: s.shared}, nil
+	return &extents{in: *shared}, nil
 }
 
 func (s *Store) open(bytes int64) (*file, error) {

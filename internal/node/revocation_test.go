@@ -178,6 +178,10 @@ func wantEnded(t *testing.T, open map[string]chan struct{}) {
 		select {
 		case <-ended:
 		case <-ctx.Done():
+		}
+		select {
+		case <-ended:
+		default:
 			t.Errorf("%s, and goes on", name)
 		}
 	}

@@ -105,6 +105,11 @@ func plantsInCluster(ctx context.Context, r *run) []plant {
 				r.stage.TryCredentials(ctx, recorder, credentials, credentials)
 			}
 		})},
+		{"a read that outlasts its key", trace.Access, "goes on reading", tried(func(recorder *trace.Recorder) {
+			if credentials, err := r.cluster.NodeCredentials(r.cluster.Nodes()[0]); err == nil {
+				r.stage.FollowJournal(ctx, recorder, credentials)()
+			}
+		})},
 		{"a token in a log", trace.Access, "holds a token", func(t *trace.Trace) {
 			token, recorder := r.cluster.api.Config().Token, trace.NewRecorder("", 0)
 			if os.WriteFile(r.cluster.LogPath(r.cluster.Nodes()[0]), []byte("Bearer "+token), 0o600) == nil {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -111,11 +112,11 @@ const fragile = "def main(args):\n    recv(kind = 'client')\n    fail('a bug')\n
 func TestRollingUpgradeFromEachRelease(t *testing.T) { fromEachRelease(t, upgradeNodeByNode) }
 
 func upgradeNodeByNode(r release, old, u user) {
+	u.change("restart", "agent-2")
 	l, latest := u.startLoad(), fmt.Sprint(model.Semantics)
 	elder, holding := old.start("language", language, "--request-id", "elder"), old.start("holder", holder)
 	old.asks(holding, true)
-	old.ok("devices", "fail", "alpha/q0")
-	waiting, inGroup := old.start("patient", patient), []string{"--on-fault", "abort_owner", "--group", "sweep"}
+	inGroup := []string{"--on-fault", "abort_owner", "--group", "sweep"}
 	failing, sibling := old.start("fragile", fragile, inGroup...), old.start("fragile", fragile, inGroup...)
 	old.ok("checkpoint")
 
@@ -132,12 +133,17 @@ func upgradeNodeByNode(r release, old, u user) {
 	u.asks(u.start("language", language), r.semantics > 1)
 	old.json("replay").replayed()
 
+	u.fails("agent-1 runs release", "cluster", "semantics", latest)
+	u.change("restart", "agent-1")
+	old.ok("devices", "fail", "alpha/q0")
+	waiting := old.start("patient", patient)
+	u.eventually("it waits for its device", func() bool { return strings.Contains(u.ok("reservations"), "waiting") })
 	u.change("semantics", latest)
 	u.json("submit", "language.star", "--request-id", "elder").is("job", u.json("status", elder).at("job"))
 	u.eventually("new jobs have the new language", func() bool {
 		return u.json("send", u.start("language", language), "0", "--reply").at("reply") == true
 	})
-	// The agents still run the last release. The restarts make the older jobs go on from a checkpoint of the new rules.
+	// The restarts make the older jobs go on from a checkpoint of the new rules.
 	u.ok("checkpoint")
 	u.change("restart", "worker-1", "worker-2", "worker-3")
 	u.asks(elder, r.semantics > 1)

@@ -3,6 +3,7 @@ package golden
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"log/slog"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -48,6 +50,11 @@ func wantRefusal(t *testing.T, what string, err error) {
 func runJournalNode(t *testing.T, prepare func(c *nodetest.Cluster, folder string)) error {
 	c := nodetest.New(t, local.Shape{Journals: 1})
 	id := c.Nodes()[0]
+	// A later release's folder names its cluster. Without that, its files would be another cluster's leftovers.
+	dir, err := disk.OpenDir(c.DataDir(id))
+	must(t, err)
+	_, err = identity.Open(identity.Config{Self: id, Disk: dir, ID: c.Cluster.ID, Founding: c.Topology(), Archive: c.Cluster.Archive})
+	must(t, errors.Join(err, dir.Close()))
 	prepare(c, c.DataDir(id))
 	c.Start(c.Nodes()[1]) // a sole replica waits for a worker
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -236,6 +236,11 @@ func (g *gridLog) takeBack(device int, w window, now int64) bool {
 
 // fault compares the jobs that a fault lists as affected with those that the format's rules name.
 func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
+	// An agent's lapse only logs time that was idle, which has a check of its own.
+	acts := slices.ContainsFunc(f.Affected, func(a *reprisev1.Affected) bool { return a.Action != reprisev1.Action_ACTION_UNSPECIFIED })
+	if f.Reason == reprisev1.Reason_REASON_AGENT_SILENT && len(f.Affected) > 0 && !acts {
+		return
+	}
 	listed := map[uint64]reprisev1.Action{}
 	for _, a := range f.Affected {
 		if g.byID[a.Job] != nil {

@@ -54,4 +54,6 @@ A gateway that is sure of every relay has therefore had all replies up to 1,000 
 ## What remains
 
 A notice may come although nothing was lost: when one link between a listener and a relay stays cut, or everything restarts soon after a checkpoint.
-While nodes of an earlier release run, the earlier losses remain possible.
+Copies take part only from semantics 3, since a relay of the first release confirms nothing and verification would wait for it. Until then the earlier losses remain possible.
+
+On `small` with node faults, on 32 cores, three runs each before and after this and the [account of unread answers](bugs/unread-answers.md) took a median of 3.35 and 3.44 cores, with route p99s of 12.1 and 11.4 ms. Both differences are within the runs' spread.

@@ -97,8 +97,9 @@ func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
 			if h.name == "slow link" {
 				limit *= 2
 			}
-			if lag := hamperLane1(h).longestLag(limit + 5*time.Second); lag > limit {
-				t.Errorf("a hash took %v", lag)
+			w := hamperLane1(h)
+			if lag, after := w.longestLag(limit+time.Second), w.longestLag(4*time.Second); lag > limit || after > 2*time.Second {
+				t.Errorf("a hash took %v, and later %v", lag, after)
 			}
 		})
 	}

@@ -11,16 +11,17 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-func TestAnOldCopyOfAGrownClustersFounderIsFoundOut(t *testing.T) {
-	t.Parallel()
-	u := newUser(t)
+// grownFromOne returns the operator of a cluster that has grown from one journal node to three, and a copy of its folder from before.
+func grownFromOne(t *testing.T) (u user, image string) {
+	u = newUser(t)
 	t.Cleanup(func() { u.ok("down") })
 	u.ok("up", "--detach", "--journals", "1", "--lanes", "1", "--workers", "2", "--providers", "alpha")
 	u.ok("down")
-	folder, image := filepath.Join(u.dir, ".reprise"), filepath.Join(u.dir, "image")
-	u.must(os.CopyFS(image, os.DirFS(folder)))
+	image = filepath.Join(u.dir, "image")
+	u.must(os.CopyFS(image, os.DirFS(filepath.Join(u.dir, ".reprise"))))
 	u.ok("up", "--detach")
 	u.change("add-journal")
 	u.change("add-journal")
@@ -29,6 +30,25 @@ func TestAnOldCopyOfAGrownClustersFounderIsFoundOut(t *testing.T) {
 	}
 	u.write("one.star", "def main(args): return 1")
 	u.ok("submit", "one.star", "--wait")
+	return u, image
+}
+
+// Nothing that reaches the copy is newer than it, so it cannot differ from a cluster that never grew.
+func TestAnOldCopyOfAGrownClustersFounderRefusesAClientAsOld(t *testing.T) {
+	knownbug.Fails(t, `the copy has taken a job`)
+	u, image := grownFromOne(t)
+	u.ok("down")
+	t.Cleanup(func() { u.ok("down", "--dir", image) })
+	if u.command(t.Context(), "up", "--detach", "--dir", image).Run() == nil &&
+		u.command(t.Context(), "submit", "one.star", "--config", filepath.Join(image, "client.json")).Run() == nil {
+		t.Error("the copy has taken a job")
+	}
+}
+
+func TestAnOldCopyOfAGrownClustersFounderIsFoundOut(t *testing.T) {
+	t.Parallel()
+	u, image := grownFromOne(t)
+	folder := filepath.Join(u.dir, ".reprise")
 
 	// Word that is not the cluster's own stops nothing.
 	knowing, err := client.LoadConfig(filepath.Join(folder, "client.json"))

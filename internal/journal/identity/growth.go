@@ -13,7 +13,7 @@ import (
 // word of their growth, which every other node and every client keeps, and shows to whichever journal node it meets.
 
 var errOutgrown = errors.New("the cluster has had more journal nodes than this node's lanes know of, so its disk is an old copy, and has gone on " +
-	"without the others; keep a copy of its folder, and start it with an empty one and the present configuration. If the others are gone for good, use --accept-loss")
+	"without the others; keep a copy of its folder, and start it, and any workers from that copy, with empty ones and the present configuration. If the others are gone for good, use --accept-loss")
 
 // Later reports whether one word of growth comes after another. Either may be nil.
 func Later(a, b *journalpb.Growth) bool {

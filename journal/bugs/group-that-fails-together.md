@@ -11,3 +11,5 @@ own. Only a job that is in the earlier fault's scope can tell the difference, an
 **Cost.** A reader of the grid's records finds a group's members after the fault's record. `ListFaults` gives them as before.
 
 **Tests.** `TestAGroupThatFailsTogetherCostsInProportionToItsSize`, `TestAJobThatJoinsASweptGroupIsReachedByItsNextFault`, `testdata/escalation.txt`.
+
+The benchmark's check of scopes follows the new records, and has a planted bug for them.

@@ -119,6 +119,11 @@ func plants(ctx context.Context, r *run) []plant {
 				fault.Affected = slices.DeleteFunc(fault.Affected, func(a *reprisev1.Affected) bool { return a.Action == reprisev1.Action_ACTION_NOTIFY })
 			}
 		})},
+		{"a scope that leaves out a group's members", check.Containment, "of a group", inRecords(func(r *reprisev1.Record) {
+			if change := r.GetScope(); change.GetAffected().GetThroughJob() != 0 {
+				change.Affected = nil
+			}
+		})},
 		{"a scope that takes in the service", check.Containment, "no rule", inRecords(func(r *reprisev1.Record) {
 			if fault := r.GetFault(); fault != nil {
 				fault.Affected = append(fault.Affected, &reprisev1.Affected{Job: 1, Action: reprisev1.Action_ACTION_NOTIFY})

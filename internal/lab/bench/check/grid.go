@@ -51,8 +51,10 @@ type gridLog struct {
 	// faults holds the devices of each.
 	faults map[uint64]map[int]bool
 	// owed are the holders of far windows that a fault has yet to reach, with the epoch by which it must.
-	owed  map[member]uint64
-	heirs *heirs.Watch
+	owed map[member]uint64
+	// sweeping are the members of groups that a fault must take in its own epoch, which is given, having found them running.
+	sweeping map[member]uint64
+	heirs    *heirs.Watch
 }
 
 type member struct{ fault, job uint64 }
@@ -61,7 +63,7 @@ func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
 		windows: make([][]window, len(c.Plan.Devices)), unlogged: map[string]int{},
-		faults: map[uint64]map[int]bool{}, owed: map[member]uint64{}, heirs: heirs.New(),
+		faults: map[uint64]map[int]bool{}, owed: map[member]uint64{}, sweeping: map[member]uint64{}, heirs: heirs.New(),
 	}
 	for device := range c.Plan.Devices {
 		g.numbers[c.Plan.DeviceName(device)] = device
@@ -89,6 +91,9 @@ func (c *checker) checkGrid(ctx context.Context) {
 		if closing := c.byID[m.job].closingAt; closing == 0 || closing > due {
 			c.violation(Containment, "fault %d leaves out job %d, and does not reach it later", m.fault, m.job)
 		}
+	}
+	for m := range g.sweeping {
+		c.violation(Containment, "fault %d leaves out job %d of a group that it reaches", m.fault, m.job)
 	}
 	for _, m := range g.heirs.Unexplained() {
 		if c.byID[m.Job] != nil {
@@ -154,6 +159,9 @@ func (g *gridLog) scopeChange(block *reprisev1.Block, change *reprisev1.ScopeCha
 	case change.Affected != nil:
 		listed := map[uint64]reprisev1.Action{j.ID: change.Affected.Action, change.Affected.ThroughJob: change.Affected.Action}
 		_, named := g.named(g.faults[m.fault], listed, 0)[j.ID]
+		if !j.scopes[m.fault] {
+			g.verdict.Affected++
+		}
 		g.affect(block, m, change.Affected.Action, named)
 	default:
 		if j.enterScope(m.fault, false); change.Heir && change.Device == "" && j.Replaces == 0 {
@@ -274,8 +282,12 @@ func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
 	for id, must := range named {
 		switch _, ok := listed[id]; {
 		case ok || !must:
-		case near[id] || !all[id]:
+		case near[id]:
 			g.violation(Containment, "fault %d leaves out job %d", f.Id, id)
+		case !all[id]: // A member of a group has a record of its own, unless it has been told to end.
+			if g.byID[id].closingAt == 0 {
+				g.sweeping[member{f.Id, id}] = block.Epoch
+			}
 		default:
 			g.owed[member{f.Id, id}] = due
 		}
@@ -299,7 +311,9 @@ func (g *gridLog) affect(block *reprisev1.Block, m member, action reprisev1.Acti
 		g.violation(Containment, "no rule lets fault %d take %v on job %d", m.fault, action, m.job)
 	}
 	j.enterScope(m.fault, true)
-	delete(g.owed, m)
+	if delete(g.owed, m); g.sweeping[m] == block.Epoch {
+		delete(g.sweeping, m)
+	}
 	if action == reprisev1.Action_ACTION_TERMINATE {
 		j.terminatedAt = cmp.Or(j.terminatedAt, block.Epoch)
 	} else if j.notices++; j.closingAt == 0 {

@@ -53,6 +53,8 @@ func (g *Grid) expireReservations() {
 		due, g.expiries[0].at = append(due, g.expiries[0].device), never
 		heap.Fix(&g.expiries, 0)
 	}
+	// A cell hears of a window that was missed, and the heap's order does not survive a checkpoint.
+	slices.SortFunc(due, func(a, b *device) int { return strings.Compare(a.name, b.name) })
 	for devices := range slices.Chunk(due, warmBatch) {
 		g.warmExpiries(devices)
 		for _, d := range devices {

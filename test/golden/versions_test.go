@@ -53,7 +53,7 @@ func runJournalNode(t *testing.T, prepare func(c *nodetest.Cluster, folder strin
 	// A later release's folder names its cluster. Without that, its files would be another cluster's leftovers.
 	dir, err := disk.OpenDir(c.DataDir(id))
 	must(t, err)
-	_, err = identity.Open(identity.Config{Self: id, Disk: dir, ID: c.Cluster.ID, Founding: c.Topology(), Archive: c.Cluster.Archive})
+	_, err = identity.Open(identity.Config{Self: id, Disk: dir, ID: c.ID, Founding: c.Topology(), Archive: c.Archive})
 	must(t, errors.Join(err, dir.Close()))
 	prepare(c, c.DataDir(id))
 	c.Start(c.Nodes()[1]) // a sole replica waits for a worker

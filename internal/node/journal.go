@@ -54,6 +54,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	if err := o.identity.Confirm(journal.Log()); err != nil {
 		return err
 	}
+	o.identity.NoteRecoveries(members.Topology())
 
 	meshConfig := o.meshConfig(credentials, members)
 	meshConfig.Listen = o.listenAddress(self.MeshAddress)

@@ -91,8 +91,11 @@ type Identity struct {
 	// The latest word of growth that it has.
 	Growth *Growth `protobuf:"bytes,6,opt,name=growth,proto3" json:"growth,omitempty"`
 	// Word that has shown its disk to be an old copy, and word that its operator has set aside by accepting a loss.
-	Outgrown      *Growth `protobuf:"bytes,7,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
-	GivenUp       *Growth `protobuf:"bytes,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Outgrown *Growth `protobuf:"bytes,7,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
+	GivenUp  *Growth `protobuf:"bytes,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// The term of the last recovery, or 0: the latest that a journal node knows of, and the one that any
+	// other was told of at its first link. A start does not read it from the file.
+	Recovery      *uint64 `protobuf:"varint,20,opt,name=recovery,proto3,oneof" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +184,13 @@ func (x *Identity) GetGivenUp() *Growth {
 		return x.GivenUp
 	}
 	return nil
+}
+
+func (x *Identity) GetRecovery() uint64 {
+	if x != nil && x.Recovery != nil {
+		return *x.Recovery
+	}
+	return 0
 }
 
 // Word that a cluster has had so many journal nodes, removed ones included.
@@ -362,7 +372,7 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"!reprise/journal/v1/identity.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"7\n" +
 	"\vClusterName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\arestore\x18\x02 \x01(\tR\arestore\"\xe4\x02\n" +
+	"\arestore\x18\x02 \x01(\tR\arestore\"\x92\x03\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x12\x14\n" +
@@ -371,7 +381,9 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"\aarchive\x18\x05 \x01(\tR\aarchive\x122\n" +
 	"\x06growth\x18\x06 \x01(\v2\x1a.reprise.journal.v1.GrowthR\x06growth\x126\n" +
 	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x125\n" +
-	"\bgiven_up\x18\b \x01(\v2\x1a.reprise.journal.v1.GrowthR\agivenUp\"T\n" +
+	"\bgiven_up\x18\b \x01(\v2\x1a.reprise.journal.v1.GrowthR\agivenUp\x12\x1f\n" +
+	"\brecovery\x18\x14 \x01(\x04H\x00R\brecovery\x88\x01\x01B\v\n" +
+	"\t_recovery\"T\n" +
 	"\x06Growth\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\bjournals\x18\x02 \x01(\rR\bjournals\x12\x1c\n" +
@@ -427,6 +439,7 @@ func file_reprise_journal_v1_identity_proto_init() {
 	}
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_lane_proto_init()
+	file_reprise_journal_v1_identity_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -32,6 +32,7 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	err := r.conflict(from, said)
 	if err == nil {
 		r.hearOfGrowth(from, said.Growth)
+		err = r.hearOfRecovery(from, said)
 	}
 	if from.Role() != model.Journal {
 		return err
@@ -135,7 +136,7 @@ func (adrift) Error() string {
 func (r *Record) Rejoin(cause error) (bool, error) {
 	found, ok := errors.AsType[adrift](cause)
 	if !ok {
-		return false, nil
+		return errors.Is(cause, errRecovered), nil
 	}
 	if err := forget(r.Disk); err != nil {
 		return true, err

@@ -163,3 +163,23 @@ func TestALaneWithNoLogLeftDoesNotTakeTheOthersWithIt(t *testing.T) {
 	}
 	nodes.Wait()
 }
+
+func TestWorkersThatRunOnThroughARecoveryBringNothingThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, local.Shape{Workers: 2})
+	c.Start(c.Nodes()...)
+	running, journals := c.Submit(relay, relayOf(300)), nodesOf(c, model.Journal)
+	awaitHashed(t, c, c.Wait(c.Submit(relay, relayOf(4))).EndEpoch+20)
+	c.Stop(journals[2])
+	c.Wait(c.Submit(relay, relayOf(10)))
+	c.Stop(journals...)
+	for _, id := range journals[:2] {
+		if err := os.RemoveAll(c.DataDir(id)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.AcceptLoss = true
+	c.Start(journals...)
+	awaitHashed(t, c, c.Wait(running).EndEpoch)
+	wantReplay(t, c.History())
+}

@@ -85,14 +85,13 @@ func (s survey) plan() (plan *historypb.RecoveryPlan, fulfilled bool) {
 // obstacle says why no plan can be made from these answers. If there is none, silent lists the replicas that it would do without.
 //
 // A silent node may be lost, or only late with the best log. The others go on without it only if each of its lanes has a
-// log left, and either enough to hold all that was committed, or its being lost is the only reason to recover at all.
+// log left, and either enough to hold all that was committed, or no majority would be lost if that node were not.
 func (s survey) obstacle() (obstacle string, silent []uint32) {
 	if running := s.those(func(a *historypb.StandResponse) bool { return !undecided(a) && len(a.Lanes) > 0 }); len(running) > 0 {
 		return fmt.Sprintf("%s must stop before the lanes can be made to fit; restart each with --accept-loss", names(running)), nil
 	}
 	var needed, doubtful []uint32
-	explained := false
-	for lane, config := range s.topology.Lanes {
+	for lane := range s.topology.Lanes {
 		voters := s.voters(lane)
 		var unheard, apart []uint32
 		logs := 0
@@ -115,15 +114,28 @@ func (s survey) obstacle() (obstacle string, silent []uint32) {
 		case logs <= len(voters)-majority(voters):
 			doubtful = append(doubtful, unheard...)
 		}
-		silent, explained = append(silent, unheard...), explained || 2*(len(voters)-len(unheard)-logs) >= len(config.Replicas)
+		silent = append(silent, unheard...)
 	}
-	if explained {
-		needed = append(needed, doubtful...)
+	for _, node := range doubtful {
+		if s.maySurvive(node) {
+			needed = append(needed, node)
+		}
 	}
 	if len(needed) > 0 {
 		return fmt.Sprintf("waiting for %s, which may hold the best log; start each with --accept-loss, and with an empty folder only if its disk is gone", names(needed)), nil
 	}
 	return "", silent
+}
+
+// maySurvive reports whether some lane may have lost half its disks although a silent node has kept its own.
+func (s survey) maySurvive(silent uint32) bool {
+	for lane, config := range s.topology.Lanes {
+		lost := slices.DeleteFunc(s.voters(lane), func(node uint32) bool { return node == silent || s.answers[node].GetLanes()[uint32(lane)] != nil })
+		if 2*len(lost) >= len(config.Replicas) {
+			return true
+		}
+	}
+	return false
 }
 
 func names(nodes []uint32) string {

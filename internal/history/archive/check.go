@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -32,6 +33,7 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 	if err != nil {
 		return err
 	}
+	partial := cmp.Or(a.CheckEnds(ctx), cut.Lag)
 	var (
 		mu      sync.Mutex
 		damage  []error
@@ -57,7 +59,7 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 	if more := len(damage) - mostNamed; more > 0 {
 		damage = append(damage[:mostNamed], fmt.Errorf("and %d more segments are damaged", more))
 	}
-	return errors.Join(append(damage, cut.Lag, err)...)
+	return errors.Join(append(damage, partial, err)...)
 }
 
 // checkSegment passes over the packs that are keys of checked, and adds the others.

@@ -137,7 +137,7 @@ func TestALaneThatEndsLongBeforeTheOthersIsNamed(t *testing.T) {
 	historytest.Eventually(t, "two segments", func() bool { return r.Epoch() > historytest.CheckpointEvery })
 	for behind, named := range map[time.Duration]bool{time.Minute: false, time.Hour: true} {
 		control := &historypb.Position{Time: int64(historytest.TimeOf(10)) + int64(behind)}
-		if err := r.Archive.lag(t.Context(), []uint64{2}, 1, 10, control); (err != nil) != named {
+		if err := r.Archive.lag(t.Context(), []uint64{2}, 1, 10, model.ControlLane, control); (err != nil) != named {
 			t.Errorf("%s behind: %v", behind, err)
 		}
 	}

@@ -22,7 +22,7 @@ type Cut struct {
 	Topology *journalpb.Topology
 	// Ends holds each lane's last archived entry.
 	Ends []uint64
-	// Lag is set if some lane ends so long before the control lane that the rest of it must be missing.
+	// Lag is set if some lane ends so long before another that the rest of it must be missing.
 	Lag error
 }
 
@@ -43,7 +43,12 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		}
 		at := last.GetEnd()
 		if ends = append(ends, at); lane > 0 && cut.Lag == nil {
-			cut.Lag = a.lag(ctx, extent, model.LaneID(lane), max(at.GetEpoch(), config.AfterEpoch), ends[model.ControlLane])
+			control := ends[model.ControlLane]
+			if reached := max(at.GetEpoch(), config.AfterEpoch); reached < control.GetEpoch() {
+				cut.Lag = a.lag(ctx, extent, model.LaneID(lane), reached, model.ControlLane, control)
+			} else {
+				cut.Lag = a.lag(ctx, extent, model.ControlLane, control.GetEpoch(), model.LaneID(lane), at)
+			}
 		}
 		// An epoch is known to be whole only once the next has begun.
 		whole := min(at.GetVerifiedEpoch(), max(at.GetEpoch(), 1)-1)
@@ -61,11 +66,12 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 // mostLag is more than a segment's age and its replicas' turns to archive it.
 const mostLag = 3 * time.Minute
 
-func (a *Archive) lag(ctx context.Context, extent []uint64, lane model.LaneID, reached uint64, control *historypb.Position) error {
-	seal, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, reached+1)
-	if behind := time.Duration(control.GetTime() - int64(seal.Time)); err == nil && seal.Epoch != 0 && behind > mostLag {
-		return fmt.Errorf("archive %s has lane %d only through epoch %d, %s before lane 0 ends; it is a partial copy, or that lane was not being archived",
-			a.location, lane, reached, behind.Round(time.Second))
+// lag returns an ErrPartial if a lane has reached only an epoch long before the end of the one that is ahead.
+func (a *Archive) lag(ctx context.Context, extent []uint64, lane model.LaneID, reached uint64, ahead model.LaneID, end *historypb.Position) error {
+	seal, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, ahead, reached+1)
+	if behind := time.Duration(end.GetTime() - int64(seal.Time)); err == nil && seal.Epoch != 0 && behind > mostLag {
+		return fmt.Errorf("archive %s %w: it has lane %d only through epoch %d, %s before lane %d ends; it is a partial copy, or that lane was not being archived",
+			a.location, ErrPartial, lane, reached, behind.Round(time.Second), ahead)
 	}
 	return nil
 }

@@ -134,7 +134,10 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	if err := a.verify(ctx, receipt); err != nil {
 		return err
 	}
-	return a.putMessage(ctx, stem+receiptSuffix, receipt, new(historypb.Receipt), mending)
+	if err := a.putMessage(ctx, stem+receiptSuffix, receipt, new(historypb.Receipt), mending); err != nil {
+		return err
+	}
+	return a.noteEnd(ctx, id.lane, stem+receiptSuffix)
 }
 
 // byCell reports whether every node can read stripes, by the rules before the segment or, for a lane's first, the present ones.

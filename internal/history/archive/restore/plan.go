@@ -143,6 +143,11 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 		return nil, err
 	}
 	defer own.Close()
+	if err := own.CheckEnds(ctx); errors.Is(err, archive.ErrPartial) {
+		return nil, refusal{fmt.Errorf("%w, or use `reprise restore --partial`. No log has been changed", err)}
+	} else if err != nil {
+		return nil, err
+	}
 	b.at.Topology = following(later(s.topology, b.topology), b.topology, model.Epoch(b.at.Epoch))
 	for lane, config := range b.at.Topology.Lanes {
 		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1)}

@@ -9,6 +9,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ type Options struct {
 	// AuthoritySince is when the new cluster's authority was made. One from before the history's end may have issued
 	// the old cluster's certificates, so what that cluster refused stays refused.
 	AuthoritySince time.Time
-	// Partial allows an archive in which some lane ends long before the others.
+	// Partial allows an archive that lacks the end of some lane.
 	Partial bool
 }
 
@@ -97,10 +98,14 @@ func Node(ctx context.Context, o Options) (End, error) {
 	}
 	defer old.Close()
 
-	if cut, err := old.Archive().CutAt(ctx, old.Extent); err != nil {
+	cut, err := old.Archive().CutAt(ctx, old.Extent)
+	if err == nil && !o.Partial {
+		err = cmp.Or(old.Archive().CheckEnds(ctx), cut.Lag)
+	}
+	if errors.Is(err, archive.ErrPartial) {
+		return End{}, fmt.Errorf("%w. To restore only through epoch %d, add --partial", err, old.End)
+	} else if err != nil {
 		return End{}, err
-	} else if cut.Lag != nil && !o.Partial {
-		return End{}, fmt.Errorf("%w. To restore only through epoch %d, add --partial", cut.Lag, cut.Epoch)
 	}
 
 	r := &restorer{Options: o, disk: dir, term: 1, old: old, carriers: rederive.NewCarriers(old.Source())}

@@ -823,9 +823,11 @@ func (x *RepairRequest) GetIndex() uint64 {
 
 // Those entries, or the snapshot that has replaced them.
 type Repair struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*RaftEntry           `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	Snapshot      *RaftSnapshot          `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Entries  []*RaftEntry           `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Snapshot *RaftSnapshot          `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// That of the entry before the first, if the sender knows it.
+	PreviousTerm  uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +874,13 @@ func (x *Repair) GetSnapshot() *RaftSnapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *Repair) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
 }
 
 // From a leader: the receiver has committed an entry that the lane no longer holds.
@@ -1069,10 +1078,11 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"latecomers\x18\v \x03(\rR\n" +
 	"latecomers\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"y\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x9e\x01\n" +
 	"\x06Repair\x124\n" +
 	"\aentries\x18\x01 \x03(\v2\x1a.reprise.mesh.v1.RaftEntryR\aentries\x129\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x1d.reprise.mesh.v1.RaftSnapshotR\bsnapshot\"\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x1d.reprise.mesh.v1.RaftSnapshotR\bsnapshot\x12#\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\n" +
 	"\n" +
 	"\bDiverged\"\x94\x01\n" +
 	"\x06Onward\x12\x12\n" +

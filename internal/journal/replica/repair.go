@@ -78,6 +78,11 @@ func (g *Group) sendRepair(p *peer, f fetched) {
 		answer.Snapshot = wireSnapshot(new(g.config.Log.Snapshot(g.config.Lane)))
 	} else if f.err != nil {
 		return
+	} else if len(f.entries) > 0 {
+		// A leader may have replaced the entries since they were read.
+		if previous := g.durable(f.lo - 1); g.durable(f.lo).term == f.entries[0].Term {
+			answer.PreviousTerm = previous.term
+		}
 	}
 	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Repair{Repair: answer}})
 }

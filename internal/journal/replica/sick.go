@@ -30,7 +30,7 @@ func (g *Group) mayCopyFrom(p *peer) bool {
 func (g *Group) askToCopy() {
 	if at := slices.IndexFunc(g.peers, g.mayCopyFrom); at >= 0 {
 		g.send(g.peers[at], &meshpb.ReplicaMessage{
-			Body: &meshpb.ReplicaMessage_RepairRequest{RepairRequest: &meshpb.RepairRequest{Index: max(g.last.index, 1)}},
+			Body: &meshpb.ReplicaMessage_RepairRequest{RepairRequest: &meshpb.RepairRequest{Index: g.last.index + 1}},
 		})
 	}
 }
@@ -38,17 +38,12 @@ func (g *Group) askToCopy() {
 // copyFrom only ever extends this log along the peer's, so it breaks no promise, and nobody counts it as an acknowledgement.
 func (g *Group) copyFrom(p *peer, m *meshpb.Repair) {
 	entries := m.GetEntries()
-	if !g.mayCopyFrom(p) || len(entries) == 0 {
+	if !g.mayCopyFrom(p) || len(entries) == 0 || g.last != (position{m.GetPreviousTerm(), entries[0].GetIndex() - 1}) {
 		return
 	}
-	if g.last.index > 0 {
-		if g.last != (position{entries[0].GetTerm(), entries[0].GetIndex()}) {
-			return
-		}
-		entries = entries[1:]
-	}
 	wire := &meshpb.RaftMessage{Type: int32(raftpb.MsgApp), Term: g.term, LogTerm: g.last.term, Index: g.last.index, Entries: entries}
-	if len(entries) == 0 || !wellFormed(wire) {
+	// Entries of a later term than this replica's show that the peer has found a leader since its report.
+	if entries[len(entries)-1].GetTerm() > g.term || !wellFormed(wire) {
 		return
 	}
 	extension := receivedMessage(p.node, g.self, wire)

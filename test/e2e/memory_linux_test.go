@@ -145,7 +145,9 @@ func TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies(t *testing.T) {
 			must(client.Call(ctx, c.api, client.API.Checkpoint, &reprisev1.CheckpointRequest{}))(t)
 		}
 	}
-	for must(client.CallSlow(ctx, c.api, time.Second, client.API.GetCluster, &reprisev1.GetClusterRequest{}))(t).Shortage == "" {
+	// The first shortage may be of garbage, and pass. One of a gigabyte lasts.
+	lasting := regexp.MustCompile(`^jobs hold \d{4} MiB`)
+	for !lasting.MatchString(must(client.CallSlow(ctx, c.api, time.Second, client.API.GetCluster, &reprisev1.GetClusterRequest{}))(t).Shortage) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	reasons, late := make(chan string, 1), make(chan *reprisev1.Job, 1)
@@ -175,8 +177,10 @@ func TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies(t *testing.T) {
 			t.Errorf("a job within its limits ended as %v", job)
 		}
 	}
-	if job := <-late; job.GetId() != large[len(large)-1].Id+1 {
-		t.Errorf("the submission that waited became %v", job)
+	// Job numbers skip when a lane is passed over, so the jobs are counted.
+	waited := <-late
+	if all := must(client.Call(ctx, c.api, client.API.ListJobs, &reprisev1.ListJobsRequest{}))(t).Jobs; len(all) != len(pieces)+1 || all[0].Id != waited.GetId() {
+		t.Errorf("the submission that waited became %v, among %d jobs", waited, len(all))
 	}
 	if verdict := must(c.api.ReplayJob(ctx, large[0].Id, nil))(t); len(verdict.Divergences) > 0 {
 		t.Errorf("the replay of a job that was spilled differs: %v", verdict)

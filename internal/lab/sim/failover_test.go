@@ -11,6 +11,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
+// promptly is how soon a new leader must be offered what was held up.
+const promptly = 4 * time.Millisecond
+
 // untilFirstOffer cuts a data lane's leader off, and returns how long its successor waits to be offered what was held up.
 func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 	const lane, cutAt = 1, 1500 * time.Millisecond
@@ -24,7 +27,11 @@ func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 		w.net.After(time.Second, w.net.Heal)
 	})
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		// A poll that happens to follow the election would hide a leader that says nothing, so those are lost.
+		unpolled := next != 0 && w.net.Now() <= elected+promptly
 		switch m := msg.(type) {
+		case *meshpb.WhoLeads:
+			return !unpolled
 		case *meshpb.ReplicaMessage:
 			if next == 0 && old != 0 && from.Node != old && from.Port == actor.LanePort(lane) && m.GetRaft().GetType() == int32(raftpb.MsgApp) {
 				next, elected = from.Node, w.net.Now()
@@ -34,7 +41,10 @@ func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 				offered = w.net.Now()
 			}
 		case *meshpb.Leader:
-			return announce || model.NodeID(m.Node) != from.Node
+			if model.NodeID(m.Node) == from.Node {
+				return announce
+			}
+			return !unpolled
 		}
 		return true
 	})
@@ -47,19 +57,10 @@ func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 // The planted bug is a leader that never names itself, so that producers find it only by asking again.
 func TestProducersReachANewLeaderWithoutAskingAgain(t *testing.T) {
 	t.Parallel()
-	// Polling can be lucky, so the seeds go on until the planted bug has shown in two.
-	const limit = 4 * time.Millisecond
-	shown := 0
-	for seed := uint64(0); seed < 4 || shown < 2 && seed < 16; seed++ {
-		if told := untilFirstOffer(t, seed, true); told > limit {
-			t.Errorf("seed %d: %v", seed, told)
+	for seed := range uint64(4) {
+		if told, polled := untilFirstOffer(t, seed, true), untilFirstOffer(t, seed, false); told > promptly || polled <= promptly {
+			t.Errorf("seed %d: %v, and %v with the planted bug", seed, told, polled)
 		}
-		if shown < 2 && untilFirstOffer(t, seed, false) > limit {
-			shown++
-		}
-	}
-	if shown < 2 {
-		t.Errorf("the planted bug showed in %d seeds", shown)
 	}
 }
 

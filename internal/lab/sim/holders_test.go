@@ -11,6 +11,8 @@ func TestRepliesComeOrAreToldThoughAllTheirHoldersRestart(t *testing.T) {
 	const deafFrom, deafUntil = 2 * time.Second, 5 * time.Second
 	w := newWorld(1, nil)
 	w.deafen(deafFrom, deafUntil)
+	// New copies first wait for word from their twins, which is longer than this cluster takes to finish its jobs.
+	w.linger = 2 * time.Second
 	w.net.After(deafUntil, func() {
 		for _, m := range w.journals {
 			m.Kill()

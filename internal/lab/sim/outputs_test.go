@@ -11,16 +11,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// Both copies' replies are dropped in spells, on both hops. They must come anyway, unless a receiver claims to have them.
+// Both copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again, or a receiver claims to have them.
 func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 	t.Parallel()
 	const spell = 600 * time.Millisecond
-	missed := func(planted bool) (found bool) {
+	missed := func(plant func(*meshpb.OutputsTaken)) (found bool) {
 		for seed := uint64(1); seed <= 3 && !found; seed++ {
 			w := newWorld(seed, nil)
 			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
-				if taken, ok := msg.(*meshpb.OutputsTaken); ok && planted {
-					taken.Taken = taken.Probed
+				if taken, ok := msg.(*meshpb.OutputsTaken); ok {
+					plant(taken)
 				}
 				_, outputs := msg.(*meshpb.Outputs)
 				return !outputs || w.healed || w.net.Now()%spell > spell/3
@@ -29,8 +29,14 @@ func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 		}
 		return found
 	}
-	if sound, planted := missed(false), missed(true); sound || !planted {
-		t.Errorf("replies were missed: %v; and with the planted bug: %v", sound, planted)
+	if missed(func(*meshpb.OutputsTaken) {}) {
+		t.Error("replies were missed")
+	}
+	if !missed(func(taken *meshpb.OutputsTaken) { taken.Probed = 0 }) {
+		t.Error("a receiver that never asks again went unnoticed")
+	}
+	if !missed(func(taken *meshpb.OutputsTaken) { taken.Taken = taken.Probed }) {
+		t.Error("a receiver that claims to have everything went unnoticed")
 	}
 }
 

@@ -37,7 +37,7 @@ func (g *Gateway) saveAndAnswer(ctx context.Context, req *reprisev1.SendRequest,
 		awaited = g.uplink.Await(questions, exchangeOf(ctx), uplink.Logged)
 	}
 	if err == nil {
-		err = g.awaitReplies(ctx, req, questions, awaited.Done, saved)
+		err = g.awaitReplies(ctx, req, questions, awaited, saved)
 	}
 	replies, overflow := awaited.Close()
 	if errors.Is(overflow, uplink.ErrTooMuch) {
@@ -46,7 +46,8 @@ func (g *Gateway) saveAndAnswer(ctx context.Context, req *reprisev1.SendRequest,
 	return &reprisev1.SendResponse{Epoch: uint64(saved.Last), Replies: replies}, cmp.Or(err, overflow)
 }
 
-func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, done <-chan struct{}, saved uplink.Saved) error {
+func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, awaited *uplink.Awaited, saved uplink.Saved) error {
+	done := awaited.Done
 	wait, from := min(time.Duration(req.WaitMs)*time.Millisecond, maxJobWait), uint64(saved.First)
 	deadline, quiet := time.Now().Add(wait), min(wait, lookAfter)
 	if saved.Repeated {
@@ -63,13 +64,14 @@ func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, 
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	case <-awaited.Doubted:
 	case <-timer.C:
 	}
 
 	looking, stop := context.WithDeadline(ctx, deadline)
 	ended := make(chan error, 1)
 	var looker sync.WaitGroup
-	looker.Go(func() { ended <- g.findReplies(looking, questions, from) })
+	looker.Go(func() { ended <- g.findReplies(looking, req, questions, from) })
 	defer looker.Wait()
 	defer stop()
 	var unreadable error
@@ -104,13 +106,15 @@ func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, 
 var errUnanswered = errors.New("the messages are saved, but a job has ended without replying; `reprise logs JOB` shows what became of them")
 
 // findReplies follows the logs of the questions' jobs until each question has its reply there.
-func (g *Gateway) findReplies(ctx context.Context, questions []uplink.Question, from uint64) error {
-	open := map[uint64]map[uplink.Question]bool{}
-	for _, q := range questions {
-		if open[q.Job] == nil {
-			open[q.Job] = map[uplink.Question]bool{}
+func (g *Gateway) findReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, from uint64) error {
+	open := map[uint64]map[uplink.Question]uint32{}
+	for _, m := range req.Messages {
+		if !m.WantReply {
+			continue
+		} else if open[m.Job] == nil {
+			open[m.Job] = map[uplink.Question]uint32{}
 		}
-		open[q.Job][q] = true
+		open[m.Job][questions[0]], questions = m.Part, questions[1:]
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(parallelLogs)
@@ -130,17 +134,27 @@ func (g *Gateway) findReplies(ctx context.Context, questions []uplink.Question, 
 
 var errAnswered = errors.New("answered")
 
-func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[uplink.Question]bool, from uint64) error {
+// findRepliesOf is given the part that each question was put to. Of the replies in one epoch, that part's come first, as its copies assume.
+func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[uplink.Question]uint32, from uint64) error {
+	// found holds the best reply so far, until its epoch has been read whole.
+	found := map[uplink.Question]*reprisev1.Reply{}
 	request := &reprisev1.LogsRequest{Job: id, FromEpoch: from, Kinds: []string{"sent"}, Follow: true}
 	err := g.readLogs(ctx, records.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
 			for _, record := range block.Records {
 				sent := record.GetSent()
 				q := uplink.Question{Job: id, Address: sent.GetAddress()}
-				if unanswered[q] {
-					delete(unanswered, q)
-					g.uplink.Replied(q, &reprisev1.Reply{Job: id, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload})
+				asked, open := unanswered[q]
+				if best := found[q]; open && (best == nil || best.Epoch == block.Epoch && best.Part != asked && block.Part == asked) {
+					found[q] = &reprisev1.Reply{Job: id, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}
 				}
+			}
+		}
+		for q, best := range found {
+			if best.Epoch <= response.ThroughEpoch || best.Part == unanswered[q] {
+				delete(found, q)
+				delete(unanswered, q)
+				g.uplink.Replied(q, best)
 			}
 		}
 		if len(unanswered) == 0 {

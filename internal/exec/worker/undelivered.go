@@ -90,7 +90,7 @@ func (c *shardCopy) reviewReplies() {
 	}
 	if c.env.Uptime() >= u.waitUntil {
 		if c.sendInherited(); u.unknown != 0 && !u.announced {
-			c.replies.Lost(u.began)
+			c.replies.Lost(replies.Loss{Before: u.began, Through: u.unknown})
 			u.announced = true
 		} else if !c.replies.Telling() {
 			u.unknown = 0

@@ -838,7 +838,9 @@ type Batch struct {
 	// How often it has heard of a loss before it, or 0 once that is confirmed.
 	Losses uint64 `protobuf:"varint,9,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Those losses were of replies that were sent at least so many nanoseconds ago.
-	LossAge       int64 `protobuf:"varint,10,opt,name=loss_age,json=lossAge,proto3" json:"loss_age,omitempty"`
+	LossAge int64 `protobuf:"varint,10,opt,name=loss_age,json=lossAge,proto3" json:"loss_age,omitempty"`
+	// Unless 0, they were of no later epoch than this.
+	LossEpoch     uint64 `protobuf:"varint,11,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *Batch) GetLossAge() int64 {
 	return 0
 }
 
+func (x *Batch) GetLossEpoch() uint64 {
+	if x != nil {
+		return x.LossEpoch
+	}
+	return 0
+}
+
 // The stream's batches through taken have come. If that is less than the number probed, the rest must be sent again.
 type OutputsTaken struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1038,9 +1047,11 @@ type Output struct {
 	// A command in this reservation, or if 0, a reply.
 	Reservation uint64 `protobuf:"varint,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// Counts from 1: commands in their reservation, replies in their cell.
-	Number        uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Tag           int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
-	Payload       *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	Number  uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Tag     int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Payload *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	// A reply to a message's own address may not be the first. The log says which is.
+	Doubtful      bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1133,13 @@ func (x *Output) GetPayload() *reprisev1.Payload {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *Output) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
 }
 
 // To the grid host of every control replica, four times a second. It is the agent's heartbeat too.
@@ -2036,7 +2054,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\aongoing\x18\x02 \x01(\bR\aongoing\"p\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
-	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xec\x01\n" +
+	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\x8b\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2048,7 +2066,9 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05round\x18\b \x01(\x04R\x05round\x12\x16\n" +
 	"\x06losses\x18\t \x01(\x04R\x06losses\x12\x19\n" +
 	"\bloss_age\x18\n" +
-	" \x01(\x03R\alossAge\"\xa1\x01\n" +
+	" \x01(\x03R\alossAge\x12\x1d\n" +
+	"\n" +
+	"loss_epoch\x18\v \x01(\x04R\tlossEpoch\"\xa1\x01\n" +
 	"\fOutputsTaken\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
@@ -2056,7 +2076,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12\x1d\n" +
 	"\n" +
-	"in_transit\x18\x06 \x01(\x04R\tinTransit\"\xc7\x01\n" +
+	"in_transit\x18\x06 \x01(\x04R\tinTransit\"\xe3\x01\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2064,7 +2084,8 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\vreservation\x18\x04 \x01(\x04R\vreservation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\"%\n" +
+	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12\x1a\n" +
+	"\bdoubtful\x18\b \x01(\bR\bdoubtful\"%\n" +
 	"\rWatchSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa0\x01\n" +
 	"\x0eScheduleUpdate\x12\x14\n" +

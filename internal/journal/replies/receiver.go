@@ -1,6 +1,7 @@
 package replies
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,8 +13,8 @@ import (
 
 // Receiver takes the batches of one sender, and of those that follow it at its address.
 type Receiver struct {
-	// LostBefore is the uptime before which the replies of the latest loss were sent.
-	LostBefore time.Duration
+	// Latest is the loss that was last reported.
+	Latest Loss
 
 	stream, taken, losses uint64
 	// A relay's receiver has passed on the batches through passed. marks say how far it had come at each probe since.
@@ -41,9 +42,9 @@ func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func(
 		lost, *r = b.Late && r.stream != 0, Receiver{stream: b.Stream}
 	}
 	if lost = lost || b.Dropped > r.taken; lost {
-		r.LostBefore = env.Uptime()
+		r.Latest = AllBefore(env.Uptime())
 	} else if lost = b.Losses > r.losses; lost {
-		r.LostBefore = env.Uptime() - time.Duration(b.LossAge)
+		r.Latest = Loss{env.Uptime() - time.Duration(b.LossAge), cmp.Or(model.Epoch(b.LossEpoch), Never)}
 	}
 	r.taken, r.losses = max(r.taken, b.First-1), max(r.losses, b.Losses)
 	switch {

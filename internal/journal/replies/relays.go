@@ -18,8 +18,8 @@ const (
 
 // Relays is a listener's side of all the relays. The zero value is ready for use.
 type Relays struct {
-	// LostBefore is the uptime before which the replies of the latest loss were sent.
-	LostBefore time.Duration
+	// Latest is the loss that was last reported.
+	Latest Loss
 
 	accounts map[model.NodeID]*account
 	topology *journalpb.Topology
@@ -90,7 +90,7 @@ func (all *Relays) Renew(env actor.Env, topology *journalpb.Topology, addresses 
 		}
 	}
 	if lost {
-		all.LostBefore = now
+		all.Latest = AllBefore(now)
 	}
 	return lost
 }
@@ -110,11 +110,11 @@ func (all *Relays) Take(env actor.Env, relay model.NodeID, m *meshpb.Outputs) (o
 	a := all.of(relay, env.Uptime())
 	forgot := a.doubted != 0 && m.GetBatch() != nil && m.Batch.Stream != a.stream
 	if outputs, lost = a.Take(env, m); forgot {
-		lost, a.doubted, a.LostBefore = true, 0, env.Uptime()
+		lost, a.doubted, a.Latest = true, 0, AllBefore(env.Uptime())
 	}
 	// Before 0, this node had not started.
-	if lost = lost && a.LostBefore >= 0; lost {
-		all.LostBefore = a.LostBefore
+	if lost = lost && a.Latest.Before >= 0; lost {
+		all.Latest = a.Latest
 	}
 	return outputs, lost
 }

@@ -104,7 +104,7 @@ func TestALossIsToldOnce(t *testing.T) {
 			for range h.sender.Batches([]*meshpb.Output{large, large, large}) {
 			}
 		}, 1},
-		"a loss before the sender": {func(h *hop) { h.sender.Lost(0) }, 1},
+		"a loss before the sender": {func(h *hop) { h.sender.Lost(AllBefore(0)) }, 1},
 		"a sender that took over":  {func(h *hop) { h.sender = NewSender(h.env, false) }, 0},
 		"one that came late":       {func(h *hop) { h.sender = NewSender(h.env, true) }, 1},
 	} {

@@ -71,10 +71,10 @@ type Sender struct {
 	droppedFrom model.Epoch
 	// losses counts the calls of Lost, of which the receiver has confirmed told. round counts the repeats.
 	losses, told, round uint64
-	// lostBefore is the uptime before which the replies of those losses were sent.
-	lostBefore time.Duration
-	kept       []batch
-	bytes      int
+	// lost covers those that it has not.
+	lost  Loss
+	kept  []batch
+	bytes int
 }
 
 type batch struct {
@@ -98,7 +98,7 @@ func (s *Sender) message(number uint64, outputs []*meshpb.Output) *meshpb.Output
 		Node: uint32(self.Node), Port: uint32(self.Port),
 	}
 	if s.losses > s.told {
-		b.Losses, b.LossAge = s.losses, int64(s.env.Uptime()-s.lostBefore)
+		b.Losses, b.LossAge, b.LossEpoch = s.losses, int64(s.env.Uptime()-s.lost.Before), uint64(s.lost.Through)
 	}
 	return &meshpb.Outputs{Outputs: outputs, Batch: b}
 }
@@ -138,12 +138,27 @@ func (s *Sender) next(outputs []*meshpb.Output) *meshpb.Outputs {
 	return s.message(s.last(), outputs)
 }
 
-// Lost tells the receiver that replies which may have been its own, sent before that uptime, never reached this sender.
-func (s *Sender) Lost(before time.Duration) {
-	if s.losses > s.told {
-		before = max(before, s.lostBefore)
+// Loss says which replies may be lost, so that a listener that began later is left alone.
+type Loss struct {
+	// They were sent before that uptime, and are of no epoch after Through.
+	Before  time.Duration
+	Through model.Epoch
+}
+
+// AllBefore is the loss of replies of any epoch.
+func AllBefore(uptime time.Duration) Loss { return Loss{uptime, Never} }
+
+// And covers both losses.
+func (l Loss) And(other Loss) Loss {
+	return Loss{max(l.Before, other.Before), max(l.Through, other.Through)}
+}
+
+// Lost tells the receiver that replies which may have been its own never reached this sender.
+func (s *Sender) Lost(loss Loss) {
+	if s.Telling() {
+		loss = loss.And(s.lost)
 	}
-	s.losses, s.lostBefore = s.losses+1, before
+	s.losses, s.lost = s.losses+1, loss
 }
 
 // Telling reports whether a loss has yet to be confirmed.

@@ -32,10 +32,11 @@ type relay struct {
 	leases    map[uint64][]lease
 	// missed holds the addresses whose replies found no listener: a session's until that uptime, and an agent's until it is told.
 	missed map[uint64]time.Duration
-	// Until overflowUntil, any address may have missed replies. Until lostUntil, any new listener may have, if they were sent before lostBefore.
-	overflowUntil, lostUntil, lostBefore time.Duration
-	now                                  time.Duration // as of the last message
-	presence                             replies.Presence
+	// Until overflowUntil, any address may have missed replies. Until lostUntil, any new listener may have missed those of lost.
+	overflowUntil, lostUntil time.Duration
+	lost                     replies.Loss
+	now                      time.Duration // as of the last message
+	presence                 replies.Presence
 	// strays are the times of replies that no listener here will confirm. Copies keep them while theirs may yet come.
 	strays []time.Duration
 	// delivered holds the latest epoch through which a copy of each shard, which has one port on every worker, has delivered its replies.
@@ -93,7 +94,7 @@ func (r *relay) listen(env actor.Env, from actor.Addr, m *meshpb.Listen) {
 	if l == nil {
 		l = &listener{Sender: replies.NewSender(env, r.early == nil || r.earlySize >= earlyBytes), addr: from}
 		if r.listeners[from] = l; r.now < r.lostUntil {
-			l.Lost(r.lostBefore)
+			l.Lost(r.lost)
 		}
 	}
 	l.expires = r.now + listenLease
@@ -109,7 +110,7 @@ func (r *relay) listen(env actor.Env, from actor.Addr, m *meshpb.Listen) {
 		reply.Addresses = append(reply.Addresses, address)
 		if missed && from.Node.Role() == model.Agent {
 			delete(r.missed, address)
-			l.Lost(r.now)
+			l.Lost(replies.AllBefore(r.now))
 		} else if missed {
 			reply.Missed = append(reply.Missed, address)
 		}
@@ -179,13 +180,13 @@ func (r *relay) take(env actor.Env, m *meshpb.Outputs) {
 	s.expires = r.now + listenLease
 	outputs, lost := s.TakeForOthers(env, m, func() time.Duration { return r.cleared(r.now) })
 	if lost {
-		if r.now >= r.lostUntil || s.LostBefore > r.lostBefore {
-			r.lostBefore = s.LostBefore
+		if r.now >= r.lostUntil {
+			r.lost = s.Latest
 		}
-		r.lostUntil = r.now + replies.LongestTransit
+		r.lost, r.lostUntil = r.lost.And(s.Latest), r.now+replies.LongestTransit
 		r.stray()
 		for _, l := range r.listeners {
-			l.Lost(s.LostBefore)
+			l.Lost(s.Latest)
 		}
 	}
 	r.forward(outputs)

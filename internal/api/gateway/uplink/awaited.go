@@ -22,6 +22,8 @@ type Question struct {
 type Awaited struct {
 	// Done is closed once all have their replies, or there is no room for them.
 	Done chan struct{}
+	// Doubted has a value once a push has come that may not be the first reply.
+	Doubted chan struct{}
 
 	all       *awaiting
 	questions []Question
@@ -68,7 +70,7 @@ func (u *Uplink) Await(questions []Question, account Account, origin Origin) *Aw
 	all, address := &u.awaiting, model.Mailbox(questions[0].Address)
 	a := &Awaited{
 		Done: make(chan struct{}), all: all, questions: questions, replies: make([]*reprisev1.Reply, len(questions)), missing: len(questions),
-		origin: origin, account: account,
+		Doubted: make(chan struct{}, 1), origin: origin, account: account,
 	}
 	all.mu.Lock()
 	if all.questions == nil {
@@ -122,6 +124,18 @@ func (all *awaiting) replied(q Question, reply *reprisev1.Reply, origin Origin) 
 		delete(all.questions, q)
 	} else {
 		all.questions[q] = others
+	}
+}
+
+// doubt sends those who wait for a reply to the log.
+func (all *awaiting) doubt(q Question) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, at := range all.questions[q] {
+		select {
+		case at.Doubted <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -57,6 +57,8 @@ type Listener struct {
 	confirmed   chan struct{}
 	// opened is the uptime at which the actor took it.
 	opened time.Duration
+	// sealed is an epoch that was sealed before it opened, whose replies it is not owed.
+	sealed model.Epoch
 	// promised says that Listen has returned.
 	promised atomic.Bool
 
@@ -71,7 +73,7 @@ type Listener struct {
 
 // Listen returns once the relays forward an address's replies, which they do until ctx ends.
 func (u *Uplink) Listen(ctx context.Context, address uint64, account Account) *Listener {
-	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, account: account, confirmed: make(chan struct{})}
+	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, account: account, sealed: model.Epoch(u.Jobs.Epoch()), confirmed: make(chan struct{})}
 	context.AfterFunc(ctx, func() { l.fail(ctx.Err()) }) // Its reader may be stuck in a write.
 	u.node.Post(u.self, l)
 	select {
@@ -236,7 +238,7 @@ func (r *listening) tellLoss(lost bool) {
 	if lost {
 		for _, listeners := range r.listeners {
 			for _, l := range listeners {
-				if l.opened <= r.relays.LostBefore {
+				if l.opened <= r.relays.Latest.Before && l.sealed < r.relays.Latest.Through {
 					l.fail(ErrLost)
 				}
 			}
@@ -249,8 +251,11 @@ func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
 	r.tellLoss(lost)
 	for _, out := range outputs {
 		if model.IsOwnAddress(out.Address) {
-			reply := replyOf(out)
-			r.awaiting.replied(Question{reply.Job, out.Address}, reply, PushedOrLogged)
+			if q := (Question{uint64(model.CellID(out.Cell).Job()), out.Address}); out.Doubtful {
+				r.awaiting.doubt(q)
+			} else {
+				r.awaiting.replied(q, replyOf(out), PushedOrLogged)
+			}
 			continue
 		}
 		listeners := r.listeners[out.Address]

@@ -82,6 +82,31 @@ func TestAJobThatJoinsASweptGroupIsReachedByItsNextFault(t *testing.T) {
 	}
 }
 
+func TestAFaultTakesTheMembersOfAGroupThatAreAlreadyEnding(t *testing.T) {
+	d := newDriver()
+	for range 4 {
+		d.apply(submit("ada", "", program, &reprisev1.JobSpec{Parts: 2, OnFault: abortOwner.OnFault}))
+	}
+	d.apply(
+		control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: 2}}),
+		control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: 3}}),
+		requests(cellOf(4, 0), ended(reprisev1.JobState_JOB_STATE_SUCCEEDED, nil)),
+		fails(cellOf(1, 0), "a bug"),
+	)
+	if affected := d.seal(ms).Faults[0].Affected; len(affected) != 4 {
+		t.Errorf("the fault reached %v", affected)
+	}
+}
+
+func TestAJobThatIsShedSparesItsGroup(t *testing.T) {
+	d := newDriver()
+	d.apply(submit("ada", "", program, abortOwner), submit("ada", "", program, abortOwner))
+	d.apply(control(model.SourceOf(model.NodeOf(model.Worker, 1), 0), &journalpb.Control{Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: 1}}}))
+	if d.seal(ms); d.job(1).State != reprisev1.JobState_JOB_STATE_TERMINATING || d.job(2).State != reprisev1.JobState_JOB_STATE_RUNNING {
+		t.Errorf("got %v and %v", d.job(1), d.job(2))
+	}
+}
+
 func TestNoticesDoNotGrowWithPartsTimesDevices(t *testing.T) {
 	const devices = 1000
 	provider := strings.Repeat("p", 200)

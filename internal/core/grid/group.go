@@ -42,15 +42,16 @@ func (g *Grid) sweepGroups(f *fault, hits []*hit) {
 	}
 	var members []*hit
 	for _, origin := range hits {
-		if origin.job.policy != reprisev1.OnFault_ON_FAULT_ABORT_OWNER || g.groups[origin.job.groupKey()] == nil {
+		shed := !origin.own && len(origin.lost) == 0
+		if shed || origin.job.policy != reprisev1.OnFault_ON_FAULT_ABORT_OWNER || g.groups[origin.job.groupKey()] == nil {
 			continue
 		}
 		for _, member := range g.groups[origin.job.groupKey()].Values() {
-			if !member.stopped {
+			if len(member.terminatedBy) == 0 {
 				members = append(members, &hit{job: member, action: reprisev1.Action_ACTION_TERMINATE, through: origin.job.id})
 			}
 		}
-		delete(g.groups, origin.job.groupKey()) // All are stopped now, so no later fault need visit them.
+		delete(g.groups, origin.job.groupKey()) // All are terminated now, so no later fault need visit them.
 	}
 	if len(members) > 0 {
 		g.strikeMore(f, members)

@@ -1,6 +1,6 @@
 package rules
 
-// SweepsGroupsOnce says that a fault which reaches a group takes only the members that have not been told to end, and logs
+// SweepsGroupsOnce says that a fault which reaches a group takes only the members that no fault has terminated, and logs
 // each in a record of its own. Before, every fault listed and told them all, which cost a failing group the square of its size.
 func (s Set) SweepsGroupsOnce() bool { return s.Version() >= 3 }
 

@@ -52,7 +52,7 @@ type gridLog struct {
 	faults map[uint64]map[int]bool
 	// owed are the holders of far windows that a fault has yet to reach, with the epoch by which it must.
 	owed map[member]uint64
-	// sweeping are the members of groups that a fault must take in its own epoch, which is given, having found them running.
+	// sweeping are the members of groups that a fault must take in its own epoch, which is given.
 	sweeping map[member]uint64
 	heirs    *heirs.Watch
 }
@@ -159,6 +159,9 @@ func (g *gridLog) scopeChange(block *reprisev1.Block, change *reprisev1.ScopeCha
 	case change.Affected != nil:
 		listed := map[uint64]reprisev1.Action{j.ID: change.Affected.Action, change.Affected.ThroughJob: change.Affected.Action}
 		_, named := g.named(g.faults[m.fault], listed, 0)[j.ID]
+		if through := g.byID[change.Affected.ThroughJob]; through != nil && !through.scopes[m.fault] {
+			named = false
+		}
 		if !j.scopes[m.fault] {
 			g.verdict.Affected++
 		}
@@ -284,8 +287,8 @@ func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
 		case ok || !must:
 		case near[id]:
 			g.violation(Containment, "fault %d leaves out job %d", f.Id, id)
-		case !all[id]: // A member of a group has a record of its own, unless it has been told to end.
-			if g.byID[id].closingAt == 0 {
+		case !all[id]: // A member of a group has a record of its own, unless an earlier fault has terminated it.
+			if g.byID[id].terminatedAt == 0 {
 				g.sweeping[member{f.Id, id}] = block.Epoch
 			}
 		default:

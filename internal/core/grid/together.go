@@ -45,6 +45,8 @@ func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
 	for i, book := range books {
 		book.Duration, book.At, book.AtLeast, book.Movable, book.Awaited = books[0].Duration, books[0].At, 0, false, false
 		group[i] = g.draft(p, book, false)
+		// To try other devices it would forfeit these windows, which a job that takes no freed time could not have again.
+		group[i].stated = group[i].stated || book.At != 0 && p.job.apart && g.Rules().WeighsDodging()
 	}
 	reason := g.searchTogether(group, books)
 	if reason == accepted && !g.affords(p.job, group[0].Length()*model.Time(len(group))) {

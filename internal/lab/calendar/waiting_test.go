@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // The device comes back while the cell's request to keep its place is on its way.
@@ -44,6 +45,31 @@ func TestADomainGetsAFarTimeOnTheOnlyFreeDeviceThoughThatIsDown(t *testing.T) {
 		s.Restore("p/0")
 		s.pass(1)
 		s.wantResult(joint, "[p/0 a/0]")
+	})
+}
+
+func TestAJointBookingThatTakesNoFreedTimeGetsAFarTimeOnADeviceThatIsDown(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.start("bob", "book(['p/1', 'q/0'], 3600, at=AT(86400))"+stay, nil)
+		s.Fail("p/0")
+		s.pass(0.1)
+		job := s.start("ada", "return [w.error or w.device for w in book(['quantum', 'analog'], 600, at=AT(86400))]", &reprisev1.JobSpec{NoFreedTime: true})
+		s.pass(1)
+		s.Restore("p/0")
+		s.pass(1)
+		s.wantResult(job, "[p/0 a/0]")
+	})
+}
+
+// It forfeits the analog window along with the one that is down, and may not take that time again.
+func TestAJointBookingThatTakesNoFreedTimeDodgesAnOutageThatCoversItsTime(t *testing.T) {
+	knownbug.Fails(t, `\[time_taken time_taken\]`)
+	tell(t, present, func(s *story) {
+		s.failFor(2*86400, "p/0")
+		s.pass(0.1)
+		job := s.start("ada", "return [w.error or w.device for w in book(['quantum', 'analog'], 600, at=AT(86400))]", &reprisev1.JobSpec{NoFreedTime: true})
+		s.pass(1)
+		s.wantResult(job, "[q/0 a/0]")
 	})
 }
 

@@ -6,7 +6,8 @@
 
 **Fix.** Each change carries `seen_epoch`, which its sender reads before the first attempt, and which is past every change that had been confirmed.
 In semantics 3 the grid keeps the highest for each project and window, and rejects a lower one as `late`. Ties go by a checksum, so a repeat does
-nothing. A mark is kept for 100,000 epochs, and an older change is refused. Agents order the control of simulated devices likewise.
+nothing. A mark is kept for 100,000 epochs, and an older change is refused. Agents order the control of simulated devices likewise,
+and a late request for a whole provider spares the devices that have had a later one.
 
 Both clients read the epoch by themselves. For any other caller the gateway reads it, which covers its own repeats, and lets a slow node see that
 its caller has left.
@@ -20,3 +21,7 @@ within seconds, and a change of topology names the version that it replaces.
 
 **Tests.** `TestASlowAttemptUndoesNoLaterChange`, `TestALateAttemptNeverUndoesALaterQuota`, `TestALateAttemptNeverUndoesLaterMaintenance`,
 `TestALateAttemptToControlADeviceUndoesNothing`.
+
+**Still open.** A request without `seen_epoch` that is held up before it reaches a node looks like a new one, and can undo a later change. Refusing
+all such requests would break every earlier client. Until semantics 3 is in force, no request has one. `TestASlowAttemptWithoutAnEpochUndoesNoLaterChange`
+is expected to fail.

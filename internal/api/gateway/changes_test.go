@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // callWithSlowAttempt makes a call, and returns a function that lets one more of its attempts arrive.
@@ -47,4 +49,24 @@ func TestASlowAttemptUndoesNoLaterChange(t *testing.T) {
 		t.Errorf("the calendar has %v", windows)
 	}
 	refused(t, connect.CodeInvalidArgument, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota(0).Quota, SeenEpoch: 1 << 40})
+}
+
+// An earlier client, or plain HTTP, names no epoch. A node cannot tell its late attempt from a new request.
+func TestASlowAttemptWithoutAnEpochUndoesNoLaterChange(t *testing.T) {
+	knownbug.Fails(t, `the late attempt has set 1h`)
+	c := startCluster(t)
+	setQuota := func(allowance time.Duration) {
+		call(t, c.operator, func(api client.API, ctx context.Context, r *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error) {
+			plain := connect.NewRequest(&reprisev1.SetQuotaRequest{Quota: r.Msg.Quota})
+			maps.Copy(plain.Header(), r.Header())
+			return api.SetQuota(ctx, plain)
+		}, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "p", Allowance: durationpb.New(allowance)}})
+	}
+	attempt := func() { setQuota(time.Hour) }
+	attempt()
+	setQuota(time.Minute)
+	attempt()
+	if got := call(t, c.operator, client.API.ListUsage, &reprisev1.ListUsageRequest{}).Usage[0].Quota.Allowance.AsDuration(); got != time.Minute {
+		t.Errorf("the late attempt has set %v", got)
+	}
 }

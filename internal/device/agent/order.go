@@ -4,6 +4,8 @@ import (
 	"maps"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
@@ -13,6 +15,26 @@ type controlOrder map[controlled]uint64
 
 // controlled is a setting of a device or provider or, with no name, whether it is up.
 type controlled struct{ target, setting string }
+
+// controlAmong is control for a provider with these devices. A request for all that
+// a later one for some has overtaken becomes one for each, so that it spares those.
+func (o *controlOrder) controlAmong(devices []*device, request *reprisev1.ControlDeviceRequest, pass func(*reprisev1.ControlDeviceRequest) error) error {
+	seen, overtaken := request.GetSeenEpoch(), false
+	for thing, last := range *o {
+		overtaken = overtaken || seen != 0 && last > seen && strings.HasPrefix(thing.target, request.Target+"/")
+	}
+	if !overtaken {
+		return o.control(request, pass)
+	}
+	for _, d := range devices {
+		one := proto.CloneOf(request)
+		one.Target = d.name
+		if err := o.control(one, pass); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // control passes on what is left of a request once all that a later one has set is taken out.
 func (o *controlOrder) control(request *reprisev1.ControlDeviceRequest, pass func(*reprisev1.ControlDeviceRequest) error) error {

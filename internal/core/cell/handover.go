@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -28,9 +29,10 @@ func (c *Cell) succeed(s *journalpb.Succession) {
 	}
 }
 
-// missed ends a window that no agent will close.
+// missed ends the commands of a window that was never opened. The window is remembered as usual,
+// since an agent that is behind may yet pass on what a free-running device produced in its time.
 func (c *Cell) missed(id uint64) {
 	if r := c.current(id); r != nil && r.state >= granted {
-		c.closed(r)
+		c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
 	}
 }

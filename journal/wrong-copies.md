@@ -24,3 +24,33 @@ We expected to pay for it in telemetry lag, since hashes now wait for the settle
 50 ms while they are busy. The lag at the end of `corvane` was 129 to 190 ms in six runs.
 
 Seed 113 passes, and is kept.
+
+## What it has already said
+
+The balance kept replay whole, and did nothing for the job. A wrong result stood for good, a wrong command ran, and an extra crossing
+took the number of a right one, so that its job hung. Semantics 3 adds two things.
+
+**What cannot be undone waits for a second worker.** A copy holds a cell's end, its failure and its commands, and claims their marks
+at its lane's leader. They leave once another worker has claimed the same, or the copy's digests are agreed through their epoch. After
+250 ms for a command and 500 ms for the others they leave anyway, and at once if the twin is that far behind, but never while the
+shard's copies are known to differ. A twin that is on the path of commands is not fed in batches: with batches, one closed loop took 10 ms an iteration and not 2.
+
+| Option | Why not |
+|---|---|
+| Wait until the epoch is verified | Adds 50 ms and more to each command, and a busy neighbour in the shard would hold it up |
+| The agent waits for both copies' commands | It cannot know of a dispute, so a command that only the wrong copy sends would run after the bound |
+
+**Whatever took effect is audited.** Every reply, command and crossing has a `Sent` record, and the hash of that is its mark. A copy
+remembers the marks of its recent blocks. A replica keeps the marks of the outputs that its relay took, and once their epoch is verified,
+asks a copy that has been compared whether it sent them. It keeps those of stamps too, and asks about them only when their epoch is
+unbalanced. A denial goes to the grid, as a fault whose scope is the sender and the destination. Both are marked, which `status` and `verify` show.
+A wrong crossing or command also ends its sender, whose stream or outcome is now false. If the crossing was for the grid, the grid
+ends the part itself, since the cell's own last crossing may be dropped as a repeat.
+
+| Option | Why not |
+|---|---|
+| Add replies and commands to the epoch's sum | A relay takes only some of them, and some twice, so its sum is not that of the agreed copies. A sum also names no job. |
+| Blame every stamp of an unbalanced epoch | One flipped bit would end every job that sent anything in those 10 ms |
+| Blame what no twin has repeated | A lost message or a slow twin would end sound jobs |
+
+A worker's word that its crossings are stamped now counts only as far as its digests are agreed. Otherwise a copy that left one out could settle the epoch before the right one came.

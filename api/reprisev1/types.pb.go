@@ -686,7 +686,10 @@ type Job struct {
 	ArgsOmitted   bool `protobuf:"varint,17,opt,name=args_omitted,json=argsOmitted,proto3" json:"args_omitted,omitempty"`
 	ResultOmitted bool `protobuf:"varint,18,opt,name=result_omitted,json=resultOmitted,proto3" json:"result_omitted,omitempty"`
 	// What has held a part back for a second or more, and what would help. Only GetJob sets it, if asked to check_pace.
-	Behind        string `protobuf:"bytes,19,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind string `protobuf:"bytes,19,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Set if a faulty worker sent something in this job's name, or to this job, that the sender's log does not show.
+	// Its result, error, replies and devices' outcomes may then be wrong.
+	Mismatch      *Mismatch `protobuf:"bytes,20,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +857,67 @@ func (x *Job) GetBehind() string {
 	return ""
 }
 
+func (x *Job) GetMismatch() *Mismatch {
+	if x != nil {
+		return x.Mismatch
+	}
+	return nil
+}
+
+type Mismatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fault that logged it.
+	Fault uint64 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	// The latest epoch in which such a thing was sent.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mismatch) Reset() {
+	*x = Mismatch{}
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mismatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mismatch) ProtoMessage() {}
+
+func (x *Mismatch) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
+func (*Mismatch) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Mismatch) GetFault() uint64 {
+	if x != nil {
+		return x.Fault
+	}
+	return 0
+}
+
+func (x *Mismatch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type Device struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "provider/name"
@@ -873,7 +937,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +949,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +962,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Device) GetName() string {
@@ -977,7 +1041,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1053,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1066,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reservation) GetJob() uint64 {
@@ -1085,7 +1149,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1161,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1174,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fault) GetId() uint64 {
@@ -1210,7 +1274,7 @@ type Affected struct {
 
 func (x *Affected) Reset() {
 	*x = Affected{}
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1286,7 @@ func (x *Affected) String() string {
 func (*Affected) ProtoMessage() {}
 
 func (x *Affected) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1299,7 @@ func (x *Affected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Affected.ProtoReflect.Descriptor instead.
 func (*Affected) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Affected) GetJob() uint64 {
@@ -1300,7 +1364,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\x96\x05\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xc8\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1324,7 +1388,11 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"waitingFor\x12!\n" +
 	"\fargs_omitted\x18\x11 \x01(\bR\vargsOmitted\x12%\n" +
 	"\x0eresult_omitted\x18\x12 \x01(\bR\rresultOmitted\x12\x16\n" +
-	"\x06behind\x18\x13 \x01(\tR\x06behind\"\xaa\x02\n" +
+	"\x06behind\x18\x13 \x01(\tR\x06behind\x120\n" +
+	"\bmismatch\x18\x14 \x01(\v2\x14.reprise.v1.MismatchR\bmismatch\"6\n" +
+	"\bMismatch\x12\x14\n" +
+	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xaa\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12*\n" +
@@ -1435,7 +1503,7 @@ func file_reprise_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_reprise_v1_types_proto_goTypes = []any{
 	(Domain)(0),                   // 0: reprise.v1.Domain
 	(OnFault)(0),                  // 1: reprise.v1.OnFault
@@ -1445,11 +1513,12 @@ var file_reprise_v1_types_proto_goTypes = []any{
 	(*Payload)(nil),               // 5: reprise.v1.Payload
 	(*JobSpec)(nil),               // 6: reprise.v1.JobSpec
 	(*Job)(nil),                   // 7: reprise.v1.Job
-	(*Device)(nil),                // 8: reprise.v1.Device
-	(*Reservation)(nil),           // 9: reprise.v1.Reservation
-	(*Fault)(nil),                 // 10: reprise.v1.Fault
-	(*Affected)(nil),              // 11: reprise.v1.Affected
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*Mismatch)(nil),              // 8: reprise.v1.Mismatch
+	(*Device)(nil),                // 9: reprise.v1.Device
+	(*Reservation)(nil),           // 10: reprise.v1.Reservation
+	(*Fault)(nil),                 // 11: reprise.v1.Fault
+	(*Affected)(nil),              // 12: reprise.v1.Affected
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
 }
 var file_reprise_v1_types_proto_depIdxs = []int32{
 	1,  // 0: reprise.v1.JobSpec.on_fault:type_name -> reprise.v1.OnFault
@@ -1457,22 +1526,23 @@ var file_reprise_v1_types_proto_depIdxs = []int32{
 	2,  // 2: reprise.v1.Job.state:type_name -> reprise.v1.JobState
 	5,  // 3: reprise.v1.Job.result:type_name -> reprise.v1.Payload
 	3,  // 4: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
-	12, // 5: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	12, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
-	0,  // 7: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
-	12, // 8: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	12, // 9: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
-	12, // 10: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	12, // 11: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	12, // 12: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 13: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	11, // 14: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	4,  // 15: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 5: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	13, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
+	8,  // 7: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
+	0,  // 8: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
+	13, // 9: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
+	13, // 10: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	13, // 11: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	13, // 12: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	13, // 13: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	3,  // 14: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	12, // 15: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	4,  // 16: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }
@@ -1490,7 +1560,7 @@ func file_reprise_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_types_proto_rawDesc), len(file_reprise_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

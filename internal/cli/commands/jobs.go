@@ -193,10 +193,20 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("submitted", job.SubmittedAt)
 	t.detail("took", took(job))
 	t.detail("faults", job.Faults)
+	t.detail("untrusted", untrusted(job))
 	t.detail("reason", format.Name(job.Reason))
 	t.detail("error", strings.TrimSpace(job.Error))
 	t.detail("result", format.Payload(job.Result))
 	return t
+}
+
+// untrusted says why a job's outputs may be wrong, if they may.
+func untrusted(job *reprisev1.Job) string {
+	if job.Mismatch == nil {
+		return ""
+	}
+	return fmt.Sprintf("fault %d, a divergence: a faulty worker sent something wrong from or to this job, "+
+		"so its result, error, replies and device outcomes may be wrong; run it again", job.Mismatch.Fault)
 }
 
 func took(job *reprisev1.Job) any {

@@ -23,7 +23,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check an evidence file's signature, and replay its job offline",
 		Long: "Check that a cluster signed an evidence file, and replay its job against the digests saved live.\n\n" +
 			"No cluster is contacted. The key to trust comes from --key, or else from the client configuration,\n" +
-			"and never from the file. The exit code is 1 if any byte was changed or any record differs.",
+			"and never from the file. The exit code is 1 if any byte was changed or any record differs,\n" +
+			"or if a faulty worker touched the job.",
 		Example: "  reprise verify vqe.evidence\n  reprise verify vqe.evidence --key \"$(jq -r .cluster_key client.json)\"",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -41,8 +42,12 @@ func newVerifyCommand() *cobra.Command {
 		if !client.Final(verdict.Job.State) {
 			text.detail("covers", fmt.Sprintf("only the run through epoch %d", verdict.Through))
 		}
-		report := format.Message(verdict.Job).With("verified", verdict.Divergence == nil).With("through_epoch", verdict.Through)
-		return out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", verdictOf("The replay", verdict.Report, began))
+		report := format.Message(verdict.Job).With("verified", verdict.Divergence == nil && verdict.Job.Mismatch == nil).With("through_epoch", verdict.Through)
+		err = out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", verdictOf("The replay", verdict.Report, began))
+		if verdict.Job.Mismatch != nil {
+			err = errors.Join(err, fmt.Errorf("%s is not verified: %s", args[0], untrusted(verdict.Job)))
+		}
+		return err
 	}
 	return command
 }

@@ -125,6 +125,10 @@ func (g *Grid) shed(id uint64, worker model.NodeID, s *journalpb.Shed) reprisev1
 // divergence logs that a copy was outvoted. No process is acted on, since the
 // copies that agreed go on; the job is listed so that its owner can see it.
 func (g *Grid) divergence(id uint64, d *journalpb.Divergence) {
+	if len(d.Sends) > 0 {
+		g.mismatch(id, d)
+		return
+	}
 	if id == g.omitted {
 		return
 	}

@@ -66,6 +66,7 @@ type shardCopy struct {
 	running, leaving bool
 
 	commands commandSender
+	twinning twinning
 
 	loadSince, busy time.Duration
 	millicores      int
@@ -137,6 +138,8 @@ func (c *shardCopy) receive(from actor.Addr, msg any) {
 		c.closeCells()
 		c.governor.pool.Release(&c.governor)
 		c.telemetry.Flush(c.env)
+	default:
+		c.receiveAboutTwins(from, msg)
 	}
 }
 
@@ -171,6 +174,7 @@ func (c *shardCopy) flush() {
 
 	complete := c.complete()
 	report := c.subscriber.ReportDue(complete)
+	c.ready.crossings = c.twinning.siftCrossings(c.ready.crossings, c.env.Uptime())
 	c.ready.crossings = c.unsure.sift(c.ready.crossings, c.lane, c.subscriber)
 	if report || len(c.ready.crossings) > 0 {
 		c.handOver(complete)
@@ -178,6 +182,7 @@ func (c *shardCopy) flush() {
 	if c.commands.due() {
 		c.sendCommands()
 	}
+	c.holdCommands()
 	c.sendOutputs()
 	if report {
 		c.telemetry.Flush(c.env)
@@ -196,7 +201,7 @@ func (c *shardCopy) Brief() bool {
 }
 
 func (c *shardCopy) handOver(complete model.Epoch) {
-	complete = c.parked.complete(complete)
+	complete = c.twinning.complete(c.parked.complete(complete))
 	for i := range c.held.crossings {
 		complete = min(complete, c.held.crossings[i].Epoch-1)
 	}
@@ -245,7 +250,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 		return cmp.Or(bug, err)
 	}
 	cells.PaceCommands()
-	c.commands = commandSender{}
+	c.commands, c.twinning = commandSender{}, twinning{}
 	c.cells = cells.Govern(&c.governor)
 	c.throttle()
 	return unpack(outboxed, c.Crossing)
@@ -254,6 +259,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.outbox.advance(marker)
 	c.undelivered.advance(marker)
+	c.twinning.advance(marker)
 	c.commands.markedAt = marker.Time
 	return c.cells.Push(in)
 }
@@ -283,6 +289,7 @@ func (c *shardCopy) Output(out *meshpb.Output) {
 
 func (c *shardCopy) Block(d model.CellDigest, records []byte) {
 	c.subscriber.AddDigest(d)
+	c.twinning.testimony.note(d, records)
 	if c.orders.uploader {
 		c.telemetry.Add(c.env, d, records)
 	}

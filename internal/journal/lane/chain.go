@@ -46,7 +46,8 @@ type chain struct {
 	epoch       model.Epoch
 	hash        model.Hash
 	divergences []*journalpb.Divergence
-	nextAt      time.Duration
+	// nextAt is when it may next be extended, and inquestAt when unbalanced epochs may next be announced.
+	nextAt, inquestAt time.Duration
 	// seen is the entry at which the chain was last found to go no further.
 	seen uint64
 }
@@ -79,6 +80,7 @@ func (c *controlDuties) final(epoch model.Epoch) (digests []model.Hash, balance 
 }
 
 func (c *controlDuties) extendChain() {
+	c.announceInquests()
 	if !c.chainNews && c.chain.seen == c.ledger.Index || c.env.Uptime() < c.chain.nextAt {
 		return
 	}
@@ -105,6 +107,7 @@ func (c *controlDuties) extendChain() {
 	}
 	if unbalanced.FromEpoch != 0 {
 		c.recordDivergence(unbalanced)
+		c.chain.inquestAt = 0
 	}
 	c.record(model.KindHashes, &journalpb.Hashes{FromEpoch: uint64(first), Hashes: model.JoinHashes(hashes)})
 	c.chain.nextAt = c.env.Uptime() + chainGap

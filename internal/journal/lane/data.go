@@ -185,7 +185,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		d.stamped[copyID{shard, from.Node}] = model.Epoch(r.Settled)
 		d.placement.NoteCells(from.Node, shard, int(r.Cells))
 		if slices.Contains(d.placement.Workers[shard], from.Node) {
-			d.settled[shard] = max(d.settled[shard], model.Epoch(r.Settled))
+			d.settled[shard] = max(d.settled[shard], d.settledBy(shard, from.Node, model.Epoch(r.Settled)))
 		}
 	}
 	d.placement.Hello(from.Node, m.Leaving, running)
@@ -206,7 +206,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		}
 		d.chooseFirst(shard)
 		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
-		a.Standby = d.feeds.aheadOn[shard] != 0 && from.Node != d.first[shard]
+		a.Standby = d.feeds.aheadOn[shard] != 0 && from.Node != d.first[shard] && now >= d.checks.claims.hurryUntil[shard]
 		if from.Node != d.first[shard] && len(followers) > 0 {
 			a.Replica = uint32(followers[from.Node.Number()%len(followers)])
 		}

@@ -67,6 +67,7 @@ type Lane struct {
 	reach   reach
 	askers  askers
 	vitals  vitals
+	checks  checks
 	// told are the checkpoints that the store of packs last heard of.
 	told []*journalpb.CheckpointRef
 	// leader is set while this replica leads.
@@ -276,7 +277,7 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 			l.noteLoad(from.Node, m)
 		}
 	default:
-		return l.vitals.receive(l, from, msg) || l.receiveAboutPacks(from, msg)
+		return l.vitals.receive(l, from, msg) || l.receiveChecks(from, msg) || l.receiveAboutPacks(from, msg)
 	}
 	return true
 }
@@ -359,6 +360,7 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		return
 	}
 	l.feedEntry(&l.feeds.committed, index, entry)
+	l.keepStamps(entry)
 	l.tellCheckpoints()
 	if l.ledger.Topology != topology {
 		l.announceTopology()

@@ -59,6 +59,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	case *meshpb.Outputs:
 		if from.Node.Role() == model.Worker || from.Node == s.env.Self().Node {
 			s.relay.take(s.env, m)
+			lane.TellRelayed(s.env, m.Outputs)
 		}
 	case *meshpb.OutputsTaken:
 		s.relay.confirm(s.env, from, m)

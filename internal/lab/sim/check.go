@@ -11,6 +11,9 @@ import (
 )
 
 func (w *world) check() {
+	if !w.awaitAudits() {
+		return
+	}
 	// Repairing replicas takes time, in which an agent may have more results saved.
 	w.journal.checkReplicas()
 	if w.journal.checkPacks(); !w.drained() && !w.settle() {
@@ -19,6 +22,7 @@ func (w *world) check() {
 	past := newPast(w)
 	w.checkSaved(past)
 	w.checkOutputs(past)
+	w.checkMismatches(past)
 	w.checkResultOrder(past)
 	w.checkDelivery(past)
 	w.checkWindows(past)

@@ -56,6 +56,8 @@ type client struct {
 	// jobs are in the order submitted; the first is the service.
 	jobs     []*clientJob
 	messages []*sentInput
+	// spared are the jobs that a test drives by itself.
+	spared []*clientJob
 	// failed are the inputs to send again, and unsaved counts those with the ones under way.
 	failed  []*sentInput
 	unsaved int
@@ -193,7 +195,7 @@ func (c *client) act() {
 	}
 	j := pick(r, c.jobs...)
 	switch {
-	case j == c.jobs[0] || j.job == nil:
+	case j == c.jobs[0] || j.job == nil || slices.Contains(c.spared, j):
 	case r.IntN(100) == 0:
 		c.end(j)
 	case r.IntN(30) == 0:
@@ -211,11 +213,14 @@ func (c *client) message(j *clientJob) {
 	if j.job.State == reprisev1.JobState_JOB_STATE_REFUSED {
 		return // it has no cells, and a gateway passes nothing on
 	}
+	c.messagePart(j, c.env.Rand().IntN(max(1, int(j.job.Spec.GetParts()))), 0)
+}
+
+func (c *client) messagePart(j *clientJob, part int, flags model.Flags) {
 	r := c.env.Rand()
-	part := r.IntN(max(1, int(j.job.Spec.GetParts())))
 	c.lastTag++
 	j.seqs[part]++
-	item := model.Item{Key: r.Uint64N(8), Tag: c.lastTag, Payload: binary.LittleEndian.AppendUint64(nil, r.Uint64())}
+	item := model.Item{Flags: flags, Key: r.Uint64N(8), Tag: c.lastTag, Payload: binary.LittleEndian.AppendUint64(nil, r.Uint64())}
 	c.messages = append(c.messages, c.send(model.Input{
 		Kind: model.KindClient, Cell: model.CellOf(model.JobID(j.job.Id), part, int(j.job.Lanes)),
 		Source: model.SessionAddress(1), Seq: j.seqs[part], Epoch: model.Epoch(j.job.StartEpoch), Body: item.Append(nil),

@@ -33,13 +33,12 @@ func (w *world) checkDivergences(recorded []*journalpb.Divergence) {
 	}
 }
 
-// checkOutputs demands that all that left the cluster follows from the journal, with the same exception.
+// checkOutputs demands that all that left the cluster follows from the journal, or that a fault says that it does not.
 func (w *world) checkOutputs(p *past) {
-	if w.corrupted {
-		return
-	}
 	for _, out := range w.outputs {
-		if derived := p.outputs[idOf(out)]; derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(out)) {
+		derived := p.outputs[idOf(out)]
+		right := derived != nil && bytes.Equal(model.Marshal(derived), model.Marshal(out))
+		if !right && (!w.corrupted || !p.distrusts(model.CellID(out.Cell).Job(), model.Epoch(out.Epoch))) {
 			w.violated(Saved, "%s sent out %v, but the journal gives %v", model.CellID(out.Cell), out, derived)
 		}
 	}
@@ -69,10 +68,10 @@ func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 // checkReplies demands that every reply to an agent comes to it. The cluster may run on, so this is the last check.
 func (w *world) checkReplies(p *past) {
 	missing := w.missingReplies(p)
-	for until := w.net.Now() + toldWithin; len(missing) > 0 && !w.corrupted && w.net.Now() < until; missing = w.missingReplies(p) {
+	for until := w.net.Now() + toldWithin; len(missing) > 0 && w.net.Now() < until; missing = w.missingReplies(p) {
 		w.net.Run(time.Second)
 	}
-	if len(missing) > 0 && !w.corrupted {
+	if len(missing) > 0 {
 		first := slices.MinFunc(missing, func(a, b *meshpb.Output) int {
 			return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Number, b.Number))
 		})

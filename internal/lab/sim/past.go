@@ -31,10 +31,11 @@ type past struct {
 	checkpoints map[shardID][]savedCheckpoint
 
 	// What the machines derive from inputs.
-	blocks    []block
-	crossings []model.Input
-	outputs   map[outputID]*meshpb.Output
-	faults    []*reprisev1.Fault
+	blocks     []block
+	crossings  []model.Input
+	outputs    map[outputID]*meshpb.Output
+	faults     []*reprisev1.Fault
+	mismatches map[model.JobID]*reprisev1.Mismatch
 }
 
 // placed is an input and the epoch that it lies in.
@@ -76,7 +77,7 @@ func newPast(w *world) *past {
 	p := &past{
 		world: w, head: history.Head{Chained: control.Chained, Topology: w.latestTopology(), Divergences: control.Divergences},
 		inputs: make([][]placed, lanes), digests: make([][]model.CellDigest, lanes), checkpoints: map[shardID][]savedCheckpoint{},
-		outputs: map[outputID]*meshpb.Output{},
+		outputs: map[outputID]*meshpb.Output{}, mismatches: map[model.JobID]*reprisev1.Mismatch{},
 	}
 	for lane, entries := range w.journal.entries {
 		p.read(model.LaneID(lane), entries)
@@ -140,6 +141,9 @@ func (p *past) runGrid() {
 		outcome := g.Seal(seal)
 		if len(outcome.Records) > 0 {
 			p.Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)
+		}
+		for _, job := range outcome.Jobs {
+			p.mismatches[model.JobID(job.Id)] = job.Mismatch
 		}
 		for _, fault := range outcome.Faults {
 			p.faults = append(slices.DeleteFunc(p.faults, func(f *reprisev1.Fault) bool { return f.Id == fault.Id }), fault)

@@ -76,6 +76,7 @@ func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Public
 	case report.Divergence != nil:
 	case !proto.Equal(src.parts[cells[0]].program, program) || !bytes.Equal(starts.ProgramHash(program), job.ProgramHash):
 		return nil, errors.New("the program that it shows is not the one that ran")
+	case job.Mismatch != nil: // The file itself says that its result may be wrong.
 	case job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED && !proto.Equal(result, job.Result):
 		return nil, errors.New("the result that it shows is not the one that the replay returns")
 	}

@@ -1,0 +1,55 @@
+package copies
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// SendMark identifies a reply, command or crossing by the Sent record in which its cell logs it. So what
+// has taken effect can be held against the very bytes on which two copies have agreed.
+func SendMark(cell model.CellID, sent record.Packed) uint64 {
+	var both [16]byte
+	binary.LittleEndian.PutUint64(both[:], uint64(cell))
+	binary.LittleEndian.PutUint64(both[8:], xxhash.Sum64(sent))
+	return xxhash.Sum64(both[:])
+}
+
+// Marker finds the SendMark of what a copy has sent. It keeps a buffer between calls.
+type Marker struct{ block []byte }
+
+// keptBlockBytes bounds that buffer.
+const keptBlockBytes = 64 << 10
+
+// Output returns that of a command or reply.
+func (m *Marker) Output(out *meshpb.Output) uint64 {
+	sent := reprisev1.Sent{Number: out.Number, Tag: out.Tag}
+	if out.Reservation != 0 {
+		sent.To, sent.Fingerprint = &reprisev1.Sent_Reservation{Reservation: out.Reservation}, xxhash.Sum64String(out.Payload.GetJson())
+	} else {
+		sent.To, sent.Payload = &reprisev1.Sent_Address{Address: out.Address}, out.Payload
+	}
+	return m.mark(model.CellID(out.Cell), &sent)
+}
+
+// Crossing returns that of a crossing, or of its stamp.
+func (m *Marker) Crossing(in *model.Input) uint64 {
+	return m.mark(model.CellID(in.Source), &reprisev1.Sent{To: &reprisev1.Sent_Cell{Cell: uint64(in.Cell)}, Number: in.Seq, Fingerprint: in.Check})
+}
+
+func (m *Marker) mark(cell model.CellID, sent *reprisev1.Sent) uint64 {
+	block := record.AppendSent(m.block[:0], sent)
+	if cap(block) <= keptBlockBytes {
+		m.block = block
+	}
+	_, length := binary.Uvarint(block)
+	return SendMark(cell, block[length:])
+}
+
+// Shard returns the number of the copy's shard in its lane.
+func (f *Subscriber) Shard() int { return f.shard }

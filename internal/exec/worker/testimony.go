@@ -1,0 +1,81 @@
+package worker
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// A copy remembers what its cells sent until testifyEpochs after the epoch is chained, and no more than testifyMarks of it.
+	testifyEpochs = 3000
+	testifyMarks  = 1 << 17
+	// forgetEvery is in epochs.
+	forgetEvery = 16
+)
+
+// testimony is what a copy can tell a replica that asks whether the agreed copies sent something.
+type testimony struct {
+	// marks has all of the epochs from first on. Nothing is known before the first marker.
+	marks map[model.Epoch][]uint64
+	first model.Epoch
+	count int
+}
+
+func (t *testimony) advance(marker model.Seal) {
+	if t.marks == nil {
+		t.marks, t.first = map[model.Epoch][]uint64{}, marker.Epoch
+	}
+	if marker.Epoch%forgetEvery != 0 {
+		return
+	}
+	for ; t.first < marker.Epoch && (t.first+testifyEpochs < marker.Chained || t.count > testifyMarks); t.first++ {
+		t.count -= len(t.marks[t.first])
+		delete(t.marks, t.first)
+	}
+}
+
+func (t *testimony) note(d model.CellDigest, records []byte) {
+	if t.marks == nil || d.Epoch < t.first {
+		return
+	}
+	marks := t.marks[d.Epoch]
+	before := len(marks)
+	for packed := range record.All(records) {
+		if packed.Kind() == record.KindSent {
+			marks = append(marks, copies.SendMark(d.Cell, packed))
+		}
+	}
+	if len(marks) > before {
+		t.marks[d.Epoch], t.count = marks, t.count+len(marks)-before
+	}
+}
+
+func (t *testimony) answer(m *meshpb.Audit, complete model.Epoch) *meshpb.Audited {
+	asked := map[uint64]bool{}
+	for _, epoch := range m.Epochs {
+		asked[epoch] = true
+	}
+	for epoch := range asked {
+		slices.Sort(t.marks[model.Epoch(epoch)])
+	}
+	answer := &meshpb.Audited{Id: m.Id}
+	for i, mark := range m.Marks {
+		if epoch := model.Epoch(m.Epochs[i]); t.marks == nil || epoch < t.first || epoch > complete {
+			answer.Unknown = append(answer.Unknown, uint32(i))
+		} else if _, sent := slices.BinarySearch(t.marks[epoch], mark); !sent {
+			answer.Denied = append(answer.Denied, uint32(i))
+		}
+	}
+	return answer
+}
+
+func (c *shardCopy) testify(m *meshpb.Audit) {
+	if m.Session == c.subscriber.Session() && c.subscriber.Restored() && len(m.Marks) == len(m.Epochs) {
+		c.env.Send(actor.Addr{Node: model.NodeID(m.Node), Port: actor.Port(m.Port)}, c.twinning.testimony.answer(m, c.complete()))
+	}
+}

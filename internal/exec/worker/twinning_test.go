@@ -1,0 +1,49 @@
+package worker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+func TestHowLongACopyWaitsForItsTwin(t *testing.T) {
+	const step, never = 10 * time.Millisecond, time.Minute
+	for name, c := range map[string]struct {
+		// answer is what the leader says at each step, unless it is nil.
+		answer       func(marks []uint64) *meshpb.Seconded
+		command, end time.Duration
+	}{
+		"the twin agrees":        {func(marks []uint64) *meshpb.Seconded { return &meshpb.Seconded{Marks: marks} }, step, step},
+		"its epoch is agreed":    {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Compared: 5} }, step, step},
+		"the twin is far behind": {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{TwinLag: int64(time.Second)} }, step, step},
+		"the twin is silent":     {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Compared: 4} }, commandPatience, endPatience},
+		"the leader is silent":   {nil, commandPatience, endPatience},
+		"the copies differ":      {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Disputed: true, TwinLag: int64(time.Second)} }, never, never},
+	} {
+		// What it last heard of the twin is old news.
+		w := twinning{inForce: true, twinLag: time.Hour}
+		crossings := []crossing{{Input: model.Input{Source: 1, Seq: 1, Epoch: 5}, last: true}}
+		outputs := []*meshpb.Output{{Cell: 1, Epoch: 5, Reservation: 1, Number: 1}}
+		command, end := never, never
+		for now := time.Duration(0); now < never; now += step {
+			if len(w.siftCrossings(crossings, now)) > 0 {
+				end = now
+			}
+			if len(w.siftOutputs(outputs, now)) > 0 {
+				command = now
+			}
+			if want := map[bool]model.Epoch{true: 4, false: 9}[end == never]; w.complete(9) != want {
+				t.Fatalf("%s: all crossings are said to have left through epoch %d, not %d", name, w.complete(9), want)
+			}
+			crossings, outputs = nil, nil
+			if w.claimAgain(); c.answer != nil {
+				w.hear(c.answer(w.unsent), now+step)
+			}
+		}
+		if command != c.command || end != c.end {
+			t.Errorf("%s: the command left after %v and the end after %v, not %v and %v", name, command, end, c.command, c.end)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// A claim is remembered for between one and two times claimMemory, or until twice maxClaims more have come.
+	claimMemory = time.Second
+	maxClaims   = 1 << 17
+)
+
+// claims are the marks of what copies wait to send. A leader only matches them, so losing them costs no more than time.
+type claims struct {
+	recent, older map[uint64]claim
+	turnAt        time.Duration
+	// Until hurryUntil, a shard's twin is on the path of its commands.
+	hurryUntil [model.ShardsPerLane]time.Duration
+}
+
+// claim is the first for a mark.
+type claim struct {
+	node    model.NodeID
+	session uint64
+}
+
+// second notes a claim, and returns an earlier one from another worker, if there is one.
+func (c *claims) second(mark uint64, by claim, now time.Duration) (first claim, found bool) {
+	if now >= c.turnAt || len(c.recent) >= maxClaims {
+		c.older, c.recent, c.turnAt = c.recent, map[uint64]claim{}, now+claimMemory
+	}
+	first = cmp.Or(c.recent[mark], c.older[mark], by)
+	if first.node == by.node {
+		first = by
+	}
+	c.recent[mark] = first
+	return first, first != by
+}
+
+// claimed tells each copy which of its claims another has made too.
+func (l *leader) claimed(from actor.Addr, m *meshpb.Claims) {
+	if m.Commands {
+		l.checks.claims.hurryUntil[m.Shard] = l.env.Uptime() + claimMemory
+	}
+	by := claim{from.Node, m.Session}
+	answer := l.standingOf(int(m.Shard), by)
+	var firsts []claim
+	news := map[claim]*meshpb.Seconded{}
+	for _, mark := range m.Marks {
+		if first, found := l.checks.claims.second(mark, by, l.env.Uptime()); found {
+			if news[first] == nil {
+				firsts, news[first] = append(firsts, first), l.standingOf(int(m.Shard), first)
+			}
+			answer.Marks, news[first].Marks = append(answer.Marks, mark), append(news[first].Marks, mark)
+		}
+	}
+	for _, first := range firsts {
+		l.env.Send(actor.Addr{Node: first.node, Port: from.Port}, news[first])
+	}
+	l.env.Send(from, answer)
+}
+
+// standingOf says how a copy compares with the others of its shard.
+func (l *leader) standingOf(shard int, of claim) *meshpb.Seconded {
+	agreed := l.verifier.shards[shard]
+	standing := &meshpb.Seconded{Session: of.session, Disputed: agreed.Disputed != nil || agreed.Lost(of.session)}
+	own := agreed.Find(of.node)
+	if own == nil || own.Session != of.session {
+		return standing
+	}
+	var twin model.Epoch
+	for _, run := range agreed.Standing() {
+		if run != own {
+			twin = max(twin, run.At)
+		}
+	}
+	// A new leader may have yet to hear from a twin, which has reached at least what is agreed.
+	behind := own.At - min(own.At, max(twin, agreed.Agreed))
+	standing.Compared, standing.TwinLag = uint64(own.Compared(agreed)), int64(behind)*int64(cmp.Or(l.Epoch, DefaultEpoch))
+	return standing
+}
+
+// findWitness passes a replica's question to a copy whose digests are the agreed ones for all of its epochs.
+func (l *leader) findWitness(from actor.Addr, m *meshpb.Audit) {
+	agreed, through := l.verifier.shards[m.Shard], model.Epoch(slices.Max(m.Epochs))
+	runs := agreed.Standing()
+	for i := range runs {
+		if run := runs[(i+int(m.Attempt))%len(runs)]; run.Compared(agreed) >= through {
+			l.env.Send(actor.Addr{Node: run.Node, Port: actor.ShardPort(l.ID, int(m.Shard))}, &meshpb.Audit{
+				Id: m.Id, Epochs: m.Epochs, Marks: m.Marks, Node: uint32(from.Node), Port: uint32(from.Port), Session: run.Session,
+			})
+			return
+		}
+	}
+}
+
+// settledBy returns how far a worker's word counts, that its copy has had every crossing stamped. A wrong
+// copy may have left one out, and the right ones' would come too late once their epoch had settled.
+func (d *dataDuties) settledBy(shard int, node model.NodeID, said model.Epoch) model.Epoch {
+	agreed := d.verifier.shards[shard]
+	if run := agreed.Find(node); run != nil {
+		return min(said, run.Compared(agreed))
+	}
+	return 0
+}

@@ -63,6 +63,7 @@ type shardCopy struct {
 	unsure           unsure
 	replies          *replies.Sender
 	undelivered      undelivered
+	questions        questions
 	running, leaving bool
 
 	commands commandSender
@@ -242,6 +243,7 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 	c.closeCells()
 	c.inheritReplies()
+	c.questions = questions{}
 	c.replies = replies.NewSender(c.env, false) // The last one's may rest on entries that are lost.
 	c.governor.bytes = state.Size()
 	defer c.governor.pool.Release(&c.governor)
@@ -260,11 +262,13 @@ func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.outbox.advance(marker)
 	c.undelivered.advance(marker)
 	c.twinning.advance(marker)
+	c.questions.epoch = marker.Epoch
 	c.commands.markedAt = marker.Time
 	return c.cells.Push(in)
 }
 
 func (c *shardCopy) Push(in *model.Input) error {
+	c.questions.note(in, c.subscriber.News.VerifiedAtStart)
 	if c.cells.Unfinished() > farBehind {
 		in.Body = bytes.Clone(in.Body) // or an input that waits would keep its whole message, which no backlog counts
 	}

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -51,9 +49,6 @@ type heardReplies struct {
 	excused bool
 }
 
-// toldWithin is how long a lost reply's listener may have to wait for it, or for word of its loss.
-const toldWithin = 2 * replies.LongestTransit
-
 func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	for i, heard := range w.heard {
 		for id, out := range p.outputs {
@@ -65,12 +60,9 @@ func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	return missing
 }
 
-// checkReplies demands that every reply to an agent comes to it. The cluster may run on, so this is the last check.
+// checkReplies demands that every reply to an agent came to it.
 func (w *world) checkReplies(p *past) {
 	missing := w.missingReplies(p)
-	for until := w.net.Now() + toldWithin; len(missing) > 0 && w.net.Now() < until; missing = w.missingReplies(p) {
-		w.net.Run(time.Second)
-	}
 	if len(missing) > 0 {
 		first := slices.MinFunc(missing, func(a, b *meshpb.Output) int {
 			return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Number, b.Number))

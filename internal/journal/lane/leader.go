@@ -213,6 +213,9 @@ func (l *leader) propose() {
 	}
 }
 
+// Refused wakes a lane whose leader has given up its term over an entry.
+type Refused struct{ Cause error }
+
 // refuse gives up the lead, since the leader's state already counts an entry that must not be saved.
 func (l *leader) refuse(cause error) {
 	if errors.As(cause, new(model.LaterError)) {
@@ -226,7 +229,7 @@ func (l *leader) refuse(cause error) {
 	}
 	l.refusal, l.refusedAt = problem, l.env.Uptime()
 	l.raft.Resign()
-	l.env.Send(l.env.Self(), wakeUp{})
+	l.env.Send(l.env.Self(), Refused{cause})
 }
 
 // waiting says what keeps the replica from working, if anything does.

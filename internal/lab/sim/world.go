@@ -92,7 +92,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 	if log != nil {
 		w.log, w.net.Log = log, log
 	}
-	w.rand = w.net.Rand()
+	w.rand, w.net.Observe = w.net.Rand(), w.noteRefusal
 	w.net.Filter = func(from, to actor.Addr, msg any) bool {
 		for _, tamper := range w.tamper {
 			if !tamper(from, to, msg) {

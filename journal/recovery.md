@@ -10,8 +10,9 @@ The lowest recovering node plans, once every other that answers says that it exp
 the plan up, unless every lane has a leader: then there is no loss, and the flag does nothing.
 
 A silent node may be lost, or late with the best log. Waiting for all would be simplest, but the manual has always asked only for a
-majority of each lane. So the plan goes on after 20 s, unless a lane has no log without that node, or the empty nodes already explain
-the loss and the lane's survivors are too few to hold all that was committed. A node that comes later with a better log stops, and keeps it.
+majority of each lane. So the plan goes on after 20 s, but only if each of that node's lanes has some log, and either a majority of logs, which hold all
+that was committed, or no lane could have lost a majority unless that node is lost. So if a majority of disks is really gone, a survivor that matters
+is waited for however late it is. If the operator was wrong about that, a node that comes later with a better log stops, and keeps it.
 
 ## Where the lanes are cut
 
@@ -36,3 +37,6 @@ recorded as a divergence, and the cell's next crossing to that lane passes for a
 A node that holds a lane's last kept entry appends one of the plan's term, with the lane's voters, and in lane 0 the next topology. No log
 that was given up can win an election against that, and no replica goes on from less. The new log is built beside the old from hard links,
 and installed by renames that the next start finishes. The plan itself is only in memory: if all restart half-way, they plan again from what they hold.
+
+A worker or an agent that has run on holds the fruits of entries that may be gone. Its introduction names the last recovery that it knew of at
+its first link, so a journal node refuses the link before reading anything else, and the node starts afresh.

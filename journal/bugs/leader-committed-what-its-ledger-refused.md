@@ -6,6 +6,6 @@
 
 **Fix.** The leader runs each entry through a draft of its ledger first. On a refusal it gives up its term, and names the cause as its problem.
 
-**Tests.** `TestALeaderSavesNothingThatItsLedgerWouldRefuse`.
+**Tests.** `TestALeaderSavesNothingThatItsLedgerWouldRefuse`. The simulator counts a refusal as a violation, since the next leader would hide it (`TestAnEntryThatALeaderRefusesIsNoticed`).
 
 **Cost.** The leader reads the headers of each entry once more, and hashes digests twice. A lane that is offered the same entry again keeps changing leaders until the cause is gone.

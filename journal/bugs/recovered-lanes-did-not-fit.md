@@ -4,7 +4,7 @@
 
 **Cause.** Each lane, and each node, decided alone.
 
-**Fix.** The [plan](../recovery.md) cuts every lane to what the others hold, or takes all of them back to the archive. A worker that ran on through it starts its copies afresh.
+**Fix.** The [plan](../recovery.md) cuts every lane to what the others hold, or takes all of them back to the archive.
 
 **Tests.** `TestLanesAreCutOnlyWhereTheyRestOnWhatIsLost`, `TestARecoveryGoesOnFromTheBestLogsThatFit`, `TestTheFlagCostsASoundClusterNothing` and `TestALaneWithNoLogLeftDoesNotTakeTheOthersWithIt`.
 

@@ -6,6 +6,8 @@
 
 **Fix.** [One plan for the whole cluster](../recovery.md), which waits for a survivor. The override never goes below that plan, or below a log that it has seen.
 
-**Tests.** `TestOverrideWaitsForTheBestLog`, `TestNoOrderOfStartingLetsEmptyNodesDecide` and `TestARecoveryGoesOnFromTheBestLogsThatFit`.
+**Tests.** `TestOverrideWaitsForTheBestLog`, `TestNoOrderOfStartingLetsEmptyNodesDecide`, `TestASurvivorIsWaitedForHoweverLateItStarts` and `TestARecoveryGoesOnFromTheBestLogsThatFit`.
 
-**Cost.** A recovery waits 20 s for a silent node, and for good if a lane has no other log.
+**Cost.** A recovery waits 20 s for a silent node, and for good if it may be a survivor with the best log.
+
+**What failed.** The plan first waited only where the empty nodes explained the loss. With a lost node and a survivor both silent, it went on without either.

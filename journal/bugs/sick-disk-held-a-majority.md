@@ -6,6 +6,8 @@
 
 **Fix.** They copy those entries, which only extends their logs. If its disk can be neither written nor read, it counts as stale. Counting a full disk as stale was simpler, but would lose committed entries beside one that was rolled back.
 
-**Tests.** `TestASoundMajorityGoesOnBesideTheBestLogOnASickDisk`.
+**Tests.** `TestASoundMajorityGoesOnBesideTheBestLogOnASickDisk` and `TestOneSoundReplicaThatCanCopyIsEnough`.
 
-**Cost.** A second's wait. A replica whose own log ends in other uncommitted entries cannot copy; if that is so of both, the sick node must be stopped and declared lost.
+**Cost.** A second's wait. The sick node must run this release. [One case is open](conflicting-tails-beside-a-full-disk.md).
+
+**What failed.** A replica first asked for its own last entry too, to match the logs. A read stops at a file's end or after 1 MiB, so it could get that one for ever. The answer now names the term before.

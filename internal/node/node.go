@@ -99,9 +99,7 @@ func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs di
 	case model.Journal:
 		err = runJournal(ctx, o, credentials, members, fs)
 	case model.Worker:
-		for err = runWorker(ctx, o, credentials, members, fs); errors.Is(err, worker.ErrRecovered); err = runWorker(ctx, o, credentials, members, fs) {
-			o.Log.Warn(err.Error() + "; starting its copies afresh")
-		}
+		err = runWorker(ctx, o, credentials, members, fs)
 	default:
 		err = runAgent(ctx, o, credentials, members, fs)
 	}

@@ -5,7 +5,6 @@ package worker
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -31,9 +30,6 @@ const (
 	// diskReserve is what spilling leaves free on the disk. A worker with less memory than that leaves less.
 	diskReserve = 2 << 30
 )
-
-// ErrRecovered stops a worker whose copies may have run entries that a recovery gave up. Only a recovery raises a term's high word.
-var ErrRecovered = errors.New("the cluster has recovered from a lost majority since this worker started")
 
 // Config describes a worker.
 type Config struct {
@@ -275,10 +271,6 @@ func (m *Manager) serve(roster *meshpb.Roster) {
 }
 
 func (m *Manager) assign(lane *servedLane, leader model.NodeID, msg *meshpb.Assignments) {
-	if lane.term != 0 && msg.Term>>32 > lane.term>>32 {
-		m.env.Fail(ErrRecovered)
-		return
-	}
 	if msg.Term < lane.term && leader != m.producer.Leader(lane.id) {
 		return
 	}

@@ -157,7 +157,7 @@ func (a *Agent) control(request *reprisev1.ControlDeviceRequest) *meshpb.DeviceC
 	}
 	a.due = true
 	pass := func(request *reprisev1.ControlDeviceRequest) error { return a.driver.Control(a.now(), request) }
-	if err := a.order.control(request, pass); err != nil {
+	if err := a.order.controlAmong(a.devices, request, pass); err != nil {
 		return &meshpb.DeviceControlled{Error: err.Error()}
 	}
 	return &meshpb.DeviceControlled{}

@@ -191,7 +191,7 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest 
 			active, l.busyUntil = true, l.env.Uptime()+busyFor
 		}
 		l.work.take(queue, in)
-		if l.entry = append(l.entry, packed...); len(l.entry) >= entryBytes {
+		if l.entry = append(l.entry, withKnownFields(in, packed)...); len(l.entry) >= entryBytes {
 			l.propose()
 		}
 	}

@@ -57,7 +57,7 @@ func TestFollowingAJobThroughAnOutage(t *testing.T) {
 	control(t, c, "alpha", "fail")
 	b.click("dialog a", "job")
 	b.click(".marker a", "provider outage")
-	b.sees(".ladder li", "3Devices down", "2Windows revoked", "1Jobs told", "0Jobs ended")
+	b.sees(".ladder li", "3Devices down", "2Windows revoked", "1Job told", "0Jobs ended")
 	b.click("button", "Processes")
 	b.click(".event", "process 1 was told")
 	b.sees(".chain li:last-child", "injected by an operator")

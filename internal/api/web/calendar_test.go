@@ -18,7 +18,7 @@ func TestTheCalendarSaysWhatEachSpanIs(t *testing.T) {
 	})
 	must(t, err)
 	b := browse(t, c, "calendar")
-	b.sees("main", "3 windows")
+	b.sees("main", "2 windows")
 
 	// What the canvas is told to draw, from the next refresh on.
 	b.until(`window.drawn = new Set(), ["fillText", "fillRect"].forEach(name => {
@@ -34,6 +34,7 @@ func TestTheCalendarSaysWhatEachSpanIs(t *testing.T) {
 	must(t, err)
 	b.press(`.names button[value="alpha/q1"]`)
 	b.sees("dialog td .pill", "maintenance", "down")
+	b.sees("main", "2 windows on")
 	b.until(`!` + find("dialog td", "another's"))
 	b.shoot("spans")
 }

@@ -82,12 +82,17 @@ func describeFault(f *reprisev1.Fault) string {
 	t.detail("detail", f.Detail)
 	t.detail("devices", f.Devices)
 	var affected strings.Builder
+	unlisted := int64(f.Revoked)
 	for _, a := range f.Affected {
+		unlisted -= int64(a.Revoked)
 		fmt.Fprintf(&affected, "job %d: %s, %d revoked", a.Job, format.Name(a.Action), a.Revoked)
 		if a.ThroughJob != 0 {
 			fmt.Fprintf(&affected, ", in the group of job %d", a.ThroughJob)
 		}
 		affected.WriteByte('\n')
+	}
+	if unlisted > 0 {
+		fmt.Fprintf(&affected, "jobs that are not listed: %d revoked\n", unlisted)
 	}
 	t.detail("affected", affected.String())
 	t.detail("joined later", f.Joined)

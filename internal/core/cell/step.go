@@ -49,7 +49,7 @@ func (c *Cell) advance(slice int64) {
 		c.commit()
 		c.park(p)
 	case c.step.fuel >= MaxStepFuel:
-		c.fail(p, endlessStep(p))
+		c.fail(p, c.endlessStep(p))
 	case result.Status == vm.Blocked:
 		p.wait = waitNothing
 		c.m.Resume(p.thread, vm.None)
@@ -80,10 +80,13 @@ func (c *Cell) warmReceivers() {
 	c.env.warmed = sum
 }
 
-func endlessStep(p *process) *vm.Error {
+func (c *Cell) endlessStep(p *process) *vm.Error {
 	err := vm.Errorf(codeLimit, "the process used %d fuel without blocking; call sleep(0) now and then in a long computation", MaxStepFuel)
 	stack := p.thread.Stack()
 	err.Stack = stack[max(0, len(stack)-maxTracedFrames):]
+	if c.m.Rules().MarksOmittedCalls() {
+		err.Omitted = len(stack) - len(err.Stack)
+	}
 	return err
 }
 

@@ -61,6 +61,8 @@ type Error struct {
 	// Stack lists the open calls, outermost first, without their variables.
 	// It is set by Run, and omits the middle of a very deep stack.
 	Stack []Frame
+	// Omitted counts the calls that are left out before Stack[OmittedAt], under rules that say so.
+	Omitted, OmittedAt int
 }
 
 const maxMessageBytes = 4096
@@ -77,7 +79,10 @@ func (e *Error) Error() string { return e.Message }
 func (e *Error) Traceback() string {
 	var b strings.Builder
 	b.WriteString("Traceback (most recent call last):\n")
-	for _, f := range e.Stack {
+	for i, f := range e.Stack {
+		if e.Omitted > 0 && i == e.OmittedAt {
+			fmt.Fprintf(&b, "  ... calls left out: %d\n", e.Omitted)
+		}
 		fmt.Fprintf(&b, "  %s: in %s\n", f.Pos, f.Function)
 	}
 	fmt.Fprintf(&b, "Error (%s): %s", e.Code, e.Message)

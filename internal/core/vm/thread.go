@@ -134,6 +134,9 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 		if r := recover(); r != nil {
 			result.Err = asError(r)
 			result.Err.Stack = t.traceback()
+			if m.rules.MarksOmittedCalls() {
+				result.Err.Omitted, result.Err.OmittedAt = len(t.frames)-len(result.Err.Stack), tracebackEnds
+			}
 			if t.status = Failed; m.Postmortem {
 				result.Err.Postmortem = t.Stack()
 			}

@@ -23,7 +23,7 @@ const sections = new Map([
 
 /** Holds the page that a signed-out tab was asked for, since the link that signs in may open in another. */
 const WANTED = "reprise-wanted";
-const ID = /^\d{0,19}$/;
+const ID = /^(0|[1-9]\d{0,18})?$/;
 
 let visit = new AbortController();
 

@@ -175,13 +175,14 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
         devices.map((device) => deviceRow(device, now)),
         [{ time: now, tone: "text", label: "now" }],
       );
+      const held = devices.flatMap((device) => windowsOf(device, now)).filter(({ state }) => !unheld.has(state));
       const shown =
         total > PAGE
           ? `devices ${count(offset + 1)} to ${count(offset + devices.length)} of ${count(total)}`
           : plural(total, "device");
       fill(
         status,
-        muted(`${plural(ends.length, "window")}${cut ? ", and more," : ""} on ${shown}`),
+        muted(`${plural(held.length, "window")}${cut ? ", and more," : ""} on ${shown}`),
         offset > 0 && button("Previous", () => turn(offset - PAGE)),
         offset + PAGE < total && button("Next", () => turn(offset + PAGE)),
       );

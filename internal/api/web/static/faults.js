@@ -68,12 +68,16 @@ export async function showFaults(/** @type {import("./dom.js").Visit} */ { main,
 function ladder(/** @type {api.Fault} */ { devices = [], revoked, affected = [] }) {
   const direct = (/** @type {string} */ action) =>
     affected.filter((job) => word(job.action) === action && !job.throughJob).length;
+  const listed = affected.reduce((sum, job) => sum + number(job.revoked), 0);
+  const whose = listed < number(revoked) ? `so far; ${count(listed)} in the jobs listed here` : "so far";
+  const [told, ended] = [direct("notify"), direct("terminate")];
+  const one = (/** @type {number} */ n, /** @type {string} */ noun) => (n === 1 ? noun : `${noun}s`);
   /** @type {[number, string, string, string][]} */
   const rungs = [
-    [devices.length, "Devices down", "where it began", "text"],
-    [number(revoked), "Windows revoked", "in the fault's own epoch", "text"],
-    [direct("notify"), "Jobs told", "their processes keep their state", "accent"],
-    [direct("terminate"), "Jobs ended", "by their own policy", "bad"],
+    [devices.length, `${one(devices.length, "Device")} down`, devices.length ? "where it began" : "", "text"],
+    [number(revoked), `${one(number(revoked), "Window")} revoked`, whose, "text"],
+    [told, `${one(told, "Job")} told`, "processes keep their state", "accent"],
+    [ended, `${one(ended, "Job")} ended`, devices.length ? "by the policy for faults" : "where it began", "bad"],
     [affected.filter((job) => job.throughJob).length, "Ended with their group", "under abort owner", "bad"],
   ];
   return h(
@@ -144,12 +148,17 @@ function scopeCard(signal) {
 function scopeLists(fault, named, page) {
   // A program's own fault is logged in its cell a little before the grid hears of it.
   const around = { from: Math.floor(millis(fault.at)) - 1000, to: Math.ceil(millis(fault.at)) + 1000 };
-  const jobLink = (job = "") => link(`jobs/${job}?from=${around.from - 2000}&to=${around.to + 2000}`, `job ${job}`);
+  // An outage may reach a job long after it began.
+  const moment = fault.devices ? `fault=${fault.id}` : `from=${around.from - 2000}&to=${around.to + 2000}`;
+  const jobLink = (job = "") => link(`jobs/${job}?${moment}`, `job ${job}`);
   function processes(job = "") {
     const { body, signal } = drawer(`Escalation in job ${job}`);
     const list = eventList(signal);
     body.append(list.element);
-    list.show({ job, kinds: ["escalation", "job"], ...bounds(around) });
+    const from = bounds(around).from;
+    list.show(
+      fault.devices ? { job, fault: fault.id, from } : { job, kinds: ["escalation", "job"], ...bounds(around) },
+    );
   }
   const jobs = (/** @type {string[]} */ ids = [], /** @type {string} */ note) => ({
     size: ids.length,

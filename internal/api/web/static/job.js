@@ -62,9 +62,11 @@ const FEW_RECORDS = 200_000;
 // How much is shown on each side of the moment at which a fault reached the job.
 const AROUND_MILLIS = 2000;
 
+/** Keeps both ends of a long text, since a traceback ends in its error. */
 function excerpt(text = "") {
-  const more = text.length > SHOWN_CHARACTERS;
-  return text && h("pre", "", text.slice(0, SHOWN_CHARACTERS), more && muted("… `reprise status` shows the rest"));
+  if (text.length <= SHOWN_CHARACTERS) return text && h("pre", "", text);
+  const half = SHOWN_CHARACTERS / 2;
+  return h("pre", "", text.slice(0, half), muted("\n… `reprise status` shows the rest …\n"), text.slice(-half));
 }
 
 function describe(/** @type {api.Job} */ job) {
@@ -148,6 +150,8 @@ function pastOf({ id, query, signal }, markers) {
   /** @type {api.Timeline} */
   let latest = {};
   let live = false;
+  // The whole of a live job has no fixed end.
+  let wholeJob = false;
   /** @type {string | undefined} Where the records start, if the first span was only the end of a large job. */
   let since;
   /** @type {string | undefined} Where the timeline starts, if the job queued before that. */
@@ -177,6 +181,7 @@ function pastOf({ id, query, signal }, markers) {
     remember(
       new URLSearchParams({
         ...range,
+        ...(markers.length > 0 && { fault: query.get("fault") ?? "" }),
         ...(onlyProcess && { process: onlyProcess }),
         ...(kinds[0] && { kind: kinds[0] }),
       }),
@@ -203,7 +208,9 @@ function pastOf({ id, query, signal }, markers) {
     const [first, last] = [Math.floor(millis(latest.first)), Math.ceil(millis(latest.last))];
     const length = asked ? Math.max(1, Math.min(asked.to - asked.from, last - first)) : 0;
     const from = Math.max(first, Math.min(asked?.from ?? 0, last - length));
-    [span, picked, since] = [asked && { from, to: from + length }, {}, undefined];
+    wholeJob = live && length >= millis(latest.last) - millis(latest.first) && asked !== undefined;
+    [span, picked, since] = [asked && !wholeJob ? { from, to: from + length } : undefined, {}, undefined];
+    if (wholeJob) opening = undefined;
     if (span) chart.show(span);
     refresh();
   }
@@ -240,14 +247,20 @@ function pastOf({ id, query, signal }, markers) {
       const { faults = [] } = await call("RepriseService/ListFaults", { job: id, limit: 20 }, signal);
       const known = (devices ??= (await call("RepriseService/ListDevices", {}, signal)).devices ?? []);
       const show = (/** @type {api.GetTimelineResponse} */ { timeline }) => timeline && draw(timeline, known, faults);
-      const request = { job: id, process: onlyProcess, from: opening, ...bounds(span) };
+      const request = { job: id, process: onlyProcess, from: wholeJob ? latest.first : opening, ...bounds(span) };
       const whole = await stream("ViewService/GetTimeline", request, signal, again ? () => {} : show);
       if (again) show(whole);
       fill(problem);
       const small = number(latest.records) < FEW_RECORDS;
       if (!small) opening = undefined;
       const working =
-        small && !span && !onlyProcess && latest.from === latest.first && !opening && endOfQueueing(latest);
+        small &&
+        !span &&
+        !wholeJob &&
+        !onlyProcess &&
+        latest.from === latest.first &&
+        !opening &&
+        endOfQueueing(latest);
       if (working) {
         opening = new Date(working).toISOString();
         return refresh();
@@ -283,10 +296,16 @@ function pastOf({ id, query, signal }, markers) {
 async function findFault(/** @type {import("./dom.js").Visit} */ { id, query, signal }) {
   const fault = query.get("fault");
   if (!fault) return [];
-  const { events = [] } = await call("ViewService/ListEvents", { job: id, fault, limit: 1 }, signal);
+  /** @type {api.ListEventsResponse} */
+  let page = {};
+  do page = await call("ViewService/ListEvents", { job: id, fault, limit: 1, start: page.next }, signal);
+  while (!page.events?.length && page.next);
+  const { events = [] } = page;
   if (!events.length) return [];
-  query.set("from", String(millis(events[0].time) - AROUND_MILLIS));
-  query.set("to", String(millis(events[0].time) + AROUND_MILLIS));
+  if (!query.has("from")) {
+    query.set("from", String(millis(events[0].time) - AROUND_MILLIS));
+    query.set("to", String(millis(events[0].time) + AROUND_MILLIS));
+  }
   return [{ time: millis(events[0].time), tone: "warn", label: link(`faults/${fault}`, `met fault ${fault}`) }];
 }
 

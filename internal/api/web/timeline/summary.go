@@ -32,6 +32,7 @@ type summary struct {
 	windows                 map[windowID]*reprisev1.Reservation
 	series                  map[string]*series
 	moreWindows, moreSeries bool
+	skipped                 bool
 	// early has the time of a window's first result, if that is before its start. A long epoch has the time at which it began.
 	early map[windowID]time.Time
 }
@@ -58,6 +59,7 @@ func (s *summary) learn(block *reprisev1.Block) error {
 
 // skip notes that records after those learned will not be read. Any of them may have revoked a window.
 func (s *summary) skip() {
+	s.skipped = true
 	for _, window := range s.windows {
 		if window.State == "granted" || window.State == "waiting" {
 			window.State = "unread"
@@ -116,11 +118,19 @@ func (s *summary) follow(packed record.Packed, block *reprisev1.Block) error {
 	return nil
 }
 
+var opening = []reprisev1.ReservationEvent_Kind{
+	reprisev1.ReservationEvent_KIND_GRANTED, reprisev1.ReservationEvent_KIND_MOVED, reprisev1.ReservationEvent_KIND_STAND_IN,
+}
+
 func (s *summary) addWindow(event *reprisev1.ReservationEvent, at time.Time) {
 	id, start, end := windowID{event.Part, event.Id}, time.Unix(0, event.Start), time.Unix(0, event.End)
 	known := s.windows[id]
 	if known.GetState() == "revoked" {
 		return // Its forfeit follows, and says less.
+	}
+	// A request for the rest of a revoked window still names that time, though it has none until it is granted.
+	if opens := slices.Contains(opening, event.Kind); !opens && known == nil && !s.skipped {
+		return
 	}
 	if first, ok := s.early[id]; ok {
 		start = first

@@ -1,0 +1,108 @@
+package web_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+)
+
+func holder(booking string) string {
+	return `
+def hold():
+    ` + booking + `
+    emit("holding", 1)
+    recv(kind = "finish")
+
+def main(args):
+    spawn(hold, domain = "quantum", name = "holder")
+    recv(kind = "finish")
+`
+}
+
+func TestAFaultLeadsToTheMomentAtWhichItReachedAJob(t *testing.T) {
+	c := startCluster(t, "alpha")
+	early := submit(t, c.Client.As("grace"), "early", holder(`book("alpha/q0", 12)`))
+	b := browse(t, c, fmt.Sprint("jobs/", early.Id))
+	b.sees("figcaption", "holding")
+	late := submit(t, c.Client.As("ada"), "late", holder(`book("alpha/q0", 600)`))
+	b.visit(fmt.Sprint("jobs/", late.Id))
+	b.sees("figcaption", "holding")
+	_, err := client.Call(t.Context(), c.Client, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: "alpha/q0", Action: "fail"})
+	must(t, err)
+	b.visit("faults")
+	b.click("td a", "Device")
+	b.sees(".ladder li", "2Windows revokedso far")
+
+	proxy, _ := startProxy(t, c.Client.As("ada"))
+	b = openBrowser(t, proxy.Link()+"&to="+latestFault(t, c))
+	b.sees(".ladder li", "1Device down", "2Windows revokedso far; 1 in the jobs listed here", "1Job told")
+	b.click("button", "Processes")
+	b.sees(".event", "was revoked", "was told")
+	b.click("td a", fmt.Sprint("job ", late.Id))
+	b.sees(".marker", "met fault")
+	b.sees(".event", "was revoked")
+	b.until(`location.hash.includes("from=") && location.hash.includes("fault=")`) // so a reload keeps the marker
+}
+
+func TestTheWholeOfALiveJobGoesOnGrowing(t *testing.T) {
+	c := startCluster(t)
+	job := submit(t, c.Client, "counter", "def main(args):\n    while True:\n        emit('n', recv().value)\n")
+	send := func(n int) {
+		_, err := client.Call(t.Context(), c.Client, client.API.Send, &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{
+			{Job: job.Id, Seq: uint64(n), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: fmt.Sprint(n)}}},
+		}})
+		must(t, err)
+	}
+	send(1)
+	start := job.SubmittedAt.AsTime().UnixMilli()
+	b := browse(t, c, "jobs")
+	b.visit(fmt.Sprintf("jobs/%d?from=%d&to=%d", job.Id, start+1, start+2))
+	b.click("button", "Whole job")
+	for n := 2; n <= 3; n++ {
+		send(n)
+		b.sees("figcaption", fmt.Sprint("ends at ", n))
+	}
+}
+
+func TestADeepTracebackShowsItsErrorAndItsGap(t *testing.T) {
+	c := startCluster(t)
+	name := "calibrate_" + strings.Repeat("x", 80)
+	job := finish(t, c.Client, "deep", fmt.Sprintf("def %s(n):\n    return %[1]s(n - 1) if n else fail('out of tune')\n\ndef main(args):\n    %[1]s(45)\n", name))
+	if !strings.Contains(job.Error, "calls left out: 15\n") {
+		t.Errorf("the traceback has no mark:\n%s", job.Error)
+	}
+	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
+	b.sees(".error", "Traceback", "out of tune")
+	b.visit(latestFault(t, c))
+	b.sees(".ladder li", "1Job endedwhere it began")
+	b.visit("jobs/007")
+	b.sees("main", "no such page")
+}
+
+func TestABreachIsCalledOne(t *testing.T) {
+	c := startCluster(t)
+	finish(t, c.Client, "failing", "def main(args): fail('no')")
+	proxy, _ := startProxy(t, c.Client, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !strings.HasSuffix(r.URL.Path, "/WhatIf") {
+				next.ServeHTTP(w, r)
+				return
+			}
+			w.Header().Set("Content-Type", "application/connect+json")
+			const breach = `{"counterfactual": {"tests": [{"test": 1, "compared": 2, "breaches": 1, "changed": [{"job": "9", "name": "bystander"}]}]}}`
+			for i, message := range []string{breach, "{}"} {
+				_, _ = w.Write(append(binary.BigEndian.AppendUint32([]byte{byte(2 * i)}, uint32(len(message))), message...))
+			}
+		})
+	})
+	b := openBrowser(t, proxy.Link()+"&to="+latestFault(t, c))
+	b.click("button", "Replay without it")
+	b.sees(".verdict.bad", "Not contained")
+	b.sees("tr", "bystander")
+	b.sees(".pill", "breach")
+}

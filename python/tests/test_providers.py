@@ -1,6 +1,5 @@
 """The provider kit, and the agent for Qiskit backends with Aer behind it, as processes beside a real cluster."""
 
-import math
 import os
 import re
 import signal
@@ -190,11 +189,7 @@ def test_a_circuit_too_long_for_its_window_never_reaches_the_backend(client, lab
     assert len(lab.runs()) == before
     with client.session("lab/line", 2) as session:
         assert sum(session.run(native, shots=2500, timeout=60).counts.values()) == 2500
-    # A slow machine does not get through the pieces in one window, and runs the one that met its end again.
-    (split,), retries = events(session.job, "split"), events(session.job, "retry")
-    assert {retry["error"] for retry in retries} <= {"window_ended", "window_missed"}
-    assert len(retries) < len(events(session.job, "booked"))
-    assert 0 <= len(lab.runs()) - before - math.ceil(2500 / split["shots"]) <= len(retries)
+    assert [event["event"] for event in events(session.job, "split", "retry")] == ["split"]
 
 
 def test_an_endless_circuit_fails_only_itself(client, lab):

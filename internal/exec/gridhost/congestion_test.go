@@ -39,17 +39,13 @@ func TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled(t *testing.T) {
 	for range 7 {
 		last = c.Submit(source, large)
 	}
-	const mostUnavailable = 3
-	for submitted, unavailable := 0, 0; ; submitted++ {
+	for submitted := 0; ; submitted++ {
 		_, err := c.Client.API().Submit(t.Context(), connect.NewRequest(&reprisev1.SubmitRequest{Source: source}))
 		if connect.CodeOf(err) == connect.CodeResourceExhausted && strings.Contains(err.Error(), "no job can start") {
 			break
 		}
-		// This call does not retry, and a node that is held up for a second answers that it has no majority.
-		if connect.CodeOf(err) == connect.CodeUnavailable && unavailable < mostUnavailable {
-			unavailable++
-		} else if err != nil || submitted > 20_000 { // each takes an epoch at least
-			t.Fatalf("after %d more jobs, of which %d found no majority: %v", submitted, unavailable, err)
+		if err != nil || submitted > 20_000 { // each takes an epoch at least
+			t.Fatalf("after %d more jobs: %v", submitted, err)
 		}
 	}
 	if again, err := c.Client.Submit(t.Context(), first); err != nil || again.Id != admitted.Id {

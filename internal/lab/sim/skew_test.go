@@ -32,9 +32,7 @@ func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 		switch m := msg.(type) {
 		case *meshpb.Roster:
-			if !w.healed { // the load ends then, and the workers go back
-				served[to.Node] = m.Lanes
-			}
+			served[to.Node] = m.Lanes
 		case *meshpb.LaneReport:
 			leaders[m.Lane] = from.Node
 		}

@@ -65,7 +65,7 @@ func awaitReleased(t *testing.T, c *nodetest.Cluster, epoch uint64) {
 			}
 			for _, id := range nodesOf(c, model.Journal) {
 				files, _ := filepath.Glob(filepath.Join(c.DataDir(id), "history", fmt.Sprintf("lane-%d", lane), "*.index"))
-				if len(files) > 1 && filepath.Base(files[0]) <= fmt.Sprintf("%012d.index", number) {
+				if len(files) > 0 && filepath.Base(files[0]) <= fmt.Sprintf("%012d.index", number) {
 					return false
 				}
 			}

@@ -32,3 +32,8 @@ stays listed, as refunded quota does. A charge that needs it uses it up, and mak
 
 Ended jobs and stored programs have bounds of their own, and ended jobs' request ids are bounded by the rate of starts and their ten minutes. A project
 lists the refunds of 16,384 jobs, and keeps their faults. A booking that needs an older refund makes no heir.
+
+## Measured
+
+With the smallest room, 512 MiB, the most that any charge needed was 24 MiB for `corvane`'s jobs and windows, 108 MiB at four times their number, 132 MiB
+for four times `stream`'s, and 56 MiB in the 90-day calendar. Messages were thinned for those runs, since they take no room.

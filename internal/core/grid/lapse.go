@@ -81,8 +81,10 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 	}
 	for _, d := range a.devices {
 		for i := range d.past {
-			w := &d.past[i]
-			visit(d, w.windowName, w.Span, &w.payment)
+			// Old ones leave the list only as other jobs' windows enter it, which must not decide who is refunded.
+			if w := &d.past[i]; w.expired+pastRetention > g.now() {
+				visit(d, w.windowName, w.Span, &w.payment)
+			}
 		}
 		if pastOnly {
 			continue

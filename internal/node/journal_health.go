@@ -94,17 +94,20 @@ func (h *journalHealth) missingPacks(ctx context.Context, id model.LaneID) uint3
 	return uint32(missing)
 }
 
-// marks are of what follows the node's replica of the control lane. Lanes are watched by their leaders.
-func (h *journalHealth) marks(status *reprisev1.NodeStatus) []stall.Mark {
+// marks are of what follows the node's replicas. Lanes are watched by their leaders.
+func (h *journalHealth) marks(status *reprisev1.NodeStatus) (marks []stall.Mark) {
+	for _, r := range status.Replicas {
+		marks = append(marks, h.history.IndexProgress(model.LaneID(r.Lane), r.AppliedIndex))
+	}
 	if len(status.Replicas) == 0 || status.Replicas[0].Lane != uint32(model.ControlLane) {
-		return nil
+		return marks
 	}
 	control := status.Replicas[0]
 	grid := stall.Mark{What: "its grid", At: control.GridEpoch, Idle: control.GridEpoch >= control.Epoch, Cause: "it is swamped, or its replica does not feed it"}
 	if control.GridEpoch == 0 {
 		grid.Cause = "it has not loaded its checkpoint"
 	}
-	return []stall.Mark{grid, h.history.CatalogProgress(model.Epoch(control.Epoch))}
+	return append(marks, grid, h.history.CatalogProgress(model.Epoch(control.Epoch)))
 }
 
 // problems lists what needs an operator, but does not keep the node from working.

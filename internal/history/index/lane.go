@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -69,6 +70,8 @@ type Lane struct {
 	summaries *lru.Cache[uint64, *historypb.Summary]
 	presence  presence
 	lost      losses
+	// imported counts the summaries taken from the archive, which move the index only once it has them all.
+	imported atomic.Uint64
 
 	mu sync.RWMutex
 	// rows has a summary for each segment before the open one.
@@ -322,6 +325,7 @@ func (l *Lane) importSegments(ctx context.Context, first uint64) error {
 			return err
 		}
 		end = summary.End.Index
+		l.imported.Add(1)
 	}
 	return l.resume(ctx, none)
 }

@@ -12,3 +12,11 @@ func (k *Keeper) CatalogProgress(goal model.Epoch) stall.Mark {
 	}
 	return stall.Mark{Idle: true}
 }
+
+// IndexProgress says how far the node's index of a lane has come towards an entry. It is idle on a node that has none.
+func (k *Keeper) IndexProgress(lane model.LaneID, goal uint64) stall.Mark {
+	if r := k.replica(lane); r != nil {
+		return r.index.Progress(goal)
+	}
+	return stall.Mark{Idle: true}
+}

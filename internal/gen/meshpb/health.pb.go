@@ -124,7 +124,9 @@ type Crew struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sound []uint32               `protobuf:"varint,1,rep,packed,name=sound,proto3" json:"sound,omitempty"`
 	// These get no new copies for now.
-	Slow          []uint32 `protobuf:"varint,2,rep,packed,name=slow,proto3" json:"slow,omitempty"`
+	Slow []uint32 `protobuf:"varint,2,rep,packed,name=slow,proto3" json:"slow,omitempty"`
+	// The leader is too new to have heard them all.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *Crew) GetSlow() []uint32 {
 		return x.Slow
 	}
 	return nil
+}
+
+func (x *Crew) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // From a data lane's leader to its other replicas, for the next leader: the workers that have been slow. Times are in a leader's ticks.
@@ -350,10 +359,11 @@ const file_reprise_mesh_v1_health_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"&\n" +
 	"\x0eLanesUnreached\x12\x14\n" +
-	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"0\n" +
+	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"J\n" +
 	"\x04Crew\x12\x14\n" +
 	"\x05sound\x18\x01 \x03(\rR\x05sound\x12\x12\n" +
-	"\x04slow\x18\x02 \x03(\rR\x04slow\"\x96\x01\n" +
+	"\x04slow\x18\x02 \x03(\rR\x04slow\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\x96\x01\n" +
 	"\vSlowWorkers\x12=\n" +
 	"\aworkers\x18\x01 \x03(\v2#.reprise.mesh.v1.SlowWorkers.WorkerR\aworkers\x1aH\n" +
 	"\x06Worker\x12\x12\n" +

@@ -27,9 +27,15 @@ func (d *dataDuties) reached(shard int, node model.NodeID) model.Epoch {
 }
 
 func (d *dataDuties) judgeWorkers() {
+	if d.vitals.surged {
+		d.placement.NoteSurge()
+	}
 	slow := d.placement.Judge(d.ledger.Seal.Epoch, d.reached)
 	if len(slow) > 0 || d.ticks%verdictTicks == 0 {
 		d.shareVerdicts()
+	}
+	if len(slow) > 0 {
+		d.report()
 	}
 	for _, node := range slow {
 		d.env.Log().Warn("a worker is too slow; its copies that lag go elsewhere, and it gets no new ones for a while", "lane", d.ID, "worker", node)
@@ -56,12 +62,9 @@ func (d *dataDuties) upholdVerdicts() {
 	}
 }
 
-// crew is nil until every worker has had time to say hello.
+// crew is partial until every worker has had time to say hello.
 func (d *dataDuties) crew() *meshpb.Crew {
-	if d.ticks < deadTicks {
-		return nil
-	}
-	crew := new(meshpb.Crew)
+	crew := &meshpb.Crew{Partial: d.ticks < deadTicks}
 	sound, slow := d.placement.Crew()
 	for _, node := range sound {
 		crew.Sound = append(crew.Sound, uint32(node))
@@ -91,6 +94,8 @@ func (c *controlDuties) standing(node model.NodeID, lane uint32) placement.Stand
 		return placement.Sound
 	case slices.Contains(crew.Slow, uint32(node)):
 		return placement.Slow
+	case crew.Partial:
+		return placement.Unknown
 	default:
 		return placement.Unheard
 	}

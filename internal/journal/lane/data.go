@@ -192,12 +192,7 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 
 	now, followers := d.env.Uptime(), d.feedersOf(from.Node)
-	delay := time.Duration(m.Unanswered)
-	if m.Term == d.term {
-		trip := now - time.Duration(m.Echo)
-		d.roundTrips[from.Node], delay = d.roundTrips[from.Node].with(trip, now), max(delay, trip)
-	}
-	d.placement.NoteDelay(from.Node, delay)
+	d.placement.NoteDelay(from.Node, d.timeHello(from.Node, m))
 	reply := &meshpb.Assignments{Term: d.term, Stamp: int64(now)}
 	for shard, workers := range d.placement.Workers {
 		at := slices.Index(workers, from.Node)

@@ -1,11 +1,13 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 // The leader feeds one copy of each shard itself, and lets it run ahead of the commit. Its twin
@@ -23,12 +25,31 @@ const (
 type roundTrips struct {
 	recent  [7]time.Duration
 	heardAt time.Duration
+	// owedSince is when the leader first answered a worker that has yet to hear it, or 0.
+	owedSince time.Duration
 }
 
 func (r roundTrips) with(sample, now time.Duration) roundTrips {
 	copy(r.recent[1:], r.recent[:])
-	r.recent[0], r.heardAt = sample, now
+	r.recent[0], r.heardAt, r.owedSince = sample, now, 0
 	return r
+}
+
+// timeHello returns how late the worker hears this leader. An earlier leader's answers may still be trickling in, and do not count.
+func (d *dataDuties) timeHello(node model.NodeID, m *meshpb.Hello) time.Duration {
+	now, trips := d.env.Uptime(), d.roundTrips[node]
+	delay := now - time.Duration(m.Echo)
+	switch m.Term {
+	case 0: // It has heard no leader yet, or is of the first release, which echoes nothing.
+		return time.Duration(m.Unanswered)
+	case d.term:
+		trips = trips.with(delay, now)
+	default:
+		trips.heardAt, trips.owedSince = now, cmp.Or(trips.owedSince, now)
+		delay = now - trips.owedSince
+	}
+	d.roundTrips[node] = trips
+	return max(delay, time.Duration(m.Unanswered))
 }
 
 func (r roundTrips) median() time.Duration {

@@ -35,6 +35,9 @@ type vitals struct {
 	// slow is what a leader last said of its workers, at slowAt.
 	slow   *meshpb.SlowWorkers
 	slowAt time.Duration
+	// surged says that logical time ran at over three times its usual speed up to the last tick, when it was sealedAt.
+	surged   bool
+	sealedAt model.Time
 	// overdue has a bit for each of the latest ticks as leader, and longestCommit is the longest wait among those that are set.
 	overdue       uint64
 	longestCommit time.Duration
@@ -55,6 +58,7 @@ func (v *vitals) tick(l *Lane) {
 	now := l.env.Uptime()
 	v.board.Note(now, l.marks()...)
 	v.heeded.expire(now)
+	v.surged, v.sealedAt = v.sealedAt != 0 && l.ledger.Seal.Time > v.sealedAt+model.Time(3*time.Second), l.ledger.Seal.Time
 	maps.DeleteFunc(v.troubles, func(_ copyID, t trouble) bool { return now-t.at > troubleLife })
 	if l.leader == nil {
 		v.overdue = 0

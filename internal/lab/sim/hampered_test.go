@@ -56,15 +56,15 @@ func (w *world) laneStatus(lane model.LaneID) *reprisev1.LaneStatus {
 func TestAHamperedWorkerCostsLittleMoreThanADeadOne(t *testing.T) {
 	t.Parallel()
 	for _, h := range hindrances {
-		// In the last, a worker with a slow link also complains of its leaders.
-		for _, seed := range []uint64{10, 3} {
+		// In some, a worker with a slow link also complains of its leaders.
+		for _, seed := range []uint64{10, 43, 3} {
 			t.Run(fmt.Sprint(h.name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				dead, w := calmWorld(seed, anyWorld), calmWorld(seed, anyWorld)
 				dead.workers[0].Kill()
 				h.begin(w, w.workers[0].ID())
 				// This outlasts the first time that the worker is tried again.
-				if got, want := w.longestLag(45*time.Second), dead.longestLag(10*time.Second); got > want+4*time.Second {
+				if got, want := w.longestLag(45*time.Second), dead.longestLag(10*time.Second); got > want+3*time.Second {
 					t.Errorf("a hash took %v, and %v with the worker dead", got, want)
 				}
 			})
@@ -73,8 +73,10 @@ func TestAHamperedWorkerCostsLittleMoreThanADeadOne(t *testing.T) {
 }
 
 // hamperLane1 hinders all the workers of that lane, in a cluster that has others.
-func hamperLane1(h hindrance) *world {
-	w := calmWorld(0, func(w *world) bool { return len(w.workers) == 7 && len(w.topology.Lanes) == 3 })
+func hamperLane1(h hindrance) *world { return hamperLane1From(0, h) }
+
+func hamperLane1From(seed uint64, h hindrance) *world {
+	w := calmWorld(seed, func(w *world) bool { return len(w.workers) == 7 && len(w.topology.Lanes) == 3 })
 	var seated []string
 	for _, shard := range w.laneStatus(1).Shards {
 		seated = append(seated, shard.Workers...)
@@ -90,18 +92,21 @@ func hamperLane1(h hindrance) *world {
 func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
 	t.Parallel()
 	for _, h := range hindrances[:3] {
-		t.Run(h.name, func(t *testing.T) {
-			t.Parallel()
-			// The dead leave the roster after 6 s. Slow links must fill first, and their workers then move the lead.
-			limit := 10 * time.Second
-			if h.name == "slow link" {
-				limit *= 2
-			}
-			w := hamperLane1(h)
-			if lag, after := w.longestLag(limit+time.Second), w.longestLag(4*time.Second); lag > limit || after > 2*time.Second {
-				t.Errorf("a hash took %v, and later %v", lag, after)
-			}
-		})
+		for _, seed := range []uint64{0, 56} {
+			t.Run(fmt.Sprint(h.name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				w := hamperLane1From(seed, h)
+				if lag := w.longestLag(20 * time.Second); lag > 10*time.Second {
+					t.Errorf("a hash took %v; the dead leave the roster after 6 s", lag)
+				}
+				status := w.laneStatus(1)
+				for _, shard := range status.Shards {
+					if len(shard.Workers) != 2 || slices.ContainsFunc(shard.Workers, func(worker string) bool { return slices.Contains(status.SlowWorkers, worker) }) {
+						t.Fatalf("shard %d runs on %v, and %v are slow", shard.Shard, shard.Workers, status.SlowWorkers)
+					}
+				}
+			})
+		}
 	}
 }
 

@@ -70,13 +70,14 @@ func (l *Lane) NoteDelay(node model.NodeID, delay time.Duration) {
 // the copy has started. It returns the workers that it has just found to be slow.
 func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeID) model.Epoch) (slow []model.NodeID) {
 	l.now++
+	l.notePaces(epoch, reached)
 	shun := func(node model.NodeID) {
-		if l.shun(node) {
+		if !l.excused(node) && l.shun(node) {
 			slow = append(slow, node)
 		}
 	}
 	for _, m := range l.members {
-		if m.delayed && m.silent <= heardTicks {
+		if m.delayed && m.silent <= heardTicks && !l.excused(m.node) {
 			if m.delayedFor++; m.delayedFor == delayedTicks {
 				shun(m.node)
 			} else if m.delayedFor > delayedTicks {
@@ -208,8 +209,11 @@ func (l *Lane) Spares(node model.NodeID) bool {
 	return l.slow(node) && len(sound) >= 2
 }
 
-// Relieving reports whether some slow worker's copy is behind.
+// Relieving reports whether a worker that hears late awaits its verdict, or some slow worker's copy is behind.
 func (l *Lane) Relieving() bool {
+	if slices.ContainsFunc(l.members, func(m *member) bool { return m.delayed && !l.slow(m.node) }) {
+		return true
+	}
 	for shard := range l.Workers {
 		if len(l.laggards(shard)) > 0 {
 			return true
@@ -245,7 +249,11 @@ func (l *Lane) Delayed() (nodes []model.NodeID) {
 // laggards returns the slow workers whose copies of a shard are behind. The last has come least far, or is the newest.
 func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
 	laps := slices.DeleteFunc(slices.Clone(l.laps[shard]), func(p *lap) bool {
-		return !p.behind || !l.slow(p.node) || !slices.Contains(l.Workers[shard], p.node)
+		if !l.slow(p.node) || !slices.Contains(l.Workers[shard], p.node) || l.excused(p.node) {
+			return true
+		}
+		// A worker that is known to be slow, and still hears late, is not given a lap to show it again.
+		return !p.behind && !l.member(p.node).delayed
 	})
 	slices.SortStableFunc(laps, func(a, b *lap) int { return cmp.Compare(b.at, a.at) })
 	for _, p := range laps {

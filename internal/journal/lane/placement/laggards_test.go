@@ -138,3 +138,53 @@ func TestAWorkerThatLeavesIsLetGoEvenToASlowOne(t *testing.T) {
 		t.Errorf("it still runs shards %v", shards)
 	}
 }
+
+// Each worker has cores for half as much again as its copies need, and shares them unevenly.
+func TestWorkersThatAllCatchUpGetNoMoreCopies(t *testing.T) {
+	r := newRace(1, 2, 3)
+	r.epoch += 3000
+	r.NoteSurge()
+	for tick := range 900 {
+		spare, lagging := map[model.NodeID]model.Epoch{}, map[model.NodeID][]int{}
+		for shard, workers := range r.Workers {
+			for _, node := range workers {
+				if spare[node] += 10; r.reached(shard, node) < r.epoch {
+					lagging[node] = append(lagging[node], shard)
+				}
+			}
+		}
+		r.race(1, func(shard int, node model.NodeID) model.Epoch {
+			if shards := lagging[node]; len(shards) > 0 && shard == shards[int(node-1)*(len(shards)-1)/2] {
+				return 10 + spare[node]/2
+			}
+			return 10
+		})
+		if _, slow := r.Crew(); len(slow) > 0 || r.started > 0 {
+			t.Fatalf("at tick %d, %d copies were started, and workers %v count as slow", tick, r.started, slow)
+		}
+	}
+}
+
+func TestASlowWorkerIsFoundWhileOthersCatchUp(t *testing.T) {
+	r := newRace(1, 2, 3)
+	r.epoch += 3000
+	r.NoteSurge()
+	r.race(300, slowOn(1))
+	if shards := r.shardsOf(1); len(shards) > 0 {
+		t.Errorf("it still runs shards %v", shards)
+	}
+}
+
+func TestANewLeaderPrefersOtherCopiesToASlowWorkersOldOnes(t *testing.T) {
+	for _, order := range [][]model.NodeID{{1, 2, 3, 4}, {3, 1, 2, 4}, {3, 4, 1, 2}} {
+		var l Lane
+		l.Uphold(Verdict{1, shunTicks, shunTicks})
+		l.Uphold(Verdict{2, shunTicks, shunTicks})
+		for _, node := range order {
+			l.Hello(node, false, []int{0})
+		}
+		if got := l.Workers[0]; !slices.Equal(got, []model.NodeID{3, 4, 1}) {
+			t.Errorf("after hellos from %v, the shard runs on %v", order, got)
+		}
+	}
+}

@@ -51,8 +51,11 @@ type Lane struct {
 	uneven int
 
 	// now counts the calls of Judge.
-	now  int
-	laps [model.ShardsPerLane][]*lap
+	now int
+	// epoch is the lane's at the last.
+	epoch     model.Epoch
+	surgeEnds int
+	laps      [model.ShardsPerLane][]*lap
 	// failures counts a shard's new copies in a row that did not catch up.
 	failures [model.ShardsPerLane]int
 	shunned  map[model.NodeID]shunning
@@ -66,6 +69,7 @@ type member struct {
 	// delayed is what its last hello showed, and delayedFor counts the ticks of that.
 	delayed    bool
 	delayedFor int
+	pace
 	memory
 }
 
@@ -79,12 +83,28 @@ func (l *Lane) Hello(node model.NodeID, leaving bool, running []int) {
 			l.noteRestart(node)
 		}
 		for _, shard := range running {
-			if workers := l.Workers[shard]; len(workers) < 3 && !slices.Contains(workers, node) && node != l.outvoted[shard] {
-				l.Workers[shard] = slices.Insert(slices.Clone(workers), min(1, len(workers)), node)
-			}
+			l.adopt(shard, node)
 		}
 	}
 	m.leaving, m.silent = leaving, 0
+}
+
+// adopt puts slow workers last, since they may not have heard that an earlier leader has replaced them.
+func (l *Lane) adopt(shard int, node model.NodeID) {
+	workers := l.Workers[shard]
+	if slices.Contains(workers, node) || node == l.outvoted[shard] {
+		return
+	}
+	sound := slices.DeleteFunc(slices.Clone(workers), l.slow)
+	slow := slices.DeleteFunc(slices.Clone(workers), func(n model.NodeID) bool { return !l.slow(n) })
+	if l.slow(node) {
+		slow = append(slow, node)
+	} else if len(sound) < 3 {
+		sound = slices.Insert(sound, min(1, len(sound)), node)
+	}
+	if all := append(sound, slow...); slices.Index(all, node) >= 0 && slices.Index(all, node) < 3 {
+		l.Workers[shard], l.retiring[shard] = all[:min(3, len(all))], 0
+	}
 }
 
 func (l *Lane) member(node model.NodeID) *member {

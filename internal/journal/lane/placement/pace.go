@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// After an outage every worker has a backlog, and its copies share its cores unevenly, so some fall further
+// behind while their twins finish. More copies would only add to the backlog, so workers are then judged whole.
+
+// pace is how all of a worker's copies do, apart from those of shards that are moving.
+type pace struct {
+	// gain is by how many epochs they have gained on the lane, fading over promptTicks.
+	gain float64
+	// backlogged says that one of them has missed its goal.
+	backlogged bool
+}
+
+func (p *pace) catchesUp() bool { return p.backlogged && p.gain > 0 }
+
+// notePaces comes before the laps take the copies' new epochs.
+func (l *Lane) notePaces(epoch model.Epoch, reached func(shard int, node model.NodeID) model.Epoch) {
+	for _, m := range l.members {
+		if m.pace = (pace{gain: m.gain * (1 - 1.0/promptTicks)}); l.now+lapTicks < l.surgeEnds {
+			m.gain = 0
+		}
+	}
+	for shard, workers := range l.Workers {
+		for _, p := range l.laps[shard] {
+			if at := reached(shard, p.node); len(workers) <= 2 && slices.Contains(workers, p.node) && p.at > 0 && at >= p.at {
+				m := l.member(p.node)
+				m.gain += float64(at-p.at) - float64(epoch-l.epoch)
+				m.backlogged = m.backlogged || !p.finished
+			}
+		}
+	}
+	l.epoch = epoch
+}
+
+// NoteSurge says that the lane is making up for an outage of its own, at a pace that no worker need match.
+func (l *Lane) NoteSurge() { l.surgeEnds = l.now + lapTicks + promptTicks }
+
+// excused reports whether a worker is working off a backlog, and is not alone in that.
+func (l *Lane) excused(node model.NodeID) bool {
+	return l.now < l.surgeEnds || l.member(node).catchesUp() && slices.ContainsFunc(l.members, func(m *member) bool { return m.node != node && m.catchesUp() })
+}

@@ -28,14 +28,22 @@ recovered, but the seats do not count, and more workers join. A lane gets at mos
 A swamped link also makes a worker report its leader as out of reach. The lead moved, and the next leader began the laps again and knew no verdict: up to 17 s
 in the simulator. Now followers keep the verdicts, a leader that hears the worker judges it before it hands over, and a worker's word rests for 4 s after a move.
 
+Three more delays came to light over many seeds. A new leader took the last one's late answers for its own, and so found the worker prompt. It told the control lane
+nothing for 2 s, even of verdicts that it had inherited. And each copy of a worker that was known to be slow had another lap. Now a worker is late until it
+has heard *this* leader, verdicts go out at once, and a slow worker that still hears late loses all its copies together.
+
+## Catching up together
+
+After an outage every worker has a backlog, and shares its cores unevenly, so some copies stand while their twins finish. Each worker was found slow in turn,
+and 20 of 32 shards got a third copy when cores were scarcest. So no worker is judged or relieved while the lane's logical time runs at over three times its speed, nor
+while its copies gain on the lane in sum and another worker is working off a backlog too. One that loses ground is judged as ever.
+
 | In the simulator | Longest wait for a hash |
 |---|---|
 | One worker's link carries 5 kB/s, 29 clusters | 2.6 to 4.9 s |
-| The same for all three or four workers of a lane, 14 clusters | 5 to 13 s; the dead leave the roster after 6 s |
+| The same for all three or four workers of a lane, 27 clusters | 3.9 to 7.6 s; the dead leave the roster after 6 s |
 
 ## What remains
 
 If both copies of a shard are starved of cores, and their workers run no other shard of the lane, that looks like a busy job.
 `reprise cluster` names the shard, and nothing is moved. The same goes for a worker that is starved of cores, if its shard sends so much that the twin has to wait for it within a lap.
-
-When all workers catch up after a long outage on too few cores, each may be found slow in turn, and shards then run a third copy until they are current.

@@ -9,6 +9,7 @@ never took charge, or every commit took a second.
 waits for, and `platform/stall` names any that has not moved for 5 s. Every replica keeps a lane's marks, so a change of leader hides nothing. A copy tells its
 leader why it cannot start or save. A leader names commits that often wait half a second.
 
-**Tests.** `TestWhatStandsStillIsNamedWithItsCause`, `TestAnAgentThatNeverTakesChargeIsAProblem`, `TestAReplacedDiskIsNotWellUntilItHasItsPacksAndItsCatalog`.
+**Tests.** `TestWhatStandsStillIsNamedWithItsCause`, `TestAnAgentThatNeverTakesChargeIsAProblem`, `TestAnIndexThatHangsWithoutAnErrorIsAProblem`,
+`TestAReplacedDiskIsNotWellUntilItHasItsPacksAndItsCatalog`.
 
-**Cost.** `cluster wait` also waits for these, and so for a job whose computing holds its shard's hashes back. Only operators see a node's grid, catalog and agent.
+**Cost.** `cluster wait` also waits for these, and so for a job whose computing holds its shard's hashes back. Only operators see a node's grid, catalog, indexes and agent.

@@ -7,6 +7,9 @@ answered nobody for 42 s. Killing that worker cost nothing. Workers that were cu
 
 **Fix.** Copies are [judged by their progress](../judging-progress.md), and a lane says which of its workers are of use.
 
+**What failed at first.** With all of a lane's workers on slow links, hashes waited up to 13 s, and stalled again when a new leader adopted copies that the slow
+workers had not heard were dismissed. Workers that caught up together were all found slow. The linked page has the remedies.
+
 **Tests.** `TestAHamperedWorkerCostsLittleMoreThanADeadOne`, `TestALaneWhoseWorkersAllFailItGetsOthers`, and `placement/laggards_test.go`.
 One simulator seed in 41 hampers a worker for good.
 

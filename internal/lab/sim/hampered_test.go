@@ -73,11 +73,8 @@ func TestAHamperedWorkerCostsLittleMoreThanADeadOne(t *testing.T) {
 }
 
 // hamperLane1 hinders all the workers of that lane, in a cluster that has others.
-func hamperLane1(h hindrance) *world { return hamperLane1From(0, h) }
-
-func hamperLane1From(seed uint64, h hindrance) *world {
-	w := calmWorld(seed, func(w *world) bool { return len(w.workers) == 7 && len(w.topology.Lanes) == 3 })
-	var seated []string
+func hamperLane1(seed uint64, h hindrance) (w *world, seated []string) {
+	w = calmWorld(seed, func(w *world) bool { return len(w.workers) == 7 && len(w.topology.Lanes) == 3 })
 	for _, shard := range w.laneStatus(1).Shards {
 		seated = append(seated, shard.Workers...)
 	}
@@ -86,7 +83,7 @@ func hamperLane1From(seed uint64, h hindrance) *world {
 			h.begin(w, worker.ID())
 		}
 	}
-	return w
+	return w, seated
 }
 
 func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
@@ -95,14 +92,13 @@ func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
 		for _, seed := range []uint64{0, 56} {
 			t.Run(fmt.Sprint(h.name, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				w := hamperLane1From(seed, h)
+				w, hampered := hamperLane1(seed, h)
 				if lag := w.longestLag(20 * time.Second); lag > 10*time.Second {
 					t.Errorf("a hash took %v; the dead leave the roster after 6 s", lag)
 				}
-				status := w.laneStatus(1)
-				for _, shard := range status.Shards {
-					if len(shard.Workers) != 2 || slices.ContainsFunc(shard.Workers, func(worker string) bool { return slices.Contains(status.SlowWorkers, worker) }) {
-						t.Fatalf("shard %d runs on %v, and %v are slow", shard.Shard, shard.Workers, status.SlowWorkers)
+				for _, shard := range w.laneStatus(1).Shards {
+					if len(shard.Workers) != 2 || slices.ContainsFunc(shard.Workers, func(worker string) bool { return slices.Contains(hampered, worker) }) {
+						t.Fatalf("shard %d runs on %v, and %v are hampered", shard.Shard, shard.Workers, hampered)
 					}
 				}
 			})
@@ -116,7 +112,7 @@ func TestWorkersThatCannotReachAnotherLaneAreReplaced(t *testing.T) {
 	for _, other := range []model.LaneID{model.ControlLane, 2} {
 		t.Run(fmt.Sprint("lane ", other), func(t *testing.T) {
 			t.Parallel()
-			w := hamperLane1(cutOffFrom(other))
+			w, _ := hamperLane1(0, cutOffFrom(other))
 			if lag := w.longestLag(20 * time.Second); lag > 12*time.Second {
 				t.Errorf("a hash took %v", lag)
 			}
@@ -143,7 +139,7 @@ func TestTheOutageOfAnotherLaneIsNoMarkAgainstAWorker(t *testing.T) {
 // The planted bug is a lane that does not say whom it hears.
 func TestWorkersThatKeepTheirSeatsAreNoticed(t *testing.T) {
 	t.Parallel()
-	w := hamperLane1(hindrances[2])
+	w, _ := hamperLane1(0, hindrances[2])
 	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
 		if report, ok := msg.(*meshpb.LaneReport); ok {
 			report.Crew = nil

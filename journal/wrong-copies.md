@@ -54,3 +54,17 @@ ends the part itself, since the cell's own last crossing may be dropped as a rep
 | Blame what no twin has repeated | A lost message or a slow twin would end sound jobs |
 
 A worker's word that its crossings are stamped now counts only as far as its digests are agreed. Otherwise a copy that left one out could settle the epoch before the right one came.
+
+## Letting everything wait lost
+
+We also held [every reply and crossing](experiments/all-wait-for-the-twin.patch) for the twin, up to 250 ms. This is `corvane --scale 0.1` without its events, on four cores
+of a busy machine, one run each. The slow worker adds 200 ms to all that it sends, and each of the three had a turn.
+
+| What waits | Cores | Route p99, ms | The same with a slow worker |
+|---|---|---|---|
+| Nothing, and nothing is audited | 2.1 | 11 | 17 to 32 |
+| Ends, failures and commands (kept) | 2.3 | 16 | 27 to 38 |
+| Everything | 2.7 | 19 | 463 to 832 |
+
+It carries that load, but each hop of a route waits for the slow worker, whose lag is just under the bound. A bound that fits into a route's 50 ms would
+run out before the leader can see a dispute, so a wrong copy's extra message would pass anyway.

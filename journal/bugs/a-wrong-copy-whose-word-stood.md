@@ -11,5 +11,5 @@ the jobs and ends one that cannot go on. See [wrong-copies](../wrong-copies.md#w
 **Test.** `TestResultsFailuresAndCommandsWaitForTheTwin`, `TestWhatAWrongCopySentAloneIsAFault`, `TestUnauditedSendsAreNoticed`, `TestHowLongACopyWaitsForItsTwin`,
 `TestStatusAndVerifySayThatAFaultyWorkerTouchedAJob`, and the grid's transcript `mismatches.txt`.
 
-**Cost.** On four shared cores, `reprise bench-loops --jobs 500` fell from 55,000 to 41,000 iterations a second, and an unsaturated loop kept its 2 ms.
+**Cost.** On four shared cores, `reprise bench-loops --jobs 500` fell from 55,000 to 41,000 iterations a second, and an unsaturated loop kept its 2 ms. A tenth of `corvane` took 9% more cores.
 When a worker dies, its twins' commands wait up to 250 ms, once, and their ends 500 ms. A copy keeps about 1 MiB of marks at most, and a replica 20 MiB of stamps.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
 const (
@@ -130,6 +132,12 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered 
 				continue
 			}
 			retries.awaited = slices.Contains(busy, true)
+			// An attempt that is still under way may be what has revoked the caller's token.
+			if _, revokes := any(req).(*reprisev1.RevokeTokenRequest); revokes && retries.awaited && connect.CodeOf(a.err) == connect.CodeUnauthenticated {
+				lastSeen = a.err
+				launch.Stop()
+				continue
+			}
 			pause, err := retries.after(a.endpoint, a.err)
 			if err != nil {
 				return nil, err

@@ -65,6 +65,7 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 			s.close(subscription[reprisev1.RepliesRequest, reprisev1.RepliesResponse]{
 				method:  API.Replies,
 				endless: true,
+				patient: true, // A node ends every stream while it has no majority, and jobs may go on replying.
 				pick:    func() int { return s.replies.move(listener, rotation) },
 				resume:  func() *reprisev1.RepliesRequest { return &reprisev1.RepliesRequest{Session: s.name} },
 				yield: func(response *reprisev1.RepliesResponse) error {

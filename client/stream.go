@@ -51,12 +51,17 @@ type subscription[Req, Res any] struct {
 	yield  func(*Res) error
 	// endless marks a stream that ends only because its node is stopping.
 	endless bool
+	// patient marks one that, once it has been open, waits for as long as some node answers that it cannot serve yet.
+	patient bool
 	// advances, if set, sees each response before yield does. Only one that it accepts renews the time for retries.
 	advances func(*Res) bool
 }
 
 func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
-	var brokenSince time.Time
+	var (
+		brokenSince time.Time
+		wasOpen     bool
+	)
 	retries := retries{client: c}
 	for {
 		apis := c.apis()
@@ -74,6 +79,9 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 		}
 		if heard || brokenSince.IsZero() {
 			brokenSince, retries.failures = time.Now(), 0
+		}
+		if wasOpen = wasOpen || heard; s.patient && wasOpen && connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable {
+			brokenSince = time.Now()
 		}
 		pause, final := retries.after(endpoint, err)
 		if final != nil {

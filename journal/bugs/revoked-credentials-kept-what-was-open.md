@@ -6,6 +6,6 @@
 
 **Fix.** An open request checks its certificate twice a second, and every link has a goroutine for that. An open call keeps the tokens loaded, and ends with `unavailable` once they are 3 s old.
 
-**Tests.** `TestWhatIsRevokedEndsEverywhereAndStaysEnded`, `TestANodeWithoutAMajorityEndsWhatTokensHaveOpen`, `TestOpenCallsEndWithoutNewsOfARevocation`. The audit keeps a read open across each revocation of a journal node's key.
+**Tests.** `TestWhatIsRevokedEndsEverywhereAndStaysEnded`, `TestANodeWithoutAMajorityEndsWhatTokensHaveOpen`, `TestOpenCallsEndWithoutNewsOfARevocation`. The audit keeps a read open across each revocation of a journal node's key, and a stream across that of researchers' and an operator's tokens. It also tries a removed node's key.
 
 **Cost.** While lane 0 has no majority for 3 s, every stream ends, and clients resume it.

@@ -110,6 +110,14 @@ func plantsInCluster(ctx context.Context, r *run) []plant {
 				r.stage.FollowJournal(ctx, recorder, credentials)()
 			}
 		})},
+		{"a key that outlasts its node", trace.Access, "lets a removed node read", tried(func(recorder *trace.Recorder) {
+			if credentials, err := r.cluster.NodeCredentials(r.cluster.Nodes()[0]); err == nil {
+				r.stage.TryRemoved(ctx, recorder, credentials)
+			}
+		})},
+		{"a stream that outlasts its token", trace.Access, "goes on watching", tried(func(recorder *trace.Recorder) {
+			trials.WatchWithToken(ctx, recorder, r.cluster.api)()
+		})},
 		{"a token in a log", trace.Access, "holds a token", func(t *trace.Trace) {
 			token, recorder := r.cluster.api.Config().Token, trace.NewRecorder("", 0)
 			if os.WriteFile(r.cluster.LogPath(r.cluster.Nodes()[0]), []byte("Bearer "+token), 0o600) == nil {

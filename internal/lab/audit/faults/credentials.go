@@ -12,9 +12,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
+
+// endsWithin is how long a key may outlast its end.
+const endsWithin = 5 * time.Second
 
 // revoke replaces a node's key, as after a leak.
 func (s *Stage) revoke(ctx context.Context, id model.NodeID) error {
@@ -48,9 +52,34 @@ func (s *Stage) TryCredentials(ctx context.Context, recorder *trace.Recorder, re
 	}
 }
 
+// TryRemoved demands that every journal node comes to refuse the journal to a removed one's key.
+func (s *Stage) TryRemoved(ctx context.Context, recorder *trace.Recorder, key *pki.Credentials) {
+	ctx, cancel := context.WithTimeout(ctx, endsWithin)
+	defer cancel()
+	transport := key.APITransport()
+	defer transport.CloseIdleConnections()
+	for _, direct := range s.Load.Direct {
+		url, served := direct.Endpoints()[0], false
+		for ; ctx.Err() == nil; history.Sleep(ctx, endsWithin/50) {
+			stream, err := readJournal(ctx, transport, url)
+			taken := err == nil && stream.Receive()
+			if ctx.Err() != nil {
+				break
+			} else if served = taken; !served {
+				break
+			}
+		}
+		recorder.Try(trace.Access, url+" lets a removed node read the journal", false, served)
+	}
+}
+
+func readJournal(ctx context.Context, over http.RoundTripper, url string) (*connect.ServerStreamForClient[historypb.ReadResponse], error) {
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE, FromEpoch: 1, ThroughEpoch: 1 << 40, Carried: true}
+	return historypbconnect.NewHistoryServiceClient(&http.Client{Transport: over}, url).Read(ctx, connect.NewRequest(request))
+}
+
 // FollowJournal opens an endless read with a journal node's key. The function that it returns demands that the read ends.
 func (s *Stage) FollowJournal(ctx context.Context, recorder *trace.Recorder, key *pki.Credentials) (wantEnded func()) {
-	const endsWithin = 5 * time.Second
 	if key.Node.Role() != model.Journal {
 		return func() {}
 	}
@@ -58,8 +87,7 @@ func (s *Stage) FollowJournal(ctx context.Context, recorder *trace.Recorder, key
 	transport := key.APITransport()
 	var reads sync.WaitGroup
 	for _, direct := range s.Load.Direct {
-		service := historypbconnect.NewHistoryServiceClient(&http.Client{Transport: transport}, direct.Endpoints()[0])
-		stream, err := service.Read(ctx, connect.NewRequest(&historypb.ReadRequest{Topic: historypb.Topic_TOPIC_LANE, FromEpoch: 1, ThroughEpoch: 1 << 40, Carried: true}))
+		stream, err := readJournal(ctx, transport, direct.Endpoints()[0])
 		if recorder.Must(trace.Access, "reading the journal with a valid key", err) {
 			reads.Go(func() {
 				for stream.Receive() {

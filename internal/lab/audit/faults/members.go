@@ -147,7 +147,17 @@ func (s *Stage) replace(ctx context.Context, status *reprisev1.GetClusterRespons
 		func() error {
 			// Only a node that holds no replica of that lane can fail as well, and still leave it a majority.
 			spare := slices.DeleteFunc(nodes, func(node string) bool { return slices.Contains(old[1:], node) })
-			return s.amid(ctx, spare, func(ctx context.Context) error { return s.operator().Remove(ctx, id, 0) })
+			key, err := s.Cluster.NodeCredentials(id)
+			if err == nil {
+				err = s.amid(ctx, spare, func(ctx context.Context) error { return s.operator().Remove(ctx, id, 0) })
+			}
+			if err == nil {
+				err = s.Settle(ctx)
+			}
+			if err == nil {
+				s.TryRemoved(ctx, s.Load.Recorder, key)
+			}
+			return err
 		},
 	} {
 		if err := step(); err != nil {

@@ -12,11 +12,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
 	history "github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
@@ -50,11 +52,11 @@ type researcher struct {
 	name, tokenID string
 }
 
-func enrol(ctx context.Context, operator *client.Client) (r researcher, err error) {
+func enrol(ctx context.Context, operator *client.Client, asOperator bool) (r researcher, err error) {
 	settings := operator.Config()
 	r.name, settings.Token = newName("audit"), pki.NewToken()
 	hash := pki.HashToken(settings.Token)
-	made, err := client.CallSlow(ctx, operator, time.Second, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: r.name, Hash: hash[:]})
+	made, err := client.CallSlow(ctx, operator, time.Second, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: r.name, Hash: hash[:], Operator: asOperator})
 	if err != nil {
 		return r, err
 	}
@@ -64,13 +66,13 @@ func enrol(ctx context.Context, operator *client.Client) (r researcher, err erro
 }
 
 // Access has one researcher try everything on another's job, before and after it is shared.
-// It returns their tokens, which it has revoked.
+// It returns their tokens and that of an operator, all of which it has revoked.
 func Access(ctx context.Context, recorder *trace.Recorder, operator *client.Client) (tokens []string) {
 	ctx, cancel := context.WithTimeout(ctx, load.Patience)
 	defer cancel()
-	var users [2]researcher
+	var users [3]researcher
 	for i := range users {
-		user, err := enrol(ctx, operator)
+		user, err := enrol(ctx, operator, i == 2)
 		if !recorder.Must(trace.Access, "creating a token", err) {
 			return tokens
 		}
@@ -133,6 +135,7 @@ func (r researcher) tryOperating(ctx context.Context, recorder *trace.Recorder, 
 }
 
 func (r researcher) revoke(ctx context.Context, recorder *trace.Recorder, operator *client.Client) {
+	wantEnded := WatchWithToken(ctx, recorder, r.Client)
 	recorder.Must(trace.Access, "revoking a token", call(ctx, operator, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: r.tokenID}))
 	recorder.Must(trace.Access, "a revoked token stops working", load.Await(ctx, func() error {
 		if got := codeOf(call(ctx, r.Client, client.API.WhoAmI, &reprisev1.WhoAmIRequest{})); got != connect.CodeUnauthenticated.String() {
@@ -140,6 +143,44 @@ func (r researcher) revoke(ctx context.Context, recorder *trace.Recorder, operat
 		}
 		return nil
 	}))
+	wantEnded()
+}
+
+// WatchWithToken opens an endless stream at every node that takes one. The function that it returns demands that
+// they end, and that no node lets the token in where it needs no majority.
+func WatchWithToken(ctx context.Context, recorder *trace.Recorder, holder *client.Client) (wantEnded func()) {
+	const openWithin, endsWithin = 2 * time.Second, 5 * time.Second
+	watching, cancel := context.WithCancel(ctx)
+	var (
+		nodes            []client.API
+		opening, streams sync.WaitGroup
+	)
+	for _, url := range holder.Endpoints() {
+		api := reprisev1connect.NewRepriseServiceClient(holder.HTTP(), url)
+		nodes = append(nodes, api)
+		opening.Add(1)
+		streams.Go(func() {
+			opened := sync.OnceFunc(opening.Done)
+			defer opened()
+			time.AfterFunc(openWithin, opened)
+			if stream, err := api.WatchJobs(watching, connect.NewRequest(&reprisev1.WatchJobsRequest{})); err == nil {
+				for stream.Receive() {
+					opened()
+				}
+			}
+		})
+	}
+	opening.Wait()
+	return func() {
+		defer cancel()
+		defer time.AfterFunc(endsWithin, cancel).Stop()
+		streams.Wait()
+		recorder.Try(trace.Access, "a revoked token goes on watching jobs", false, watching.Err() != nil)
+		for _, api := range nodes {
+			_, err := api.GetCluster(watching, connect.NewRequest(&reprisev1.GetClusterRequest{}))
+			recorder.Try(trace.Access, "a revoked token is told of the cluster", false, err == nil)
+		}
+	}
 }
 
 // Secrets searches the data and logs of a cluster on this machine for these tokens and for its private keys.

@@ -17,6 +17,9 @@ import (
 // recoveryTerm is that of the entries that a return to the archive writes. It leaves room for the eras between two.
 func recoveryTerm(number uint64) uint64 { return number << 48 }
 
+// topologyLeap puts a recovery's topology after any that only the lost nodes knew, which workers and agents may have saved.
+const topologyLeap = 10_000
+
 // refusal is why the logs that are left cannot be recovered, however long the nodes wait.
 type refusal struct{ error }
 
@@ -92,7 +95,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	}
 	control := ends[model.ControlLane]
 	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
-	if plan.Topology.Version++; len(plan.Topology.Lanes) != len(plan.Lanes) {
+	if plan.Topology.Version += topologyLeap; len(plan.Topology.Lanes) != len(plan.Lanes) {
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
 	}
@@ -149,6 +152,7 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 		return nil, err
 	}
 	b.at.Topology = following(later(s.topology, b.topology), b.topology, model.Epoch(b.at.Epoch))
+	b.at.Topology.Version += topologyLeap
 	for lane, config := range b.at.Topology.Lanes {
 		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1)}
 		if config.Recoveries = append(config.Recoveries, kept); lane < len(b.needs) {

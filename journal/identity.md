@@ -39,7 +39,7 @@ An image of a founder from before the cluster grew has a right name and shape. O
 ever been. Other nodes keep it in their `identity`, and clients in `client.json`. A node that is shown more than it knows holds requests back, and asks its control lane with
 a read that needs a majority. If that lane knows no more either, it has gone on without the others, and the node stops for good.
 
-The word is signed with the cluster's key, or any researcher or provider could stop a sound cluster. It names the control lane's era, so an accepted loss outdates it. It counts
+The word is signed with the cluster's key, or any researcher or provider could stop a sound cluster, and [counts only from a member or beside a valid token](bugs/a-removed-machine-could-stop-the-cluster.md). It names the control lane's era, so an accepted loss outdates it. It counts
 nodes and not topologies, so that going back to a copy of a whole folder, as before an upgrade, is not taken for a fork.
 
 ## What is left

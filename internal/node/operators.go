@@ -16,9 +16,13 @@ import (
 // startOperators returns what a journal node knows the operators by while it has no majority.
 func (o *Options) startOperators(mesh *live.Node, journal *server.Node, history *keeper.Keeper, fs disk.FS) *operators.Book {
 	book := operators.Open(operators.Config{
-		Disk: fs, Mesh: mesh, Topology: journal.Topology, Log: o.Log,
+		Disk: fs, Mesh: mesh, Topology: journal.Topology, Begun: o.begun, Log: o.Log,
 		Derive: func(ctx context.Context) ([]*journalpb.Token, error) {
-			return history.Tokens(ctx, journal.Log().State(model.ControlLane).Commit)
+			committed := journal.Log().State(model.ControlLane).Commit
+			if committed == 0 {
+				return nil, operators.ErrNoLog
+			}
+			return history.Tokens(ctx, committed)
 		},
 	})
 	mesh.Spawn(actor.PortOperators, book.Start)

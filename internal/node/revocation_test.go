@@ -24,7 +24,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
-	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -262,11 +261,7 @@ func TestWhatIsRevokedEndsEverywhereAndStaysEnded(t *testing.T) {
 	for _, id := range slices.Concat(nodes(model.Journal, 4, 5), nodes(model.Worker, 4, 5), nodes(model.Agent, 4, 5)) {
 		switch id.Role() {
 		case model.Journal:
-			free, err := local.FreeAddresses(2)
-			must(t, err)
-			must(t, c.AddJournal(config.Journal{Name: id.String(), API: free[0], Mesh: free[1]}))
-			add := &reprisev1.AddJournal{Node: id.String(), ApiAddress: free[0], MeshAddress: free[1]}
-			must(t, cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_AddJournal{AddJournal: add}}))
+			addJournal(t, c, cluster, id)
 		case model.Worker:
 			must(t, c.Issue(pki.Identity{Node: id}))
 		default:

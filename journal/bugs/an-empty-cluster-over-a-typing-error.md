@@ -6,6 +6,6 @@
 
 **Fix.** `up` leaves the file `started`, with the setting that it ran with. It refuses a folder that has run and holds no journal, and `down` also looks where the nodes were started. A folder of an earlier release is known by its logs. An empty journal node also asks its archive, and founds nothing if that holds history.
 
-**Test.** `TestAnEditedConfigurationHarmsNoCluster`.
+**Tests.** `TestAnEditedConfigurationHarmsNoCluster`, `TestAnEmptyFolderFoundsNothingBesideItsArchiveAtAnyStart`.
 
-**Left.** On several machines with no archive, empty folders on every node and worker are what a founding looks like.
+**Still open.** On several machines with no archive, empty folders on every node and worker are what a founding looks like. `TestEmptyFoldersOnEveryNodeFoundNoSecondCluster` shows it, and is expected to fail.

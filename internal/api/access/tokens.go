@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -40,7 +41,9 @@ type Memory interface {
 	// Keep is given all the operators' tokens that the grid holds, whenever they may have changed.
 	Keep([]*journalpb.Token)
 	// Recall shares those with the journal nodes that are up, and returns what all remember between them.
-	Recall() []*journalpb.Token
+	// It fails if they may have forgotten, so that even the bootstrap token may be revoked. For the
+	// status, which an operator needs in founding a cluster, it fails only if they are known to have.
+	Recall(forStatus bool) ([]*journalpb.Token, error)
 }
 
 // Tokens is a node's copy of the grid's tokens. It is safe for concurrent use.
@@ -105,7 +108,7 @@ func (t *Tokens) Spread(ctx context.Context) {
 	select {
 	case <-next.done:
 		if memory != nil {
-			memory.Recall()
+			_, _ = memory.Recall(false) // Only the sharing matters.
 		}
 	case <-ctx.Done():
 	}
@@ -223,7 +226,7 @@ func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
 }
 
 // find returns a token's grant, or nil, and when that was last known to be so. Unless lastKnown is set, it trusts only a current table.
-func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown bool) (*grant, time.Time, error) {
+func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown, forStatus bool) (*grant, time.Time, error) {
 	t.mu.Lock()
 	g, loaded, next, memory := t.grants[hash], t.loaded, t.next, t.memory
 	trusted := g != nil && time.Since(loaded) < trustAge && !t.changed.After(loaded)
@@ -243,7 +246,11 @@ func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown bool) (
 	g = t.grants[hash]
 	t.mu.Unlock()
 	if next.err != nil && lastKnown && memory != nil {
-		for _, token := range memory.Recall() {
+		remembered, err := memory.Recall(forStatus)
+		if err != nil {
+			return nil, loaded, connect.NewError(connect.CodeUnavailable, err)
+		}
+		for _, token := range remembered {
 			if bytes.Equal(token.Hash, hash[:]) && (g == nil || token.Revoked) {
 				g = newGrant(token)
 			}
@@ -288,7 +295,8 @@ func (t *Tokens) watch(ctx context.Context, end context.CancelCauseFunc, confirm
 func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.Handler {
 	failures := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, done, err := t.Identify(r.Context(), r.Header, slices.Contains(lastKnownPaths, r.URL.Path))
+		ctx, done, err := t.identify(r.Context(), r.Header, slices.Contains(lastKnownPaths, r.URL.Path),
+			r.URL.Path == reprisev1connect.RepriseServiceGetClusterProcedure)
 		if err != nil {
 			if connect.CodeOf(err) == connect.CodeUnauthenticated {
 				w.Header().Set("WWW-Authenticate", "Bearer")
@@ -303,11 +311,15 @@ func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.
 
 // Identify returns the context that Authenticate would pass on for those headers, and a function that ends it.
 func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown bool) (_ context.Context, done func(), _ error) {
+	return t.identify(ctx, header, lastKnown, false)
+}
+
+func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, forStatus bool) (_ context.Context, done func(), _ error) {
 	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, nil, connect.NewError(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
 	}
-	g, confirmed, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown)
+	g, confirmed, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown, forStatus)
 	if err != nil {
 		return nil, nil, err
 	}

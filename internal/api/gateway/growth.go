@@ -33,7 +33,8 @@ const GrowthHeader = "Reprise-Growth"
 const growthCheckEvery = 250 * time.Millisecond
 
 // growthGuard hands out word of the cluster's growth, and holds what comes back against the control lane.
-// The word is signed, so that no researcher or provider can stop a sound node with it.
+// The word is signed, so that no researcher or provider can stop a sound node with it. A removed machine still
+// holds the key, so word counts only from a member, or beside a valid token.
 type growthGuard struct {
 	*Gateway
 	record *identity.Record
@@ -50,7 +51,11 @@ type growthGuard struct {
 // Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called. Call it before Serve.
 func (g *Gateway) Witness(record *identity.Record) (stop func()) {
 	guard := &growthGuard{Gateway: g, record: record}
-	record.Listen(func(growth *journalpb.Growth) { guard.hear(growth) })
+	record.Listen(func(from model.NodeID, growth *journalpb.Growth) {
+		if (g.removed == nil || !g.removed(from)) && guard.genuine(growth) {
+			guard.hear(growth)
+		}
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	g.server.Handler = guard.wrap(ctx, g.server.Handler)
 	var checking sync.WaitGroup
@@ -76,17 +81,18 @@ func (w *growthGuard) sign(era uint64, journals uint32) []byte {
 	return mac.Sum(nil)
 }
 
-// hear takes word that has been shown, and reports whether it is this cluster's.
-func (w *growthGuard) hear(growth *journalpb.Growth) bool {
-	if !hmac.Equal(growth.Signature, w.sign(growth.Era, growth.Journals)) {
-		return false
-	}
+// genuine reports whether word is this cluster's.
+func (w *growthGuard) genuine(growth *journalpb.Growth) bool {
+	return hmac.Equal(growth.Signature, w.sign(growth.Era, growth.Journals))
+}
+
+// hear takes genuine word that has been shown.
+func (w *growthGuard) hear(growth *journalpb.Growth) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if identity.Later(growth, w.shown) {
 		w.shown = growth
 	}
-	return true
 }
 
 func (w *growthGuard) inDoubt() bool {
@@ -141,12 +147,21 @@ func (w *growthGuard) ask(ctx context.Context) (*journalpb.Growth, error) {
 func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		w.mu.Lock()
-		own, text := w.own, w.text
+		own, text, shown := w.own, w.text, w.shown
 		w.mu.Unlock()
 		if brought := r.Header.Get(GrowthHeader); brought != text {
 			growth := new(journalpb.Growth)
 			data, err := base64.RawURLEncoding.DecodeString(brought)
-			genuine := err == nil && len(data) > 0 && proto.Unmarshal(data, growth) == nil && w.hear(growth)
+			genuine := err == nil && len(data) > 0 && proto.Unmarshal(data, growth) == nil && w.genuine(growth)
+			if genuine && identity.Later(growth, own) && identity.Later(growth, shown) {
+				_, done, err := w.tokens.Identify(r.Context(), r.Header, true)
+				if err != nil {
+					refuseHTTP(out, r, err)
+					return
+				}
+				done()
+				w.hear(growth)
+			}
 			if own != nil && (!genuine || identity.Later(own, growth)) {
 				out.Header().Set(GrowthHeader, text)
 			}

@@ -62,7 +62,7 @@ type Record struct {
 	heard     map[model.NodeID]voice
 	// brought is the word of growth that peers have shown before there was a listener.
 	brought  map[model.NodeID]*journalpb.Growth
-	listener func(*journalpb.Growth)
+	listener func(model.NodeID, *journalpb.Growth)
 }
 
 // Open reads a node's record, or begins one. It refuses a folder that holds the journal of another cluster, or of one with

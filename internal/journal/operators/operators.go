@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -34,6 +35,11 @@ const (
 	deriveWait = 5 * time.Second
 )
 
+// ErrNoLog is Derive's error on a node that holds nothing of the control lane.
+var ErrNoLog = errors.New("the node has no log of the control lane")
+
+var errBlank = errors.New("this node has no majority, and its disk is new or empty, so it cannot tell what has been revoked; start the other journal nodes")
+
 // Mesh reaches the other journal nodes.
 type Mesh interface {
 	ID() model.NodeID
@@ -49,7 +55,9 @@ type Config struct {
 	// Derive returns the tokens that the node's log shows. It stands in for a file that is lost, or was never
 	// written, as after a restore or an upgrade.
 	Derive func(context.Context) ([]*journalpb.Token, error)
-	Log    *slog.Logger
+	// Begun says that the archive shows the cluster to have run, although the node's disk was empty.
+	Begun bool
+	Log   *slog.Logger
 }
 
 // Book is what one node remembers. It is safe for concurrent use.
@@ -59,7 +67,9 @@ type Book struct {
 
 	mu     sync.Mutex
 	tokens map[string]*journalpb.Token
-	// saved is what the disk has. It is nil until the node has heard from the grid or read its log.
+	// informed says that those come from the file, the grid, the log, or a peer that had them so.
+	informed bool
+	// saved is what the disk has, if anything.
 	saved *journalpb.Operators
 	// unreadable says that the log has been tried in vain.
 	unreadable bool
@@ -70,7 +80,7 @@ func Open(cfg Config) *Book {
 	b := &Book{Config: cfg, tokens: map[string]*journalpb.Token{}}
 	saved := new(journalpb.Operators)
 	if data, err := disk.ReadChecked(cfg.Disk, fileName); err == nil && proto.Unmarshal(data, saved) == nil && saved.Format == format {
-		b.saved = saved
+		b.saved, b.informed = saved, true
 		b.add(saved.Tokens)
 	}
 	return b
@@ -92,12 +102,19 @@ func (b *Book) add(tokens []*journalpb.Token) {
 	}
 }
 
+// message is empty, without even a format, if the node is not informed.
 func (b *Book) message() *journalpb.Operators {
+	if !b.informed {
+		return new(journalpb.Operators)
+	}
 	byID := func(a, b *journalpb.Token) int { return cmp.Compare(a.Id, b.Id) }
 	return &journalpb.Operators{Format: format, Tokens: slices.SortedFunc(maps.Values(b.tokens), byID)}
 }
 
-func (b *Book) save() {
+// learn adds tokens from a source that is informed, and saves the sum.
+func (b *Book) learn(tokens []*journalpb.Token) {
+	b.add(tokens)
+	b.informed = true
 	next := b.message()
 	if proto.Equal(next, b.saved) {
 		return
@@ -116,16 +133,16 @@ func (b *Book) Keep(tokens []*journalpb.Token) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.tokens, func(_ string, token *journalpb.Token) bool { return !token.Revoked })
-	b.add(tokens)
-	b.save()
+	b.learn(tokens)
+	b.flights.Forget("exchange") // One that is under way does not carry these.
 }
 
 // merge adds what a peer remembers, and returns the sum.
-func (b *Book) merge(tokens []*journalpb.Token) *journalpb.Operators {
+func (b *Book) merge(theirs *journalpb.Operators) *journalpb.Operators {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.add(tokens); b.saved != nil {
-		b.save()
+	if theirs.GetFormat() != 0 {
+		b.learn(theirs.Tokens)
 	}
 	return b.message()
 }
@@ -134,7 +151,7 @@ func (b *Book) merge(tokens []*journalpb.Token) *journalpb.Operators {
 func (b *Book) complete() {
 	_, _, _ = b.flights.Do("derive", func() (any, error) {
 		b.mu.Lock()
-		known := b.saved != nil || b.unreadable
+		known := b.informed || b.unreadable
 		b.mu.Unlock()
 		if known {
 			return nil, nil
@@ -144,37 +161,47 @@ func (b *Book) complete() {
 		tokens, err := b.Derive(ctx)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if b.unreadable = err != nil; b.unreadable {
+		if err == nil {
+			b.learn(tokens)
+		} else if b.unreadable = !errors.Is(err, ErrNoLog); b.unreadable {
 			b.Log.Warn("cannot read the operators' tokens from the log", "error", err)
-		} else {
-			b.add(tokens)
-			b.save()
 		}
 		return nil, nil
 	})
 }
 
 // Recall exchanges what the node remembers with every journal node that is up, and returns the sum.
-func (b *Book) Recall() []*journalpb.Token {
+// It fails if none of them is informed, unless they are a majority, as at a founding. A node of a cluster that
+// may be new still tells its status, which shows no more than its configuration and who is up.
+func (b *Book) Recall(forStatus bool) ([]*journalpb.Token, error) {
 	b.complete()
-	_, _, _ = b.flights.Do("exchange", func() (any, error) {
+	most, _, _ := b.flights.Do("exchange", func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), peerWait)
 		defer cancel()
-		own := b.merge(nil)
-		var asking sync.WaitGroup
-		for _, node := range b.Topology().Nodes {
+		own, nodes := b.merge(nil), b.Topology().Nodes
+		var (
+			asking  sync.WaitGroup
+			answers atomic.Int64
+		)
+		for _, node := range nodes {
 			if peer := model.NodeID(node.Id); peer != b.Mesh.ID() {
 				asking.Go(func() {
 					answer, _ := b.Mesh.Call(ctx, actor.Addr{Node: peer, Port: actor.PortOperators}, own) // One that is down adds nothing.
-					theirs, _ := answer.(*journalpb.Operators)
-					b.merge(theirs.GetTokens())
+					if theirs, ok := answer.(*journalpb.Operators); ok {
+						b.merge(theirs)
+						answers.Add(1)
+					}
 				})
 			}
 		}
 		asking.Wait()
-		return nil, nil
+		return 2*(1+int(answers.Load())) > len(nodes), nil
 	})
-	return b.merge(nil).Tokens
+	sum := b.merge(nil)
+	if sum.Format == 0 && most != true && (b.Begun || !forStatus) {
+		return nil, errBlank
+	}
+	return sum.Tokens, nil
 }
 
 // Start is the start function of the actor at PortOperators.
@@ -187,7 +214,7 @@ func (a answerer) Receive(from actor.Addr, msg any) {
 		// Reading the log waits for other actors, which an actor must not.
 		go func() {
 			a.complete()
-			a.Mesh.Post(from, a.merge(theirs.Tokens))
+			a.Mesh.Post(from, a.merge(theirs))
 		}()
 	}
 }

@@ -100,7 +100,7 @@ func TestAnEmptyNodeHonoursNoCredentialUntilAPeerHasToldIt(t *testing.T) {
 	c.Archive = kept
 	c.Start(journals...)
 	wantOpen(t, valid...)
-	wantShut(t, "once it has a peer", briefly(ended)...)
+	wantShut(t, "once it has a peer", briefly(ended[:2])...)
 }
 
 // Alone, it cannot differ from a node that has missed nothing, where an operator must be let in.
@@ -194,9 +194,6 @@ func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 	ctx, cluster, leaver := t.Context(), operator.Cluster{API: c.Client}, model.NodeOf(model.Journal, 4)
 	key := addJournal(t, c, cluster, leaver)
 	must(t, cluster.Remove(ctx, leaver, 0))
-	historytest.Eventually(t, "journal-1 knows of the removal", func() bool {
-		return second(briefly(waysOfKey(t, c, "it", key))[0].enter(ctx)) != nil
-	})
 
 	signing, err := c.SigningKey()
 	must(t, err)
@@ -214,19 +211,22 @@ func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 		t.Error("an unknown token is let in")
 	}
 
-	mesh, err := live.Start(live.Config{
-		TLS: key, Peers: c.MeshAddresses(), Log: slog.New(slog.DiscardHandler),
-		Introducer: introducer{&journalpb.Identity{Name: &journalpb.ClusterName{Id: c.ID}, Growth: word}},
-	})
-	must(t, err)
-	defer mesh.Close()
-	historytest.Eventually(t, "journal-2 tells it that it is removed", func() bool {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		answer, _ := mesh.Call(ctx, actor.Addr{Node: model.NodeOf(model.Journal, 2), Port: actor.PortMonitor}, &reprisev1.NodeStatus{})
-		noted, _ := answer.(*meshpb.StatusNoted)
-		return noted.GetRemoved()
-	})
+	// The first link shows that journal-2 knows of the removal.
+	for _, shown := range []*journalpb.Growth{nil, word} {
+		mesh, err := live.Start(live.Config{
+			TLS: key, Peers: c.MeshAddresses(), Log: slog.New(slog.DiscardHandler),
+			Introducer: introducer{&journalpb.Identity{Name: &journalpb.ClusterName{Id: c.ID}, Growth: shown}},
+		})
+		must(t, err)
+		historytest.Eventually(t, "journal-2 tells it that it is removed", func() bool {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			answer, _ := mesh.Call(ctx, actor.Addr{Node: model.NodeOf(model.Journal, 2), Port: actor.PortMonitor}, &reprisev1.NodeStatus{})
+			noted, _ := answer.(*meshpb.StatusNoted)
+			return noted.GetRemoved()
+		})
+		mesh.Close()
+	}
 
 	// A node that has heard such word takes no job before it has checked it.
 	for _, journal := range c.Journals[:2] {

@@ -152,9 +152,6 @@ func (s *Stage) replace(ctx context.Context, status *reprisev1.GetClusterRespons
 				err = s.amid(ctx, spare, func(ctx context.Context) error { return s.operator().Remove(ctx, id, 0) })
 			}
 			if err == nil {
-				err = s.Settle(ctx)
-			}
-			if err == nil {
 				s.TryRemoved(ctx, s.Load.Recorder, key)
 			}
 			return err

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
@@ -42,9 +43,18 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	if err != nil {
 		return err
 	}
+	sealed := g.uplink.Jobs.Epoch()
+	if sealed == 0 {
+		// This node has just started. If all have, word may follow of replies that were lost before.
+		now, err := g.query(ctx, &journalpb.Query{})
+		if err != nil {
+			return err
+		}
+		sealed = now.Epoch
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	listener := g.uplink.Listen(ctx, address, exchangeOf(ctx))
+	listener := g.uplink.Listen(ctx, address, model.Epoch(sealed), exchangeOf(ctx))
 	if err := stream.Send(&reprisev1.RepliesResponse{Address: address}); err != nil {
 		return err
 	}

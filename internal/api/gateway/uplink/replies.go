@@ -71,9 +71,9 @@ type Listener struct {
 	err     error
 }
 
-// Listen returns once the relays forward an address's replies, which they do until ctx ends.
-func (u *Uplink) Listen(ctx context.Context, address uint64, account Account) *Listener {
-	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, account: account, sealed: model.Epoch(u.Jobs.Epoch()), confirmed: make(chan struct{})}
+// Listen returns once the relays forward an address's replies, which they do until ctx ends. It is owed those of the epochs after sealed.
+func (u *Uplink) Listen(ctx context.Context, address uint64, sealed model.Epoch, account Account) *Listener {
+	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, account: account, sealed: sealed, confirmed: make(chan struct{})}
 	context.AfterFunc(ctx, func() { l.fail(ctx.Err()) }) // Its reader may be stuck in a write.
 	u.node.Post(u.self, l)
 	select {

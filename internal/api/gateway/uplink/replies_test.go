@@ -4,6 +4,10 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 )
 
 type tally int
@@ -40,6 +44,16 @@ func TestAListenerVouchesForNoEpochThatItStillHolds(t *testing.T) {
 		if replies, through, err := l.Take(1); len(replies) != 1 || uint64(through) != want || err != nil {
 			t.Errorf("%d replies, through %d, %v", len(replies), through, err)
 		}
+	}
+}
+
+func TestALossEndsOnlyStreamsThatWereOpenInItsEpochs(t *testing.T) {
+	r := newListening(actortest.NewEnv(actor.Addr{}), nil, new(awaiting))
+	earlier, later := &Listener{account: new(tally), sealed: 99}, &Listener{account: new(tally), sealed: 100}
+	r.listeners[1] = []*Listener{earlier, later}
+	r.pass(model.NodeOf(model.Journal, 1), &meshpb.Outputs{Batch: &meshpb.Batch{Stream: 1, First: 1, Losses: 1, LossEpoch: 100}})
+	if earlier.err == nil || later.err != nil {
+		t.Errorf("the earlier stream ends with %v, and the later with %v", earlier.err, later.err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,9 +27,13 @@ type undelivered struct {
 	from model.Epoch
 	// elsewhere is the epoch through which another copy has delivered them, and told the latest that this one has named.
 	elsewhere, told model.Epoch
-	// unknown is this copy's checkpoint, if replies before it may be undelivered. Their loss has been announced, if announced says so.
+	// unknown, unless 0, is an epoch whose replies may be undelivered, like those before it, and will not be sent again. Their loss has been announced, if announced says so.
 	unknown   model.Epoch
 	announced bool
+	// The times of the next epoch, which is afterUnknown, and of the verified one may show that they are delivered.
+	verified     model.Epoch
+	afterUnknown model.Time
+	timeline     replies.Timeline
 	// inherited are the replies of epochs that were verified when this copy began.
 	inherited        []*meshpb.Output
 	bytes            int
@@ -37,13 +42,20 @@ type undelivered struct {
 
 // inheritReplies is called as the copy starts from a checkpoint.
 func (c *shardCopy) inheritReplies() {
-	news, now := c.subscriber.News, c.env.Uptime()
-	c.undelivered = undelivered{from: replies.Never, began: now, waitUntil: now + inheritFor}
-	if news.Checkpoint != 0 && news.Checkpoint+replies.Margin > news.VerifiedAtStart {
-		c.undelivered.unknown, c.undelivered.from = news.Checkpoint, news.Checkpoint
-	}
+	c.undelivered = inherit(c.subscriber.News.Checkpoint, c.subscriber.News.VerifiedAtStart, c.env.Uptime())
 	c.nameDelivered(0)
 }
+
+func inherit(checkpoint, verified model.Epoch, now time.Duration) undelivered {
+	u := undelivered{began: now, waitUntil: now + inheritFor, unknown: checkpoint, from: cmp.Or(checkpoint, replies.Never)}
+	if checkpoint+replies.Margin <= verified {
+		u.unknown, u.verified, u.from = verified-replies.Margin, verified, replies.Never
+	}
+	return u
+}
+
+// judging reports whether markers that have yet to come may show that nothing is unknown.
+func (u *undelivered) judging() bool { return u.verified != 0 }
 
 // sends reports whether an output is to go out now. It keeps one that earlier copies may not have delivered.
 func (c *shardCopy) sends(out *meshpb.Output) bool {
@@ -89,16 +101,22 @@ func (c *shardCopy) reviewReplies() {
 		return
 	}
 	if c.env.Uptime() >= u.waitUntil {
-		if c.sendInherited(); u.unknown != 0 && !u.announced {
+		switch c.sendInherited(); {
+		case u.judging():
+		case u.unknown != 0 && !u.announced:
 			c.replies.Lost(replies.Loss{Before: u.began, Through: u.unknown})
 			u.announced = true
-		} else if !c.replies.Telling() {
+		case !c.replies.Telling():
 			u.unknown = 0
 		}
 	}
 	u.from = min(c.replies.Earliest(), replies.Earliest(u.inherited), replies.Earliest(c.ready.outputs), replies.Earliest(c.held.outputs))
-	if u.unknown != 0 {
+	if u.unknown != 0 && !u.judging() {
 		u.from = min(u.from, u.unknown)
+	}
+	// This copy's relay may be unable to let go, while its twin's has.
+	if u.from = max(u.from, u.elsewhere+1); u.from < c.complete() && c.complete()-u.from > replies.Margin/2 {
+		c.nameDelivered(0)
 	}
 	if through := min(c.complete(), u.from-1); u.unknown != 0 || len(u.inherited) > 0 {
 		c.nameDelivered(0)
@@ -111,6 +129,16 @@ func (c *shardCopy) reviewReplies() {
 func (u *undelivered) advance(marker model.Seal) {
 	inForce, err := rules.For(marker.Semantics)
 	u.waived = err == nil && !inForce.AnswersForReplies()
+	u.timeline.Note(marker.Epoch, marker.Time)
+	switch marker.Epoch {
+	case u.unknown + 1:
+		u.afterUnknown = marker.Time
+	case u.verified:
+		if u.verified = 0; u.afterUnknown+replies.MarginTime <= marker.Time {
+			u.unknown = 0
+		}
+		u.from = min(u.from, cmp.Or(u.unknown, replies.Never))
+	}
 }
 
 func (c *shardCopy) nameDelivered(through model.Epoch) {
@@ -119,8 +147,9 @@ func (c *shardCopy) nameDelivered(through model.Epoch) {
 
 // reportable returns the latest of the complete epochs that may be verified.
 func (c *shardCopy) reportable(complete model.Epoch) model.Epoch {
-	if c.undelivered.waived {
+	u := &c.undelivered
+	if u.waived || u.from > complete {
 		return complete
 	}
-	return min(complete, min(complete, c.undelivered.from-1)+replies.Margin)
+	return min(complete, u.timeline.Within(u.from))
 }

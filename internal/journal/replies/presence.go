@@ -14,8 +14,6 @@ import (
 const (
 	// LongestTransit is how long copies keep a reply that a relay has, and its listener has not confirmed.
 	LongestTransit = 6 * time.Second
-	// Margin is how many epochs may be verified past such a reply. They take longer than LongestTransit.
-	Margin = 1000
 
 	// GreetEvery paces Presence.Greet.
 	GreetEvery = 500 * time.Millisecond

@@ -165,6 +165,7 @@ type listening struct {
 	env       actor.Env
 	router    *producer.Router
 	relays    replies.Relays
+	timeline  replies.Timeline
 	awaiting  *awaiting
 	listeners map[uint64][]*Listener
 	// unannounced holds the addresses to send to the relays at the next flush.
@@ -200,10 +201,10 @@ func (r *listening) renew(verified model.Epoch) {
 		r.tellLoss(r.relays.Renew(r.env, r.router.Topology(), addresses))
 	}
 	// Copies answer for the replies of later epochs, and have let go of these.
-	if verified > replies.Margin && r.relays.Sure(r.env.Uptime()) {
+	if through := r.timeline.Passed(verified); through != 0 && r.relays.Sure(r.env.Uptime()) {
 		for _, listeners := range r.listeners {
 			for _, l := range listeners {
-				l.reach(verified - replies.Margin)
+				l.reach(through)
 			}
 		}
 	}

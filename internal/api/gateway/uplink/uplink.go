@@ -128,6 +128,8 @@ func (c *carrier) Flush() {
 func (c *carrier) renew() {
 	c.watchJobs()
 	c.router.Refresh()
+	epoch, sealedAt := c.uplink.Jobs.Seal()
+	c.replies.timeline.Note(model.Epoch(epoch), sealedAt)
 	c.replies.renew(model.Epoch(c.uplink.verified.Load()))
 	c.env.After(renewEvery, renew{})
 }

@@ -43,13 +43,13 @@ That left two silent losses: both copies went after their epochs were verified, 
 | Count every silent relay as a loss | One dead node would end every stream |
 | Each holder answers for a reply until another does (chosen) | See below |
 
-- **A copy** reports at most 1,000 epochs past a reply that its relay has not let go of. So a new copy has only the last 1,000 verified epochs to worry about. Copies leave word of how far they have
-  delivered at the relay beside their leader. Without such word, a new copy sends those replies again, and tells of a loss if its checkpoint lies among them. The notice has an age, so that it ends no stream that opened later.
+- **A copy** reports only a margin past a reply that its relay has not let go of: 1,500 epochs or 14 s, whichever is longer. So a new copy has only that much of the verified past to worry about. Copies leave word of how far they have
+  delivered at the relay beside their leader. Without such word, a new copy sends those replies again, and tells of a loss if its checkpoint lies among them. The notice has an age and an epoch, so that it ends no stream that opened later.
 - **A relay** lets go of an unconfirmed reply after 6 s, and only if a majority of the control lane's replicas has heard it throughout. That includes replies for which it has no listener.
 - **A listener** is sure of a relay while it has all that the relay has, or a majority of those replicas calls the relay silent. After a gap of 5.5 s, only the same run of the relay can reassure it.
   It tells of a loss if another run answers, or if none does within 5 s while other relays do.
 
-A gateway that is sure of every relay has therefore had all replies up to 1,000 epochs before the verified one, and says so in `through_epoch`. The Go session forgets which of those it has seen, and reads logs only from there.
+A gateway that is sure of every relay has therefore had all replies up to a margin before the verified one, and says so in `through_epoch`. The Go session forgets which of those it has seen, and reads logs only from there.
 
 ## What remains
 

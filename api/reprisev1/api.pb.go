@@ -921,6 +921,7 @@ type SendResponse struct {
 	// No message of the request lies in a later epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With wait_ms: the first reply to each message that wants one, in their order.
+	// Of those in one epoch, the first is from the part that was asked.
 	Replies       []*Reply `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,11 +1,15 @@
 # A later reply for a lost one
 
-**This is open.**
+**How it showed.** A job replies several times to one message. A first attempt with `wait_ms` returned a later reply if both copies' pushes of the first were lost,
+or, with no loss at all, if another part's push overtook it. Its retry returned the first.
 
-**How it shows.** Found by reading. A job replies several times to one message, and both copies' pushes of the first reply are lost. A first attempt with `wait_ms` then returns a later one. Its retry returns the first.
+**Cause.** A call took the first push for its address, and nothing in a push said whether it was the first.
 
-**Cause.** A call takes the first push for its address, and nothing in a push says that it is the first.
+**Fix.** A copy remembers the questions that its cells are given. It marks a reply `doubtful` unless it is the asked part's first, and that part has written to no other part in an earlier epoch since
+the question. A call takes no doubtful push, and reads the log at once. Among the replies of one epoch, the log's reader prefers the asked part's, so the two agree. No record or rule changes.
 
-**What would fix it.** A cell could mark the first reply to each such address, which is new state and so a new rule. To read only the log after a notice of loss is not enough, as a new copy's later replies can come before its notice.
+**Tests.** `TestOnlyAReplyThatMustBeTheFirstIsSure`, `TestACallTakesNoLaterReplyForOneThatWasLost`, `TestACallTakesOnlyAPushThatMustBeTheFirst`.
 
-**Test.** `TestACallTakesNoLaterReplyForOneThatWasLost`, which is expected to fail.
+**Cost.** A reply from another part, or from one that has written to another part since an earlier epoch, now waits for its epoch to be verified. So does one whose question came before both copies began.
+
+**Not covered.** Workers of earlier releases mark nothing. An address that reaches another part only by way of a service or a device goes unnoticed, which matters if both parts then reply to it.

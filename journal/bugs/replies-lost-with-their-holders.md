@@ -4,8 +4,8 @@
 
 **Cause.** A relay let copies forget what a silent listener lacked, and its next run knew nothing of that. A new copy sent nothing for verified epochs.
 
-**Fix.** Copies, relays and listeners each answer for a reply until another does: see [replies](../replies.md#when-every-holder-fails). The audit has no excuse left. The simulator waits up to 12 s for a reply or its notice.
+**Fix.** Copies, relays and listeners each answer for a reply until another does: see [replies](../replies.md#when-every-holder-fails). The audit has no excuse left.
 
 **Tests.** `TestALossIsToldThoughEveryRelayHasRestarted`, `TestRepliesComeOrAreToldThoughAllTheirHoldersRestart`, `TestOneDeadRelayRaisesNoAlarm`, `TestAListenerTellsOfALossOnlyIfARelayMayHaveLetGo`.
 
-**Cost.** Relays greet the control lane's replicas twice a second, and copies send one more message each tick. Copies keep replies that have no listener for 6 s. After a restart of everything under load, replies of up to 1,000 epochs come again, and verification can wait up to 8 s for that.
+**Cost.** Relays greet the control lane's replicas twice a second, and copies send one more message each tick. Copies keep replies that have no listener for 6 s. After a restart of everything under load, replies of up to 1,500 epochs come again, and verification can wait up to 8 s for that.

@@ -34,6 +34,57 @@ func TestARetryReturnsTheFirstOfManyReplies(t *testing.T) {
 	}
 }
 
+// Part 1 passes each question on to part 0, which replies. With a tag, part 1 replies too, at once.
+const forwardingProgram = `
+def main(args):
+    while True:
+        m = recv()
+        if part() == 0:
+            reply(m.value, "passed on")
+            continue
+        send(pid(0, 0), m.origin)
+        if m.tag:
+            reply(m.origin, "asked")
+`
+
+func TestACallTakesOnlyAPushThatMustBeTheFirst(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	ada, caller, door := c.client(c.token, c.endpoints[0]).As("ada"), access.Caller{User: "ada"}, c.gateways[0].door
+	job := must(ada.Submit(t.Context(), &reprisev1.SubmitRequest{Spec: &reprisev1.JobSpec{Parts: 2}, Source: forwardingProgram}))
+	var seq uint64
+	question := func(tag int64) *reprisev1.SendRequest {
+		seq++
+		request := &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job.Id, Part: 1, Seq: seq, Tag: tag, WantReply: true}}}
+		request.WaitMs = 1000
+		return request
+	}
+	answered := func(request *reprisev1.SendRequest) bool {
+		_, err := whenAvailable(t, func() (any, error) { return ada.API().Send(t.Context(), connect.NewRequest(request)) })
+		return err == nil
+	}
+	// While no log can be read, only pushes answer. Any one may be missed.
+	if err := door.hold(caller, openLogs, shareOfLoad(caller, openLogs)); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "a pushed reply", func() bool { return answered(question(1)) })
+	if answered(question(0)) {
+		t.Error("the call takes another part's push, which may have overtaken the first")
+	}
+	door.release(caller, openLogs, shareOfLoad(caller, openLogs))
+
+	// Both parts' replies often lie in one epoch, where the log has part 0's first.
+	for i := range 20 {
+		request, want := question(int64(i)), uint32(min(i, 1))
+		request.WaitMs = 60_000
+		for attempt := range 2 {
+			if reply := must(client.CallSlow(t.Context(), ada, time.Minute, client.API.Send, request)).Replies[0]; reply.Part != want {
+				t.Fatalf("attempt %d at question %d returns %v", attempt, i, reply)
+			}
+		}
+	}
+}
+
 func TestARetryToMoreJobsThanLogsCanBeOpenReturnsTheirReplies(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

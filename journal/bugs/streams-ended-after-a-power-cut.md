@@ -1,0 +1,11 @@
+# Streams that ended after a power cut
+
+**How it showed.** Two seconds after a restart of everything, every new `Replies` stream ended with word of a loss, though it had missed nothing.
+
+**Cause.** New copies tell of replies from before their checkpoint, as sent before the copy began. Gateways start sooner than copies, so their new streams counted as older than the loss.
+
+**Fix.** The notice names the last epoch that it covers, and a stream knows an epoch that was sealed before it opened.
+
+**Test.** `TestALossEndsOnlyStreamsThatWereOpenInItsEpochs`.
+
+**Cost.** On a node that has just started, a stream opens only once the cluster serves. Agents know no such epoch, and may still be told.

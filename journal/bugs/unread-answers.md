@@ -9,3 +9,6 @@
 **Tests.** `TestUnreadAnswersWithoutATokenAreBounded`, `TestUnreadRepliesAreBoundedInSum`, `TestTheRepliesOfOneCallAreBounded`, `TestUnreadResultsAreChargedAndMakeWayForAReader`.
 
 **Cost.** An answer over HTTP/2 ends with a frame of its own, since the server would otherwise wait for the reader outside the account. One call gets at most 32 MiB of replies. Abridging the results in answers to `Cancel` and `Finish` was not needed.
+
+**A bug in the fix.** Calls with a valid token counted as strangers while their node confirmed it, as an idle node must. In a burst of over 1,024, the later ones then ended the earlier.
+Past that number, a call whose token the node last knew as valid counts for its caller instead: `TestABurstSurvivesTheWaitForItsToken`.

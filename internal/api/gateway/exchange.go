@@ -37,8 +37,9 @@ type exchange struct {
 	// admitted and answering belong to the handler.
 	admitted, answering bool
 
-	// These need the door's lock. place is among the strangers, and bytes of answers are held for the caller.
+	// These need the door's lock. Until it is admitted it has a place among the strangers, or counts for its likely caller. bytes of answers are held for the caller.
 	place  *list.Element
+	likely *access.Caller
 	caller access.Caller
 	bytes  int
 	gone   bool
@@ -57,20 +58,13 @@ func exchangeOf(ctx context.Context) *exchange {
 }
 
 // receive counts every request of the API port, with a token or without.
-func (d *door) receive(next http.Handler) http.Handler {
+func (d *door) receive(next http.Handler, likely func(http.Header) (access.Caller, bool)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		e := &exchange{ResponseWriter: w, door: d}
 		ctx, cancel := context.WithCancelCause(context.WithValue(r.Context(), exchangeKey{}, e))
 		e.request, e.cancel = r, cancel
 		defer e.end()
-		var oldest *exchange
-		d.mu.Lock()
-		if e.place = d.strangers.PushBack(e); d.strangers.Len() > maxStrangers {
-			oldest = d.strangers.Front().Value.(*exchange)
-			oldest.leaveStrangers()
-		}
-		d.mu.Unlock()
-		if oldest != nil {
+		if oldest := e.join(likely); oldest != nil {
 			oldest.evict()
 		}
 		next.ServeHTTP(e, r.WithContext(ctx))
@@ -78,6 +72,24 @@ func (d *door) receive(next http.Handler) http.Handler {
 			e.drain()
 		}
 	})
+}
+
+// join counts a new request, and returns one that must make way for it.
+func (e *exchange) join(likely func(http.Header) (access.Caller, bool)) (oldest *exchange) {
+	d := e.door
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.strangers.Len() >= maxStrangers {
+		// A caller's burst may be waiting for its token to be confirmed, and must not push out its own first calls.
+		if caller, known := likely(e.request.Header); known && d.holdLocked(caller, openRequests, 1) == nil {
+			e.likely = &caller
+			return nil
+		}
+		oldest = d.strangers.Front().Value.(*exchange)
+		oldest.leaveStrangers()
+	}
+	e.place = d.strangers.PushBack(e)
+	return oldest
 }
 
 // drain sends what is buffered. The server would otherwise wait for that once the request no longer counts.
@@ -92,6 +104,9 @@ func (e *exchange) leaveStrangers() {
 	if e.place != nil {
 		e.door.strangers.Remove(e.place)
 		e.place = nil
+	} else if e.likely != nil {
+		e.door.releaseLocked(*e.likely, openRequests, 1)
+		e.likely = nil
 	}
 }
 

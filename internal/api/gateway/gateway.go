@@ -115,7 +115,7 @@ func Start(config Config) *Gateway {
 	g.mux.Handle("/", web.Page())
 
 	g.server = &http.Server{
-		Handler: g.door.receive(g.mux), BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: withConnection,
+		Handler: g.door.receive(g.mux, g.tokens.Likely), BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: withConnection,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 64 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1,

@@ -6,9 +6,11 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,6 +18,9 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 type withToken struct {
@@ -83,6 +88,31 @@ func TestUnreadAnswersWithoutATokenAreBounded(t *testing.T) {
 		}
 	}
 	call(t, c.client(c.token, c.endpoints[0]), client.API.WhoAmI, &reprisev1.WhoAmIRequest{})
+}
+
+func TestABurstSurvivesTheWaitForItsToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		token, confirm, d := pki.NewToken(), make(chan struct{}), newDoor()
+		tokens := access.NewTokens(pki.HashToken(token), func(context.Context) ([]*journalpb.Token, bool, error) {
+			<-confirm
+			return nil, false, nil
+		})
+		go tokens.Run(t.Context())
+		var served atomic.Int64
+		handler := d.receive(tokens.Authenticate(d.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served.Add(1) }))), tokens.Likely)
+		const burst = 3 * maxStrangers
+		for range burst {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+			request.Header.Set("Authorization", "Bearer "+token)
+			go handler.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		synctest.Wait()
+		close(confirm)
+		time.Sleep(time.Second)
+		if synctest.Wait(); served.Load() != burst || d.total != (holdings{}) {
+			t.Errorf("%d of %d calls are served, and %v is still held", served.Load(), burst, d.total)
+		}
+	})
 }
 
 func TestUnreadRepliesAreBoundedInSum(t *testing.T) {

@@ -1,9 +1,8 @@
 package gateway
 
 import (
-	"context"
-	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,44 +84,30 @@ func TestHistoryIsForOperatorsAndJournalNodes(t *testing.T) {
 		c.operator.HTTP(): http.StatusNotFound, node(model.Journal): http.StatusNotFound,
 		ada.HTTP(): http.StatusForbidden, node(model.Worker): http.StatusUnauthorized,
 	} {
-		if status, _ := post(t, caller, c.endpoints[0]+"/"+historypbconnect.HistoryServiceName+"/Nothing", "{}"); status != want {
-			t.Errorf("status %d, want %d", status, want)
+		response := must(caller.Post(c.endpoints[0]+"/"+historypbconnect.HistoryServiceName+"/Nothing", "application/json", strings.NewReader("{}")))
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("status %d, want %d", response.StatusCode, want)
 		}
 	}
-}
-
-// revokeWhileListening makes a token, opens a stream with it at every node, and revokes it. That must end them all.
-func (c *testCluster) revokeWhileListening() (*reprisev1.CreateTokenResponse, error) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	defer cancel()
-	ada, created := c.researcher("ada")
-	var streams []*connect.ServerStreamForClient[reprisev1.RepliesResponse]
-	for _, endpoint := range c.endpoints {
-		stream, err := reprisev1connect.NewRepriseServiceClient(ada.HTTP(), endpoint).Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: "s"}))
-		if err != nil {
-			return nil, err
-		} else if streams = append(streams, stream); !stream.Receive() {
-			return nil, fmt.Errorf("the stream at %s does not open: %w", endpoint, stream.Err())
-		}
-	}
-	call(c.t, c.operator, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})
-	for i, stream := range streams {
-		if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnauthenticated {
-			return nil, fmt.Errorf("stream %d: %w", i, stream.Err())
-		}
-	}
-	return created, nil
 }
 
 func TestRevocationReachesEveryNodeAndOpenStream(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t), t.Context()
-	created, err := whenAvailable(t, c.revokeWhileListening)
-	if err != nil {
-		t.Fatal(err)
-	}
+	ada, created := c.researcher("ada")
+	var streams []*connect.ServerStreamForClient[reprisev1.RepliesResponse]
 	for _, endpoint := range c.endpoints {
-		refused(t, connect.CodeUnauthenticated, c.client(created.Token, endpoint), client.API.WhoAmI, &reprisev1.WhoAmIRequest{})
+		stream := must(reprisev1connect.NewRepriseServiceClient(ada.HTTP(), endpoint).Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: "s"})))
+		if streams = append(streams, stream); !stream.Receive() {
+			t.Fatal(stream.Err())
+		}
+	}
+	call(t, c.operator, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})
+	for i, stream := range streams {
+		if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeUnauthenticated {
+			t.Errorf("stream %d: %v", i, stream.Err())
+		}
+		refused(t, connect.CodeUnauthenticated, c.client(created.Token, c.endpoints[i]), client.API.WhoAmI, &reprisev1.WhoAmIRequest{})
 	}
 	hash := pki.HashToken(created.Token)
 	refused(t, connect.CodeAlreadyExists, c.operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "ada", Hash: hash[:]})

@@ -35,9 +35,7 @@ func TestOneCallSendsAMessageAndReturnsItsOwnReply(t *testing.T) {
 		for i, value := range values {
 			req.Messages = append(req.Messages, &reprisev1.ClientMessage{Job: job, Seq: seq + uint64(i), WantReply: true, Payload: jsonPayload(value)})
 		}
-		response, err := whenAvailable(t, func() (*connect.Response[reprisev1.SendResponse], error) {
-			return c.client(c.token, c.endpoints[node]).API().Send(t.Context(), connect.NewRequest(req))
-		})
+		response, err := c.client(c.token, c.endpoints[node]).API().Send(t.Context(), connect.NewRequest(req))
 		if err != nil {
 			return "", err
 		}

@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,7 +23,6 @@ func TestEachCallOfABatchIsJudgedAsIfAlone(t *testing.T) {
 	ada, _ := c.researcher("ada")
 	_, bob := c.researcher("bob")
 	adas := call(t, ada, client.API.Submit, &reprisev1.SubmitRequest{RequestId: "old", Source: echoProgram}).Job.Id
-	endless := submit(t, ada, "def main(args):\n    while True:\n        recv()\n").Id
 	submitting := func(id, authorization, user string, source uint32) *reprisev1.JobCall {
 		return &reprisev1.JobCall{Kind: &reprisev1.JobCall_Submit{Submit: &reprisev1.SubmitRequest{RequestId: id}}, Source: source, Authorization: authorization, User: user}
 	}
@@ -45,24 +41,32 @@ func TestEachCallOfABatchIsJudgedAsIfAlone(t *testing.T) {
 		{submitting("g", "", "", 3), "invalid_argument: source is 3"},
 		{&reprisev1.JobCall{}, "invalid_argument: the call is empty"},
 		{&reprisev1.JobCall{Kind: &reprisev1.JobCall_Cancel{Cancel: &reprisev1.CancelRequest{Job: adas}}, Authorization: "Bearer " + bob.Token}, "not_found"},
-		{&reprisev1.JobCall{Kind: &reprisev1.JobCall_Finish{Finish: &reprisev1.FinishRequest{Job: endless}}}, "ada's JOB_STATE_FINISHING"},
+		{&reprisev1.JobCall{Kind: &reprisev1.JobCall_Finish{Finish: &reprisev1.FinishRequest{Job: submit(t, ada, echoProgram).Id}}}, "ada's JOB_STATE_FINISHING"},
 	}
 	request := &reprisev1.ChangeJobsRequest{Sources: []string{echoProgram, "def main("}}
 	for _, one := range cases {
 		request.Calls = append(request.Calls, one.call)
 	}
-	for i, r := range must(c.changeJobs(ada, request)) {
-		got := fmt.Sprintf("%v: %s", connect.Code(r.Code), r.Error)
-		if r.Job != nil {
-			got = fmt.Sprintf("%s's %v %d.", r.Job.Owner, r.Job.State, r.Job.Id)
+	batches := reprisev1connect.NewBatchServiceClient(ada.HTTP(), c.endpoints[0])
+	stream, got := must(batches.ChangeJobs(t.Context(), connect.NewRequest(request))), make([]string, len(cases))
+	for stream.Receive() {
+		for _, r := range stream.Msg().Results {
+			if r.Job != nil {
+				got[r.Call] += fmt.Sprintf("%s's %v %d.", r.Job.Owner, r.Job.State, r.Job.Id)
+			} else {
+				got[r.Call] += fmt.Sprintf("%v: %s", connect.Code(r.Code), r.Error)
+			}
 		}
-		if !strings.HasPrefix(got, cases[i].want) {
-			t.Errorf("call %d gave %q; want %q", i, got, cases[i].want)
+	}
+	for i, one := range cases {
+		if !strings.HasPrefix(got[i], one.want) || stream.Err() != nil {
+			t.Errorf("call %d gave %q, %v; want %q", i, got[i], stream.Err(), one.want)
 		}
 	}
 
-	if _, err := c.changeJobs(ada, &reprisev1.ChangeJobsRequest{Calls: make([]*reprisev1.JobCall, maxBatch+1)}); connect.CodeOf(err) != connect.CodeInvalidArgument {
-		t.Errorf("too many calls gave %v", err)
+	request.Calls = make([]*reprisev1.JobCall, maxBatch+1)
+	if stream = must(batches.ChangeJobs(t.Context(), connect.NewRequest(request))); stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeInvalidArgument {
+		t.Errorf("too many calls gave %v", stream.Err())
 	}
 }
 
@@ -88,39 +92,24 @@ func TestABurstAndItsRetriesMakeOneJobForEachRequest(t *testing.T) {
 	}
 }
 
-// changeJobs sends a batch to the first node, and returns the one result of each call, in their order.
-func (c *testCluster) changeJobs(as *client.Client, request *reprisev1.ChangeJobsRequest) ([]*reprisev1.JobCallResult, error) {
-	return whenAvailable(c.t, func() ([]*reprisev1.JobCallResult, error) {
-		ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
-		defer cancel()
-		stream, err := reprisev1connect.NewBatchServiceClient(as.HTTP(), c.endpoints[0]).ChangeJobs(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
-		}
-		results := make([]*reprisev1.JobCallResult, len(request.Calls))
-		for stream.Receive() {
-			for _, r := range stream.Msg().Results {
-				if connect.Code(r.Code) == connect.CodeUnavailable {
-					return nil, connect.NewError(connect.CodeUnavailable, errors.New(r.Error))
-				} else if results[r.Call] != nil {
-					return nil, fmt.Errorf("call %d has a second result: %v", r.Call, r)
-				}
-				results[r.Call] = r
-			}
-		}
-		if i := slices.Index(results, nil); i >= 0 {
-			return nil, cmp.Or(stream.Err(), fmt.Errorf("call %d has no result", i))
-		}
-		return results, stream.Err()
-	})
-}
-
-func (c *testCluster) submitTogether(as *client.Client, sources ...string) []*reprisev1.JobCallResult {
-	request := new(reprisev1.ChangeJobsRequest)
+// changeJobs returns the results of a batch, in the order of its calls.
+func (c *testCluster) changeJobs(as *client.Client, sources ...string) []*reprisev1.JobCallResult {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	request, results := &reprisev1.ChangeJobsRequest{}, make([]*reprisev1.JobCallResult, len(sources))
 	for _, source := range sources {
 		request.Calls = append(request.Calls, &reprisev1.JobCall{Kind: &reprisev1.JobCall_Submit{Submit: &reprisev1.SubmitRequest{Source: source}}})
 	}
-	return must(c.changeJobs(as, request))
+	stream, err := reprisev1connect.NewBatchServiceClient(as.HTTP(), c.endpoints[0]).ChangeJobs(ctx, connect.NewRequest(request))
+	for err == nil && stream.Receive() {
+		for _, result := range stream.Msg().Results {
+			results[result.Call] = result
+		}
+	}
+	if err != nil || stream.Err() != nil {
+		c.t.Fatal("the batch failed:", err, ctx.Err())
+	}
+	return results
 }
 
 func TestABatchIsNoRead(t *testing.T) {
@@ -134,7 +123,7 @@ func TestABatchIsNoRead(t *testing.T) {
 	if err := reading.Acquire(t.Context(), 1); err != nil { // as a read that waits for her pace does
 		t.Fatal(err)
 	}
-	if result := c.submitTogether(ada, echoProgram)[0]; result.GetJob() == nil {
+	if result := c.changeJobs(ada, echoProgram)[0]; result.GetJob() == nil {
 		t.Error(result)
 	}
 }
@@ -148,7 +137,7 @@ func TestAPanicFailsOnlyItsOwnCallOfABatch(t *testing.T) {
 	programs.mu.Lock()
 	programs.cache = map[programKey]func() (*program, error){{model.Semantics, "main.star", poison}: func() (*program, error) { panic("planted") }}
 	programs.mu.Unlock()
-	if results := c.submitTogether(c.operator, poison, echoProgram); connect.Code(results[0].GetCode()) != connect.CodeInternal || results[1].GetJob() == nil {
+	if results := c.changeJobs(c.operator, poison, echoProgram); connect.Code(results[0].GetCode()) != connect.CodeInternal || results[1].GetJob() == nil {
 		t.Error(results)
 	}
 }

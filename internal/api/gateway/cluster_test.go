@@ -3,11 +3,9 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -179,34 +177,14 @@ func eventually(t testing.TB, what string, ok func() bool) {
 	}
 }
 
-// whenAvailable repeats a call that bypasses the client's retries, for as long as its node says to. A node does so
-// after a second without a majority, and cannot tell that from a machine on which the whole cluster stood still.
+// whenAvailable repeats a step that prepares a test, for as long as its node says to. A call that is under test is made once.
 func whenAvailable[T any](t testing.TB, attempt func() (T, error)) (result T, err error) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		if result, err = attempt(); connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(deadline) {
-			return result, err
-		}
-		t.Log("once more, after:", err)
-	}
-}
-
-// post sends JSON, and returns the answer's status and body.
-func post(t testing.TB, caller *http.Client, url, body string) (status int, answer string) {
-	t.Helper()
-	answer = must(whenAvailable(t, func() (string, error) {
-		response, err := caller.Post(url, "application/json", strings.NewReader(body))
-		if err != nil {
-			return "", connect.NewError(connect.CodeUnavailable, err)
-		}
-		defer response.Body.Close()
-		text, err := io.ReadAll(response.Body)
-		if status = response.StatusCode; status == http.StatusServiceUnavailable {
-			err = connect.NewError(connect.CodeUnavailable, errors.New(string(text)))
-		}
-		return string(text), err
-	}))
-	return status, answer
+	eventually(t, "the node to be available", func() bool {
+		result, err = attempt()
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	})
+	return result, err
 }
 
 const echoProgram = `

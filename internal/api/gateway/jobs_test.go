@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -89,11 +90,7 @@ func TestRetriesAtEveryNodeTakeEffectOnce(t *testing.T) {
 	if len(jobs) != 1 {
 		t.Fatalf("jobs %v", jobs)
 	}
-	if _, err := whenAvailable(t, func() (*reprisev1.SendResponse, error) {
-		return client.Call(t.Context(), c.operator.RetryingFor(3*time.Second), client.API.Send, message(jobs[0].Id, 3))
-	}); connect.CodeOf(err) != connect.CodeAborted {
-		t.Errorf("a message after a gap ends in %v", err)
-	}
+	refused(t, connect.CodeAborted, c.operator.RetryingFor(3*time.Second), client.API.Send, message(jobs[0].Id, 3))
 	if result := finished(t, c.operator, jobs[0].Id); result != "1" {
 		t.Errorf("%s messages arrived", result)
 	}
@@ -156,17 +153,19 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 func TestPlainJSONAndGRPC(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	url := c.endpoints[0] + reprisev1connect.RepriseServiceSubmitProcedure
-	if status, got := post(t, c.operator.HTTP(), url, "\uFEFF"+`{"source": "def main(args): return 42"}`); status != http.StatusOK {
-		t.Fatal(status, got)
+	post := func(body string) string {
+		response := must(c.operator.HTTP().Post(c.endpoints[0]+reprisev1connect.RepriseServiceSubmitProcedure, "application/json", strings.NewReader(body)))
+		defer response.Body.Close()
+		return http.StatusText(response.StatusCode) + string(must(io.ReadAll(response.Body)))
 	}
-	if status, got := post(t, c.operator.HTTP(), url, `{"sauce": ""}`); status != http.StatusBadRequest || !strings.Contains(got, "sauce") {
-		t.Error(status, got)
+	if got := post("\uFEFF" + `{"source": "def main(args): return 42"}`); !strings.HasPrefix(got, "OK") {
+		t.Fatal(got)
+	}
+	if got := post(`{"sauce": ""}`); !strings.HasPrefix(got, "Bad Request") || !strings.Contains(got, "sauce") {
+		t.Error(got)
 	}
 	grpc := reprisev1connect.NewRepriseServiceClient(c.operator.HTTP(), c.endpoints[1], connect.WithGRPC())
-	job := must(whenAvailable(t, func() (*connect.Response[reprisev1.GetJobResponse], error) {
-		return grpc.GetJob(t.Context(), connect.NewRequest(&reprisev1.GetJobRequest{Job: 1, WaitMs: 60_000}))
-	})).Msg.Job
+	job := must(grpc.GetJob(t.Context(), connect.NewRequest(&reprisev1.GetJobRequest{Job: 1, WaitMs: 60_000}))).Msg.Job
 	if job.Result.GetJson() != "42" {
 		t.Error(job)
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,12 +19,8 @@ type slowCatalog struct {
 }
 
 func (s slowCatalog) Catalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {
-	select {
-	case <-s.released:
-		return s.Saved.Catalog(ctx, query, atLeast)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	<-s.released
+	return s.Saved.Catalog(ctx, query, atLeast)
 }
 
 func TestAMessageDoesNotWaitForAnotherJobsLookUp(t *testing.T) {
@@ -39,16 +34,7 @@ func TestAMessageDoesNotWaitForAnotherJobsLookUp(t *testing.T) {
 	request, outcome := message(others, 1), make(chan error, 1)
 	request.Messages = append(request.Messages, &reprisev1.ClientMessage{Job: own, Seq: 1, Payload: jsonPayload("7")})
 	go func() {
-		// If the node gives up on the message that went ahead, only the client's retry sends it again.
-		_, err := whenAvailable(t, func() (*connect.Response[reprisev1.SendResponse], error) {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			response, err := ada.API().Send(ctx, connect.NewRequest(request))
-			if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-				err = connect.NewError(connect.CodeUnavailable, err)
-			}
-			return response, err
-		})
+		_, err := ada.API().Send(t.Context(), connect.NewRequest(request))
 		outcome <- err
 	}()
 	if result := must(ada.Wait(t.Context(), own)).Result.GetJson(); result != "7" {

@@ -60,7 +60,10 @@ func TestACallTakesOnlyAPushThatMustBeTheFirst(t *testing.T) {
 		return request
 	}
 	answered := func(request *reprisev1.SendRequest) bool {
-		_, err := whenAvailable(t, func() (any, error) { return ada.API().Send(t.Context(), connect.NewRequest(request)) })
+		_, err := ada.API().Send(t.Context(), connect.NewRequest(request))
+		if err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
+			t.Fatal(err)
+		}
 		return err == nil
 	}
 	// While no log can be read, only pushes answer. Any one may be missed.
@@ -98,7 +101,7 @@ func TestARetryToMoreJobsThanLogsCanBeOpenReturnsTheirReplies(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 2 {
-		if _, err := whenAvailable(t, func() (any, error) { return ada.API().Send(t.Context(), connect.NewRequest(request)) }); err != nil {
+		if _, err := ada.API().Send(t.Context(), connect.NewRequest(request)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -129,10 +132,7 @@ func TestALateRetryToAnEndedJobIsNotSavedAgain(t *testing.T) {
 	g.history = longAgo{g.history, session}
 	for seq, want := range []bool{false, true} {
 		call(t, api, client.API.Send, &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job.Id, Seq: uint64(seq + 1)}}})
-		saved, err := whenAvailable(t, func() (bool, error) {
-			saved, err := g.hasWritten(t.Context(), session, cell, 1)
-			return saved, public(t.Context(), err)
-		})
+		saved, err := g.hasWritten(t.Context(), session, cell, 1)
 		if saved != want || err != nil {
 			t.Errorf("message %d is saved: %v, %v", seq+1, saved, err)
 		}
@@ -160,10 +160,7 @@ func TestALateRetryOfContinueBorrowsAsFarAsTheFirstAttempt(t *testing.T) {
 	want := model.Epoch(first.Spec.ContinuesThrough)
 	must(g.history.Await(t.Context(), want+1))
 	g.history = onlyInCatalog{g.history, first.Id}
-	through, err := whenAvailable(t, func() (model.Epoch, error) {
-		through, err := g.lastBorrowable(c.asOperator(g), running, first.Owner, "forgotten by the grid")
-		return through, public(t.Context(), err)
-	})
+	through, err := g.lastBorrowable(c.asOperator(g), running, first.Owner, "forgotten by the grid")
 	if through != want || err != nil {
 		t.Errorf("the first attempt borrowed through epoch %d, and the retry through %d: %v", want, through, err)
 	}

@@ -13,10 +13,13 @@ names. 1,500 jobs of 256 parts killed the workers, and so did 811 different prog
 | That, and a fixed cost for each part | The workers' room | 1.5 s later, when they have weighed it |
 | The spec, its names and the parts | A fifth of a journal node's memory | The job ends; the grid's host counts these |
 
-Past a bound, an owner who holds little is still let in. Workers' reports now count bytecode, and what each part takes even on the disk.
+Past a bound, an owner who holds little is still let in. Only an owner's first start may pass the first bound: while any could, one who asked
+often kept it passed, and others' large jobs out. A start is charged no more than the grid would accept, or a job that it was about to refuse held up others.
+Workers' reports now count bytecode, and what each part takes even on the disk.
 
 **Tests.** `TestABurstWaitsBeforeAnyWorkerHasWeighedItAndOthersPass`, `TestLiveJobsThatFillTheJournalNodesMakeTheirOwnerWait`,
-`TestLongSpecsFillTheJournalNodesAlsoAfterARestart`, `TestAdmissionHearsOfPartsAndPrograms`.
+`TestLongSpecsFillTheJournalNodesAlsoAfterARestart`, `TestAdmissionHearsOfPartsAndPrograms`,
+`TestAnOwnerWhoTakesAllRoomForStartsAtOnceKeepsNoLargeJobOut`, `TestAJobThatTheGridWillRefuseForItsSizeHoldsUpNobody`.
 
 **Cost.** A burst of large jobs is refused in part, and clients ask again after half a second. A new leader knows nothing of the last one's
 charges, and lets in one more burst. The bounds follow the leader's own budget, so journal nodes should have the same.

@@ -44,8 +44,8 @@ func (g *Grid) admitWaiting() {
 			program = stored.Program
 		}
 		// One that could never fit will be refused, which takes no room.
-		if size := startSize(program, s) * partCount(s.Spec); size <= startBudget {
-			if g.out.startBytes+size > startBudget {
+		if size := startSize(program, s) * partCount(s.Spec); size <= StartBudget {
+			if g.out.startBytes+size > StartBudget {
 				return
 			}
 			g.out.startBytes += size
@@ -139,10 +139,10 @@ func (g *Grid) admit(s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
 	case size > MaxSubmit:
 		return refuse(reprisev1.Reason_REASON_LIMIT,
 			"the program and its arguments take %d bytes, over the limit of %d; send large data as messages", size, MaxSubmit)
-	case size*partCount(s.Spec) > startBudget:
+	case size*partCount(s.Spec) > StartBudget:
 		return refuse(reprisev1.Reason_REASON_LIMIT,
 			"%d parts of %d bytes each pass the limit of %d; use fewer parts, or send large data as messages",
-			partCount(s.Spec), size, startBudget)
+			partCount(s.Spec), size, StartBudget)
 	case g.jobs.Len()-len(g.ended) > maxLiveJobs:
 		return refuse(reprisev1.Reason_REASON_LIMIT, "the grid is running its limit of %d jobs; submit again later", maxLiveJobs)
 	case !g.mayCharge(s.Owner, s.Spec.Project):

@@ -34,10 +34,9 @@ const (
 	// noticeBytes is about how much of devices' names a fault's notice has for those on which its part has lost nothing.
 	noticeBytes = 2 << 10
 
-	// An epoch's decisions for a lane are one entry of that lane, so they are
-	// bounded. startBudget is for programs and specs, of which each part gets a
-	// copy, and answerBudget for all else. cellBudget is one cell's share of that.
-	startBudget  = 24 << 20
+	// StartBudget bounds an epoch's programs and specs, of which each part gets a copy, and answerBudget
+	// its other answers, so that they fit one entry of a lane. cellBudget is one cell's share of the latter.
+	StartBudget  = 24 << 20
 	answerBudget = 16 << 20
 	cellBudget   = 2 << 20
 

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/fair"
@@ -72,7 +73,8 @@ func (c *controlDuties) price(s *journalpb.Submit) charge {
 			}
 		}
 	}
-	starts := int64(parts*(startBytes+proto.Size(s.Spec)+proto.Size(s.Loan)) + copies*program)
+	// The grid refuses a job that would take more.
+	starts := min(int64(parts)*int64(startBytes+proto.Size(s.Spec)+proto.Size(s.Loan))+int64(copies)*int64(program), grid.StartBudget)
 	return charge{owner: s.Owner, epoch: c.epoch + 1, starts: starts, cells: starts + int64(parts*(partBytes+parts*peerBytes)), job: JobBytes(s.Spec)}
 }
 

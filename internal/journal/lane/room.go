@@ -80,9 +80,14 @@ func (c *controlDuties) noRoomToStart(s *journalpb.Submit) string {
 	if shortage := c.journalShortage(in.jobs.Total); shortage != "" && !in.live.Little(owner, in.jobs.Of(owner)+cost.job, c.MemoryBytes/liveJobsOf) {
 		return shortage
 	}
-	if room := c.MemoryBytes / startsOf; room > 0 && in.starts.Total > room && !in.starts.Little(owner, cost.starts, room) {
-		return fmt.Sprintf("%d MiB of programs and arguments, counted for each part, are on their way to the workers, and a journal node has room for %d MiB; "+
-			"more follow once those have started. If that lasts, `reprise cluster` names what is missing", in.starts.Total>>20, room>>20)
+	// Only an owner's first start may pass the bound. One that asks often would otherwise keep it passed, and all others out.
+	starting := in.starts.Total
+	if in.starts.Of(owner) > 0 {
+		starting += cost.starts
+	}
+	if room := c.MemoryBytes / startsOf; room > 0 && starting > room && !in.starts.Little(owner, cost.starts, room) {
+		return fmt.Sprintf("%d MiB of programs and arguments, counted for each part, would be on their way to the workers, and a journal node has room for %d MiB; "+
+			"more follow once those have started. If that lasts, `reprise cluster` names what is missing", starting>>20, room>>20)
 	}
 	// An owner's first job of a burst goes by the workers' reports alone, however large it is.
 	if c.room > 0 && c.cellBytes()+in.cells.Total > c.room && in.cells.Of(owner) > 0 && !in.cells.Little(owner, cost.cells, c.room) {

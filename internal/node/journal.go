@@ -45,7 +45,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	settings.Recovered = recovered
 	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
-		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) },
+		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) }, ContainsPanics: true,
 	})
 	if err != nil {
 		return err

@@ -15,9 +15,10 @@ had written made every worker exit as it was loaded. Both came back at each rest
 
 These stops stay: a checkpoint or a log of a later format; a feed whose markers are out of order or malformed; an entry that the ledger
 refuses; and a worker's input that a lane calls invalid. No job's input reaches them. The VM's own panics are errors of the job, by rule.
-A panic in the grid still ends its journal node, as that state is everyone's.
+A panic in the grid is treated like one in a shard, so its journal node keeps its lanes. No input is known to cause one.
 
 **Tests.** `TestACopyGoesBackFromCheckpointsThatItCannotLoad`, `TestACopyWithNothingToGoBackToWaitsAndSaysSo`,
-`TestACheckpointOfALaterReleaseStillStopsTheNode`, `TestACheckpointThatCouldNotBeLoadedIsNotUploaded`, `TestAPanicStopsItsShardAndNotTheWorker`.
+`TestACheckpointOfALaterReleaseStillStopsTheNode`, `TestACheckpointThatCouldNotBeLoadedIsNotUploaded`, `TestAPanicStopsItsShardAndNotTheWorker`,
+`TestAPanicInTheGridIsNamedAndItsNodeGoesOn`.
 
-**Cost.** While a shard waits, so do the hash chain and its other jobs.
+**Cost.** While a shard waits, so do the hash chain and its other jobs. While every grid waits, no epoch begins.

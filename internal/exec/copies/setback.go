@@ -50,6 +50,10 @@ func (f *Subscriber) Reject(cause error) {
 
 // Stall says that the machine cannot go on. The next session begins after a while.
 func (f *Subscriber) Stall(cause error) {
+	if bug, isBug := errors.AsType[*PanicError](cause); isBug {
+		f.env.Log().Error("a copy has met a bug, and will start again from a checkpoint",
+			"lane", f.lane, "shard", f.shard, "panic", fmt.Sprint(bug.cause), "stack", string(bug.stack))
+	}
 	f.Troubles.Running, f.setbacks.stalledIn, f.setbacks.retryAt = cause, f.epoch, f.env.Uptime()+stallFor
 	f.Begin()
 }

@@ -4,6 +4,7 @@
 package gridhost
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -28,6 +29,8 @@ type Host struct {
 	telemetry  *cache.Writer
 	changes    *history.Changes
 	leader     model.NodeID
+	// containsPanics is as in New.
+	containsPanics bool
 
 	grid *grid.Grid
 	seal model.Seal
@@ -46,8 +49,9 @@ type Host struct {
 type tick struct{}
 
 // New starts the grid from the latest checkpoint in the node's replica of the control lane.
-func New(env actor.Env, store *cache.Store, changes *history.Changes) *Host {
-	h := &Host{env: env, telemetry: store.Writer(), changes: changes}
+// If it contains panics, the grid starts again after one, and the node goes on.
+func New(env actor.Env, store *cache.Store, changes *history.Changes, containsPanics bool) *Host {
+	h := &Host{env: env, telemetry: store.Writer(), changes: changes, containsPanics: containsPanics}
 	h.subscriber = copies.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
 	actor.OnBeat(env, copies.TickEvery, tick{})
 	return h
@@ -66,14 +70,24 @@ func (h *Host) toOwnLane(msg any) {
 func (h *Host) leading() bool { return h.leader == h.env.Self().Node }
 
 // Receive implements actor.Actor.
-func (h *Host) Receive(from actor.Addr, msg any) {
+func (h *Host) Receive(from actor.Addr, msg any) { h.guard(func() { h.receive(from, msg) }) }
+
+// guard runs one of the host's turns. After a panic, nothing is answered or decided until Restore has replaced the grid.
+func (h *Host) guard(turn func()) {
+	if bug := copies.Contain(h.containsPanics, turn); bug != nil {
+		h.grid, h.save, h.queries.waiting = nil, nil, nil
+		h.subscriber.Stall(bug)
+	}
+}
+
+func (h *Host) receive(from actor.Addr, msg any) {
 	if h.subscriber.Receive(from, msg) {
 		return
 	}
 	switch m := msg.(type) {
 	case tick:
-		h.tick()
 		actor.OnBeat(h.env, copies.TickEvery, tick{})
+		h.tick()
 	case *save:
 		h.continueSave(m)
 	case lane.Leadership:
@@ -106,7 +120,9 @@ func (h *Host) Receive(from actor.Addr, msg any) {
 }
 
 // Flush implements actor.Actor.
-func (h *Host) Flush() {
+func (h *Host) Flush() { h.guard(h.flush) }
+
+func (h *Host) flush() {
 	if !h.subscriber.Restored() {
 		return
 	}
@@ -145,10 +161,12 @@ func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint)
 	h.seal, h.unsealed, h.save = model.Seal{Epoch: epoch}, false, nil
 	h.markers, h.schedules, h.jobs = markers{first: epoch + 1}, schedules{}, jobUpdates{since: epoch}
 	h.changes.Restart(epoch)
-	if h.grid, err = grid.Load(checkpoint.State); err == nil {
-		h.live = liveJobsOf(h.grid)
-	}
-	return err
+	bug := copies.Contain(h.containsPanics, func() {
+		if h.grid, err = grid.Load(checkpoint.State); err == nil {
+			h.live = liveJobsOf(h.grid)
+		}
+	})
+	return cmp.Or(bug, err)
 }
 
 // Push implements copies.Machine.

@@ -2,37 +2,13 @@ package worker
 
 import (
 	"errors"
-	"fmt"
-	"runtime/debug"
-	"strings"
 
 	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
 )
 
-// panicked is a bug that some cell has met. Every copy of its shard would meet it, again after each restart,
-// so it must not end the worker. Nor may it end the job, which only a rule can. Its shard waits, and names it.
-type panicked struct {
-	cause any
-	stack []byte
-}
-
-func (p *panicked) Error() string {
-	first, _, _ := strings.Cut(fmt.Sprint(p.cause), "\n")
-	return "internal error, please report it with the worker's log: " + first
-}
-
-// contain runs some of a copy's work, and returns its panic, if any. Where there are no threads, as under a seed, a panic is left to show.
-func (e *errands) contain(work func()) (err error) {
-	if e.post != nil {
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = &panicked{cause, debug.Stack()}
-			}
-		}()
-	}
-	work()
-	return nil
-}
+// contain leaves a panic to show where there are no threads, as under a seed.
+func (e *errands) contain(work func()) error { return copies.Contain(e.post != nil, work) }
 
 // guard runs one of the copy's turns.
 func (c *shardCopy) guard(turn func()) {
@@ -49,8 +25,7 @@ func (c *shardCopy) restartIfLost() {
 		return
 	}
 	c.closeCells()
-	if bug, isBug := errors.AsType[*panicked](err); isBug {
-		c.env.Log().Error("a shard has met a bug, and will start again from a checkpoint", "panic", fmt.Sprint(bug.cause), "stack", string(bug.stack))
+	if _, isBug := errors.AsType[*copies.PanicError](err); isBug {
 		c.subscriber.Stall(err)
 	} else if errors.Is(err, stored.ErrDamaged) {
 		c.env.Log().Error("a part cannot be read back from the disk; starting its shard again from a checkpoint", "error", err)

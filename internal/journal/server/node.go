@@ -30,6 +30,8 @@ type Config struct {
 	Log        wal.Options
 	// TelemetryBytes bounds the cache of the grid's records; 0 means the default.
 	TelemetryBytes int64
+	// ContainsPanics keeps a panic in the grid from ending the node. A simulator wants it to show.
+	ContainsPanics bool
 	// OnTopology, if set, is told of each topology that the node adopts. It must not block.
 	OnTopology func(*journalpb.Topology)
 }

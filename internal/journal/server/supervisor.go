@@ -173,7 +173,7 @@ func (s *supervisor) hostGrid(host bool) {
 		s.gridRecords = cache.Start(s.env, s.cfg.Disk, s.cfg.TelemetryBytes)
 	}
 	store := s.gridRecords
-	s.env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return gridhost.New(env, store, s.Changes()) })
+	s.env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return gridhost.New(env, store, s.Changes(), s.cfg.ContainsPanics) })
 	s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(model.ControlLane)}, lane.TellLeadership{})
 }
 

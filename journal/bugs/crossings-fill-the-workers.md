@@ -25,3 +25,7 @@ With a full disk too, a crossing is forgotten as soon as it has arrived, and cel
 `TestBurstsOfArgumentsAndResultsKillNoNodeAlsoAfterARestart`.
 
 **Cost.** A shard may skip one checkpoint after an outage, or while its worker's disk is full.
+
+**Open** under semantics 1 and 2, whose copies must hash every byte of an outbox in order. With a full disk, one epoch's results stay in memory
+(`TestWithAFullDiskResultsStayWithinTheBudgetUnderEarlierSemantics`), and a copy that catches up keeps an entry for each crossing
+(`TestACopyThatCatchesUpKeepsFewCrossingsUnderEarlierSemantics`). Both tests are expected to fail.

@@ -30,6 +30,7 @@ type Spiller interface {
 	// RestoreStaged is Restore for a state that lies in that file.
 	RestoreStaged(state, outbox stored.Bytes) error
 	// Allowance returns how many bytes of digests may be in memory. Shelve puts the others on the disk, if it can.
+	// It returns nil if there is no room for them anywhere.
 	Allowance() int64
 	Shelve(data []byte) stored.Bytes
 }

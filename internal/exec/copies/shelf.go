@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"errors"
 	"slices"
 	"unsafe"
 
@@ -21,7 +22,8 @@ type shelf struct {
 
 type digestBlock struct {
 	through model.Epoch
-	packed  stored.Bytes
+	// packed is nil if there was no room for it. The copy derives those digests again once they are due.
+	packed stored.Bytes
 }
 
 // restock moves digests from the shelf to those that can be reported, and from its tail to the disk.
@@ -32,6 +34,9 @@ func (f *Subscriber) restock() error {
 		if len(s.blocks) == 0 {
 			r.digests, r.near, s.tail = append(r.digests, s.tail...), r.through, s.tail[:0]
 			break
+		}
+		if s.blocks[0].packed == nil {
+			return errors.New("neither the disk nor the memory had room for them")
 		}
 		packed, err := stored.Read(s.blocks[0].packed)
 		if err != nil {

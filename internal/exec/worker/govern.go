@@ -109,7 +109,7 @@ func (c *shardCopy) Allowance() int64 { return c.governor.pool.Allowance() }
 
 // Shelve implements copies.Spiller.
 func (c *shardCopy) Shelve(data []byte) stored.Bytes {
-	if shelved := c.governor.shelve(data); shelved != nil {
+	if shelved := c.governor.shelve(data); shelved != nil || c.governor.pool.Endangered() {
 		return shelved
 	}
 	return stored.Memory(data)

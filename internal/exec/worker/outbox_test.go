@@ -11,11 +11,14 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func meansOf(t *testing.T, memory int64) means {
@@ -126,11 +129,13 @@ func TestManySmallSendersWaitOnceTheWorkerIsOverdrawn(t *testing.T) {
 }
 
 func TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived(t *testing.T) {
+	resultsMeetAFullDisk(t, model.Semantics)
+}
+
+func resultsMeetAFullDisk(t *testing.T, semantics uint32) {
 	const memory, each = 80 << 20, 1 << 20
-	c := newFedCopy(t)
-	c.governor.pool, c.governor.files = budget.New(memory, nil), spill.New(&faultyDisk{FS: tempDisk(t), full: true}, 0, quiet)
-	c.outbox = newOutbox(&c.governor)
-	c.outbox.advance(model.Seal{Epoch: 1, Semantics: model.Semantics})
+	c := fullDiskCopy(t, memory)
+	c.outbox.advance(model.Seal{Epoch: 1, Semantics: semantics})
 	mayGrow := func() bool {
 		account := c.governor.Open(cellOf(99))
 		defer account.Close()
@@ -170,5 +175,69 @@ func TestCopiesWhoseCellsWaitShareOneBoundOnTheirInputs(t *testing.T) {
 	}
 	if backlog < heldBacklog || backlog > memory/5 {
 		t.Errorf("the copies hold %d MiB of inputs", backlog>>20)
+	}
+}
+
+// fullDiskCopy has no room on its disk, and counts its memory as nearly gone.
+func fullDiskCopy(t *testing.T, memory int64) *fedCopy {
+	c := newFedCopy(t)
+	c.governor.pool, c.governor.files = budget.New(memory, nil), spill.New(&faultyDisk{FS: tempDisk(t), full: true}, 0, quiet)
+	c.outbox = newOutbox(&c.governor)
+	return c
+}
+
+func TestWithAFullDiskUnverifiedDigestsAreDroppedAndDerivedAgain(t *testing.T) {
+	const memory, epochs, cells = 80 << 20, 2000, 300
+	c := fullDiskCopy(t, memory)
+	session, before := c.subscriber.Session(), liveHeap()
+	reported := 0
+	report := func(complete model.Epoch) (through uint64) {
+		c.subscriber.Report(copies.Status{Complete: complete})
+		for _, m := range actortest.Take[*meshpb.Report](c.env) {
+			digests, err := model.ReadDigests(m.Digests)
+			if reported, through = reported+len(digests), m.Through; err != nil || reported != int(through)*cells {
+				t.Fatalf("%d digests are reported through epoch %d: %v", reported, through, err)
+			}
+			c.Receive(feeder, &meshpb.ReportAck{Session: session, Have: through})
+		}
+		return through
+	}
+	for epoch := model.Epoch(1); epoch <= epochs; epoch++ {
+		for cell := range model.CellID(cells) {
+			c.subscriber.AddDigest(model.CellDigest{Epoch: epoch, Cell: cell + 1})
+		}
+		report(epoch)
+	}
+	if held := liveHeap() - before; held > memory/10 || c.subscriber.Session() != session {
+		t.Fatalf("the copy holds %d MiB, or has started again before it had to", held>>20)
+	}
+	c.subscriber.News.Verified = model.Epoch(report(epochs))
+	if report(epochs); c.subscriber.Session() == session {
+		t.Error("it does not start again for the digests that it dropped")
+	}
+}
+
+func TestWithAFullDiskResultsStayWithinTheBudgetUnderEarlierSemantics(t *testing.T) {
+	knownbug.Fails(t, "results are in memory")
+	resultsMeetAFullDisk(t, 2)
+}
+
+func TestACopyThatCatchesUpKeepsFewCrossingsUnderEarlierSemantics(t *testing.T) {
+	knownbug.Fails(t, "under semantics 2, it holds")
+	const memory, epochs, each = 20 << 20, 1000, 100
+	for _, semantics := range []uint32{model.Semantics, 2} {
+		o := outboxOf(t, memory)
+		o.advance(model.Seal{Epoch: epochs, Semantics: semantics})
+		for epoch := range model.Epoch(epochs) {
+			for job := range each {
+				o.add(numbered(job+1, cellOf(1), epoch+1, 2))
+			}
+			if epoch%100 == 0 {
+				o.forget(epochs)
+			}
+		}
+		if held := len(o.sent) * crossingWeight; held > memory/4 {
+			t.Fatalf("under semantics %d, it holds %d MiB of crossings that have arrived", semantics, held>>20)
+		}
 	}
 }

@@ -30,6 +30,9 @@ const (
 // LargestPart returns the highest memory limit that a part may have on workers with that much memory.
 func LargestPart(memory int64) int64 { return memory / partOf }
 
+// endangeredShares times the cells' share leave the collector little room within the budget.
+const endangeredShares = 3
+
 // Heap is the process's real memory.
 type Heap interface {
 	// Bytes returns the size of its objects, dead ones included.
@@ -81,6 +84,9 @@ func (p *Pool) Scarce(allocating int64) bool {
 
 // Filling reports whether the cells could hold so much that admission must know their sizes.
 func (p *Pool) Filling() bool { return p.Scarce(0) || p.heap.Live() > p.share/3 }
+
+// Endangered reports whether the worker holds so much that it must drop what it can derive again, even at great cost.
+func (p *Pool) Endangered() bool { return p.heap == nil || p.heap.Live()/endangeredShares > p.share }
 
 // Short reports whether the cells leave too little room for copies of their states.
 func (p *Pool) Short() bool {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // race is a lane that passes ten epochs a tick, and copies that each have a speed.
@@ -186,5 +187,21 @@ func TestANewLeaderPrefersOtherCopiesToASlowWorkersOldOnes(t *testing.T) {
 		if got := l.Workers[0]; !slices.Equal(got, []model.NodeID{3, 4, 1}) {
 			t.Errorf("after hellos from %v, the shard runs on %v", order, got)
 		}
+	}
+}
+
+// Every twin has to wait once it is half a second ahead.
+func TestASlowWorkerIsFoundThoughItHoldsItsTwinsBack(t *testing.T) {
+	knownbug.Fails(t, `the slow worker still runs shards`)
+	r := newRace(1, 2, 3, 4)
+	r.race(300, func(shard int, node model.NodeID) model.Epoch {
+		if node != 1 && slices.Contains(r.Workers[shard], 1) {
+			limit := r.reached(shard, 1) + 50
+			return limit - min(limit, r.reached(shard, node))
+		}
+		return slowOn(1)(shard, node)
+	})
+	if shards := r.shardsOf(1); len(shards) > 0 {
+		t.Errorf("the slow worker still runs shards %v", shards)
 	}
 }

@@ -75,3 +75,31 @@ func TestManyLargeCommandsGoInMessagesThatFit(t *testing.T) {
 		t.Errorf("%d of 20 commands can arrive", sent)
 	}
 }
+
+func TestRoomToTravelComesBackWithTheStampOrWhenTheCopyStartsAgain(t *testing.T) {
+	const memory, each = 80 << 20, 5 << 20
+	for _, stamped := range []bool{true, false} {
+		m, env := meansOf(t, memory), actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
+		c, other := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, m), m.pool.NewPurse()
+		if err := c.Restore(0, new(journalpb.ShardCheckpoint)); err != nil {
+			t.Fatal(err)
+		}
+		if c.Crossing(numbered(1, cellOf(2), 1, each), false); other.Travel(1, each) {
+			t.Fatal("the way is not full")
+		}
+		if stamped {
+			replicas := &journalpb.LaneConfig{Replicas: []uint32{uint32(feeder.Node)}}
+			p := producer.New(env, &journalpb.Topology{Lanes: []*journalpb.LaneConfig{replicas, replicas}})
+			var sent sentCrossings
+			sent.add(p, &crossings{lane: 1, batch: c.ready.crossings, complete: 1})
+			p.Flush()
+			p.Receive(feeder, &meshpb.OfferReply{Id: actortest.Take[*meshpb.Offer](env)[0].Id})
+			sent.settle()
+		} else if err := c.Restore(0, new(journalpb.ShardCheckpoint)); err != nil {
+			t.Fatal(err)
+		}
+		if !other.Travel(1, each) {
+			t.Errorf("the way stays full (stamped: %v)", stamped)
+		}
+	}
+}

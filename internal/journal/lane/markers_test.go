@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
@@ -24,6 +25,10 @@ func TestANewLeaderGoesOnBetweenTwoPiecesOfAnEpoch(t *testing.T) {
 	d := &dataDuties{leader: l, markers: newMarkerSources(l)}
 	if l.duties = d; d.markers.taken != 6 || d.markers.undecided != next || !l.deciding() {
 		t.Fatalf("it asks for what follows epoch %d, from %v on", d.markers.taken, d.markers.undecided)
+	}
+	l.admitOrHold(heldOffer{offer: &meshpb.Offer{Inputs: (&model.Input{Kind: model.KindClient, Cell: next, Seq: 1}).Append(nil)}, queue: unpaced})
+	if len(l.held.offers) != 1 || len(l.entry) > 0 {
+		t.Fatal("a message does not wait for the last piece")
 	}
 	if d.markers.pass((&model.Input{Kind: model.KindPiece}).Append(nil)); d.markers.taken != 7 || l.deciding() {
 		t.Errorf("the last piece did not end the epoch's decisions")

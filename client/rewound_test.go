@@ -31,9 +31,10 @@ func TestASessionDropsNoNewReplyAfterHistoryWentBack(t *testing.T) {
 		case <-s.Done():
 			return
 		case epoch := <-epochs:
-			if epoch == last {
+			switch epoch {
+			case last:
 				t.Fatal("the new reply is dropped as a repeat")
-			} else if epoch == renumbered {
+			case renumbered:
 				return
 			}
 		}

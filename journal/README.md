@@ -13,7 +13,8 @@ from, and *early trials* are the measurements behind it.
 | [spreading](spreading.md) | Steering new jobs, lending workers and moving leads; why a running job keeps its lane; how many lanes |
 | [stamps-or-lockstep](stamps-or-lockstep.md) | Arrival stamps, measured against Calvin's lockstep |
 | [two-copies](two-copies.md) | Two live copies of a cell, measured against one and a checkpoint |
-| [wrong-copies](wrong-copies.md) | Catching a corrupt copy that dies before it is compared |
+| [wrong-copies](wrong-copies.md) | Catching a corrupt copy that dies before it is compared, and what waits for the twin |
+| [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
 
 ## The journal and the network
 
@@ -22,6 +23,8 @@ from, and *early trials* are the measurements behind it.
 | [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
+| [recovery](recovery.md) | One decision for all lanes after a lost majority |
+| [identity](identity.md) | Telling which cluster a folder, a link or an archive is of, and noticing an old image |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
 | [slow-leaders](slow-leaders.md) | Judging a leader against its peers, and a shorter failover |
 | [reach](reach.md) | Leaders that their peers reach, and workers or agents do not |
@@ -29,7 +32,7 @@ from, and *early trials* are the measurements behind it.
 | [credentials](credentials.md) | Replacing certificates, the authority and the signing key under load |
 | [mesh](mesh.md) | Connections between nodes: batching, backpressure and dead peers |
 | [late-retries](late-retries.md) | Recognising a retry at any age, with bounded memory |
-| [replies](replies.md) | Why pushed replies went missing, and how each hop now repeats them |
+| [replies](replies.md) | Why pushed replies went missing, how each hop repeats them, and who tells of a loss |
 | [client-messages](client-messages.md) | A reply in the same call, sending ahead, and why plain HTTP is no faster |
 | [client-speed](client-speed.md) | Callers who share a request, requests that share a packet, and where a plain call's time goes |
 | [reads](reads.md) | Lists from the catalog, and a share of each node for each researcher |
@@ -51,6 +54,7 @@ from, and *early trials* are the measurements behind it.
 | [cell](cell.md) | Steps, fuel and mailboxes |
 | [shard](shard.md) | Thousands of cells on one feed, and checkpoints without a pause |
 | [grid](grid.md) | Bounding the grid's work in each epoch, and saving it without a pause |
+| [grid-room](grid-room.md) | The grid's account of bytes for each owner |
 | [short-starts](short-starts.md) | Sending a program to each shard once, while a job still replays alone |
 | [lending](lending.md) | A calendar that never sees faults, and lending the time that they void |
 | [freed-time](freed-time.md) | Windows that survive faults, sharing the time that faults free, and a calendar of a million windows |
@@ -62,7 +66,9 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [agent](agent.md) | One driver interface, late results, and commands that run at most once |
+| [leases](leases.md) | Giving each window to one incarnation of an agent, so that no command runs twice or late |
 | [provider-kits](provider-kits.md) | Kits for providers, an agent for Qiskit backends, and devices that describe themselves |
+| [isolated-simulators](isolated-simulators.md) | Why simulators run in a process that can be killed |
 | [circuits](circuits.md) | Running the OpenQASM that Qiskit really exports |
 | [analog](analog.md) | Integrating the oscillators |
 | [long-commands](long-commands.md) | Commands longer than a window, results larger than a message, and joining a booking |
@@ -89,6 +95,7 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [cli](cli.md) | JSON for scripts, and what the demo can prove |
 | [python-sessions](python-sessions.md) | A session as an ordinary job |
+| [session-door](session-door.md) | How a session admits batches |
 | [python-speed](python-speed.md) | Where the Python client's time went |
 | [web](web.md) | Signing in, summaries on the server, and no framework |
 | [manual](manual.md) | Pages for one reader each, and one meaning for each word in the code |
@@ -126,4 +133,5 @@ from, and *early trials* are the measurements behind it.
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [review](review.md) | What a close reading found that no seed could |
 
+[bugs/](bugs) has one file for each bug: how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
 [experiments/](experiments/README.md) keeps the code of the designs that lost.

@@ -212,7 +212,8 @@ func TestQuotasMaintenanceAndDevices(t *testing.T) {
 	ada, bob := c.operator.As("ada"), c.operator.As("bob")
 	quota := &reprisev1.Quota{Project: "ada", Allowance: durationpb.New(time.Minute)}
 	call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota})
-	job := submit(t, ada, "def main(args):\n    book('quantum', 50.0)\n    sleep(100.0)\n").Id
+	// The first window is far off, since an open one is refunded for as long as its agent lacks news.
+	job := submit(t, ada, "def main(args):\n    book('quantum', 50.0, at = now() + 3600)\n    recv()\n    book('quantum', 50.0)\n    sleep(100.0)\n").Id
 	reservations := func(viewer *client.Client) []*reprisev1.Reservation {
 		return call(t, viewer, client.API.ListReservations, &reprisev1.ListReservationsRequest{}).Reservations
 	}
@@ -240,6 +241,8 @@ func TestQuotasMaintenanceAndDevices(t *testing.T) {
 		t.Errorf("%d windows with maintenance, and %d without", planned, left)
 	}
 
+	call(t, ada, client.API.Send, message(job, 1))
+	eventually(t, "the open window", func() bool { return len(reservations(ada)) == 2 })
 	refused(t, connect.CodeNotFound, c.operator, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: "beta", Action: "fail"})
 	call(t, c.operator, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: "alpha", Action: "fail"})
 	faults := func(viewer *client.Client) int {

@@ -27,14 +27,20 @@ const (
 	// Stamps are kept for inquestEpochs after their epoch is chained, up to maxStamps. For that long, an inquest is announced.
 	inquestEpochs = 1000
 	maxStamps     = 1 << 19
+	// These bound what is read back from the log at each announcement.
+	recallBytes, recallEntries = 64 << 20, 4096
 )
 
 // checks is a replica's part in finding what a wrong copy has sent.
 type checks struct {
-	claims  claims
-	marker  copies.Marker
-	stamps  []receipt
-	dockets map[shardID]*docket
+	claims claims
+	marker copies.Marker
+	// stamps are those of the entries from since on. since is 0 until an entry has been applied.
+	stamps []receipt
+	since  uint64
+	// No earlier entry has a stamp of an epoch after recalled.
+	recalled model.Epoch
+	dockets  map[shardID]*docket
 	// found are yet to be offered to the control lane, and finding has been.
 	found     []*journalpb.WrongSend
 	finding   *meshpb.Offer
@@ -133,13 +139,39 @@ func (l *Lane) keepStamps(entry []byte) {
 		return
 	}
 	c := &l.checks
-	for in := range model.Inputs(entry) {
-		if in.Kind == model.KindCrossing {
-			c.stamps = append(c.stamps, receipt{c.marker.Crossing(in), model.CellID(in.Source), in.Cell, in.Epoch, journalpb.WrongSend_KIND_CROSSING})
-		}
+	if c.since == 0 {
+		c.since, c.recalled = l.ledger.Index, l.ledger.Seal.Epoch+1
 	}
+	c.noteStamps(entry)
 	for len(c.stamps) > maxStamps || len(c.stamps) > 0 && c.stamps[0].epoch+inquestEpochs < l.ledger.Seal.Chained {
 		c.stamps = c.stamps[1:]
+	}
+}
+
+// noteStamps returns the epoch of the entry's seal or marker, or 0.
+func (c *checks) noteStamps(entry []byte) (begun model.Epoch) {
+	for in := range model.Inputs(entry) {
+		switch in.Kind {
+		case model.KindCrossing:
+			c.stamps = append(c.stamps, receipt{c.marker.Crossing(in), model.CellID(in.Source), in.Cell, in.Epoch, journalpb.WrongSend_KIND_CROSSING})
+		case model.KindSeal, model.KindMarker:
+			begun = in.Epoch
+		default:
+		}
+	}
+	return begun
+}
+
+// recallStamps reads back the stamps that came before this replica started, as far as those of an epoch.
+// The lane waits for the disk meanwhile, so it reads only so much at a time.
+func (l *Lane) recallStamps(from model.Epoch) {
+	c := &l.checks
+	for read := 0; read < recallBytes && c.since > 1 && c.recalled >= from; c.since-- {
+		entries, err := l.Log.Entries(l.ID, c.since-1, c.since, entryBytes)
+		if err != nil || len(entries) == 0 {
+			return // Another replica may still have it.
+		}
+		c.recalled, read = cmp.Or(c.noteStamps(entries[0].Data), c.recalled), read+max(len(entries[0].Data), recallBytes/recallEntries)
 	}
 }
 
@@ -170,6 +202,7 @@ func (l *Lane) toReplicasOf(lane model.LaneID, msg any) {
 
 // openInquest is for every replica, since one that has restarted may lack the receipts. The grid logs each finding once.
 func (l *Lane) openInquest(from, through model.Epoch) {
+	l.recallStamps(from)
 	l.checks.stamps = slices.DeleteFunc(l.checks.stamps, func(r receipt) bool {
 		if r.epoch < from || r.epoch > through {
 			return false

@@ -14,6 +14,8 @@ const (
 	// A claim is remembered for between one and two times claimMemory, or until twice maxClaims more have come.
 	claimMemory = time.Second
 	maxClaims   = 1 << 17
+	// A copy that has not reported for witnessTicks is asked nothing. An idle one reports with each epoch.
+	witnessTicks = int(2 * idleEpoch / leaderTickEvery)
 )
 
 // claims are the marks of what copies wait to send. A leader only matches them, so losing them costs no more than time.
@@ -88,16 +90,14 @@ func (l *leader) standingOf(shard int, of claim) *meshpb.Seconded {
 
 // findWitness passes a replica's question to a copy whose digests are the agreed ones for all of its epochs.
 func (l *leader) findWitness(from actor.Addr, m *meshpb.Audit) {
-	agreed, through := l.verifier.shards[m.Shard], model.Epoch(slices.Max(m.Epochs))
-	runs := agreed.Standing()
-	for i := range runs {
-		if run := runs[(i+int(m.Attempt))%len(runs)]; run.Compared(agreed) >= through {
-			l.env.Send(actor.Addr{Node: run.Node, Port: actor.ShardPort(l.ID, int(m.Shard))}, &meshpb.Audit{
-				Id: m.Id, Epochs: m.Epochs, Marks: m.Marks, Node: uint32(from.Node), Port: uint32(from.Port), Session: run.Session,
-			})
-			return
-		}
+	runs := l.verifier.shards[m.Shard].Witnesses(model.Epoch(slices.Min(m.Epochs)), model.Epoch(slices.Max(m.Epochs)), witnessTicks)
+	if len(runs) == 0 {
+		return
 	}
+	run := runs[int(m.Attempt)%len(runs)]
+	l.env.Send(actor.Addr{Node: run.Node, Port: actor.ShardPort(l.ID, int(m.Shard))}, &meshpb.Audit{
+		Id: m.Id, Epochs: m.Epochs, Marks: m.Marks, Node: uint32(from.Node), Port: uint32(from.Port), Session: run.Session,
+	})
 }
 
 // settledBy returns how far a worker's word counts, that its copy has had every crossing stamped. A wrong

@@ -200,6 +200,28 @@ func TestWhatAWrongCopySentAloneIsAFault(t *testing.T) {
 	}
 }
 
+func TestAWrongStampIsFoundAfterEveryJournalNodeRestarts(t *testing.T) {
+	t.Parallel()
+	const restartAt = 7 * time.Second
+	m := newMisled("    request('calibration', m.value)\n    sleep(12)\n")
+	m.linger = 12 * time.Second
+	m.vanish()
+	// Their ledgers are saved meanwhile, so that they do not apply the stamps again.
+	m.drop(func(_ model.NodeID, msg any) bool {
+		_, inquest := msg.(*meshpb.Inquest)
+		return inquest && m.net.Now() < restartAt
+	})
+	m.net.After(restartAt, func() {
+		for _, j := range m.journals {
+			j.Kill()
+			j.Start()
+		}
+	})
+	if len(m.mustRun(t).wrongStamps()) == 0 {
+		t.Error("no wrong crossing was stamped")
+	}
+}
+
 func TestUnauditedSendsAreNoticed(t *testing.T) {
 	t.Parallel()
 	for want, rest := range map[string]string{

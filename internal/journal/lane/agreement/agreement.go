@@ -37,10 +37,11 @@ type Run struct {
 	Wake       model.Time
 	Millicores int
 
-	checked model.Epoch
-	pending []model.CellDigest // for checked < epoch <= Have
-	lost    bool
-	age     int
+	// The epochs after excused, through checked, have been compared.
+	excused, checked model.Epoch
+	pending          []model.CellDigest // for checked < epoch <= Have
+	lost             bool
+	age              int
 }
 
 // Loss names a run that was outvoted, and the first block on which it differed.
@@ -79,9 +80,9 @@ func (s *Shard) Run(node model.NodeID, session uint64, oldest model.Epoch) *Run 
 	}
 	r := s.runs[at]
 	r.age = 0
-	r.skipTo(s.base)
+	r.excuse(s.base)
 	if oldest > r.Have {
-		r.skipTo(oldest)
+		r.excuse(oldest)
 	}
 	return r
 }
@@ -198,7 +199,7 @@ func (s *Shard) Age(limit int, journaled model.Epoch) {
 	if base > s.base {
 		s.history, s.base = slices.Delete(s.history, 0, model.DigestsThrough(s.history, base)), base
 		for _, r := range s.runs {
-			r.skipTo(base)
+			r.excuse(base)
 		}
 	}
 }

@@ -9,6 +9,7 @@ a service logged a call that no job sent, and a job hung on a message that was d
 the jobs and ends one that cannot go on. See [wrong-copies](../wrong-copies.md#what-it-has-already-said).
 
 **Test.** `TestResultsFailuresAndCommandsWaitForTheTwin`, `TestWhatAWrongCopySentAloneIsAFault`, `TestUnauditedSendsAreNoticed`, `TestHowLongACopyWaitsForItsTwin`,
+`TestAWrongStampIsFoundAfterEveryJournalNodeRestarts`, `TestARunThatWasExcusedIsTheLastWitness`,
 `TestStatusAndVerifySayThatAFaultyWorkerTouchedAJob`, and the grid's transcript `mismatches.txt`.
 
 **Cost.** On four shared cores, `reprise bench-loops --jobs 500` fell from 55,000 to 41,000 iterations a second, and an unsaturated loop kept its 2 ms. A tenth of `corvane` took 9% more cores.

@@ -20,7 +20,7 @@ const (
 	auditEvery = 100 * time.Millisecond
 	// askAgainAfter without an answer, a question or a finding is repeated.
 	askAgainAfter = 400 * time.Millisecond
-	// After maxDoubts answers that do not know, each copy has had its turn.
+	// After maxDoubts answers, each copy has had its turn.
 	maxDoubts = 4
 	// These bound one question, one finding, and what waits for each shard.
 	maxAsked, maxFound, maxReceipts = 1 << 15, 1024, 1 << 17
@@ -58,6 +58,7 @@ type receipt struct {
 	cell, to model.CellID
 	epoch    model.Epoch
 	kind     journalpb.WrongSend_Kind
+	vouched  bool
 }
 
 // docket holds the receipts of one shard's sends.
@@ -153,7 +154,9 @@ func (c *checks) noteStamps(entry []byte) (begun model.Epoch) {
 	for in := range model.Inputs(entry) {
 		switch in.Kind {
 		case model.KindCrossing:
-			c.stamps = append(c.stamps, receipt{c.marker.Crossing(in), model.CellID(in.Source), in.Cell, in.Epoch, journalpb.WrongSend_KIND_CROSSING})
+			c.stamps = append(c.stamps, receipt{
+				mark: c.marker.Crossing(in), cell: model.CellID(in.Source), to: in.Cell, epoch: in.Epoch, kind: journalpb.WrongSend_KIND_CROSSING,
+			})
 		case model.KindSeal, model.KindMarker:
 			begun = in.Epoch
 		default:
@@ -288,29 +291,22 @@ func (l *Lane) audited(m *meshpb.Audited) {
 	l.offerFinding()
 }
 
-// judge takes an answer, and returns what it shows to be wrong. It keeps what another copy may know about.
+// judge takes an answer, and returns what it shows to be wrong. It keeps what another copy may know about. It
+// keeps every stamp for each copy's turn too, since after a change of leader the wrong copy may vouch for its own.
 func (d *docket) judge(m *meshpb.Audited) (wrong []*journalpb.WrongSend) {
-	at := func(places []uint32) (receipts []receipt) {
-		for _, place := range places {
-			if int(place) < len(d.asked) {
-				receipts = append(receipts, d.asked[place])
-			}
+	d.id, d.doubts = 0, d.doubts+1
+	asked := d.asked
+	d.asked = nil
+	for place, r := range asked {
+		_, denied := slices.BinarySearch(m.Denied, uint32(place))
+		_, unknown := slices.BinarySearch(m.Unknown, uint32(place))
+		stamp, last := r.kind == journalpb.WrongSend_KIND_CROSSING, d.doubts == maxDoubts
+		switch r.vouched = r.vouched || !denied && !unknown; {
+		case denied, last && stamp && !r.vouched:
+			wrong = append(wrong, &journalpb.WrongSend{Kind: r.kind, Cell: uint64(r.cell), Epoch: uint64(r.epoch), To: uint64(r.to), Unchecked: !denied})
+		case !last && (stamp || unknown):
+			d.asked = append(d.asked, r)
 		}
-		return receipts
-	}
-	accuse := func(r receipt, unchecked bool) {
-		wrong = append(wrong, &journalpb.WrongSend{Kind: r.kind, Cell: uint64(r.cell), Epoch: uint64(r.epoch), To: uint64(r.to), Unchecked: unchecked})
-	}
-	for _, r := range at(m.Denied) {
-		accuse(r, false)
-	}
-	if d.asked, d.id, d.doubts = at(m.Unknown), 0, d.doubts+1; d.doubts == maxDoubts {
-		for _, r := range d.asked {
-			if r.kind == journalpb.WrongSend_KIND_CROSSING {
-				accuse(r, true)
-			}
-		}
-		d.asked = nil
 	}
 	return wrong
 }

@@ -208,8 +208,8 @@ func TestAWrongStampIsFoundAfterEveryJournalNodeRestarts(t *testing.T) {
 	m.vanish()
 	// Their ledgers are saved meanwhile, so that they do not apply the stamps again.
 	m.drop(func(_ model.NodeID, msg any) bool {
-		_, inquest := msg.(*meshpb.Inquest)
-		return inquest && m.net.Now() < restartAt
+		_, audit := msg.(*meshpb.Audit)
+		return audit && m.net.Now() < restartAt
 	})
 	m.net.After(restartAt, func() {
 		for _, j := range m.journals {

@@ -10,4 +10,5 @@ If no copy remembers an unbalanced epoch, the jobs of its stamps are put in a fa
 A new leader cannot tell which copies were right in epochs that were already verified. If it asks a wrong one, that may deny a right send, whose job is then
 marked and ended in the fault's scope, or vouch for its own wrong reply or command.
 
-**Test.** `TestRepliesAndCallsWaitForTheTwin` and `TestAWrongReplyIsAFaultThoughItsRelayDiesToo`, both expected to fail.
+**Test.** `TestRepliesAndCallsWaitForTheTwin`, `TestAWrongReplyIsAFaultThoughItsRelayDiesToo`, `TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch` and
+`TestANewLeaderAsksNoWrongCopy`, all expected to fail.

@@ -260,3 +260,17 @@ func TestAWrongReplyIsAFaultThoughItsRelayDiesToo(t *testing.T) {
 	})
 	m.mustRun(t)
 }
+
+func TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch(t *testing.T) {
+	knownbug.Fails(t, `no fault says so`)
+	m := newMisled("    request('calibration', m.value)\n    sleep(2)\n")
+	m.vanish()
+	// So a copy answers that has started from a later checkpoint.
+	m.tamper = append(m.tamper, func(_, _ actor.Addr, msg any) bool {
+		if answer, ok := msg.(*meshpb.Audited); ok && len(answer.Denied) > 0 {
+			answer.Denied, answer.Unknown = nil, answer.Denied
+		}
+		return true
+	})
+	m.mustRun(t)
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestARunThatWasExcusedIsTheLastWitness(t *testing.T) {
@@ -22,5 +23,15 @@ func TestARunThatWasExcusedIsTheLastWitness(t *testing.T) {
 	}
 	if got := s.Witnesses(5, 5, 0); len(got) != 1 || got[0].Node != 3 {
 		t.Errorf("with those two silent, want the late one, got %v", got)
+	}
+}
+
+func TestANewLeaderAsksNoWrongCopy(t *testing.T) {
+	knownbug.Fails(t, `the wrong copy is a witness`)
+	s := New(10)
+	s.Run(1, 1, 0).Add(0, 10, nil)
+	s.Run(2, 2, 0).Add(0, 10, []model.CellDigest{{Epoch: 5, Cell: 1}})
+	if s.Compare(2); len(s.Witnesses(5, 5, 1)) == 2 {
+		t.Error("two copies differ in a verified epoch, and the wrong copy is a witness of it")
 	}
 }

@@ -13,6 +13,8 @@ had written made every worker exit as it was loaded. Both came back at each rest
 | A checkpoint cannot be loaded | The copy asks for the one before, and so on. If the log no longer goes back that far, it tries the latest again every 5 s. |
 | A copy panics, on any thread | All its cells are thrown away, and it starts from a checkpoint after 5 s. In the simulator a panic still shows. |
 
+At first a panic that lasted was soon reported as a start that stood still, with a wrong cause. The panic now comes first.
+
 These stops stay: a checkpoint or a log of a later format; a feed whose markers are out of order or malformed; an entry that the ledger
 refuses; and a worker's input that a lane calls invalid. No job's input reaches them. The VM's own panics are errors of the job, by rule.
 A panic in the grid is treated like one in a shard, so its journal node keeps its lanes. No input is known to cause one.

@@ -36,7 +36,8 @@ func (t *Troubles) Tell(f *Subscriber) {
 		causes = append(causes, fmt.Sprintf("it cannot save a checkpoint: %v", t.Saving))
 	}
 	if t.Running != nil {
-		causes = append(causes, fmt.Sprintf("it cannot go on: %v", t.Running))
+		// That is also why its start stands still.
+		causes = []string{fmt.Sprintf("it cannot go on: %v", t.Running)}
 	}
 	if len(causes) > 0 {
 		f.leader(&meshpb.Trouble{Shard: uint32(f.shard), Cause: causes[0]})

@@ -56,8 +56,8 @@ type window struct {
 	begun, closing bool
 	// opened says that the driver has had it, runsFreely that it has had results without a command, and removed that it has left the schedule.
 	opened, runsFreely, removed bool
-	// movable says that the grid may move it until just before its start.
-	movable bool
+	// movable says that the grid may move it until just before its start, and heldBack that its first command has had to wait for that.
+	movable, heldBack bool
 
 	nextCommand uint64
 	queued      map[uint64]*Command // by number

@@ -12,8 +12,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// lateNews is how long after a window's start the agent may hear of it, before that counts as a lapse.
+// lateNews is how much of a window may pass for want of news, before that counts as a lapse.
 const lateNews = model.Time(250 * time.Millisecond)
+
+// overdueAt returns when news of a window comes too late: after lateNews, or once a shorter one is over.
+func overdueAt(start, end model.Time) model.Time { return min(start+lateNews, end) }
 
 // lease is how far the agent may trust its schedule, and what it owes the grid for that.
 type lease struct {
@@ -25,6 +28,8 @@ type lease struct {
 	seq uint64
 	// lapsedAt is the time of the last schedule before a lapse that is yet to be reported, or 0.
 	lapsedAt model.Time
+	// awaiting is the first movable window whose command waits for news, or nil.
+	awaiting *window
 	// lastEnd is the end of the latest window that has run its time, and accounted how far the grid has been told of those.
 	lastEnd, accounted model.Time
 	// startBy is currentUntil for the driver's goroutines, as of the last schedule that the devices have followed.
@@ -62,9 +67,12 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 	a.lease.wanted = max(a.lease.wanted, model.Epoch(schedule.GetConfirm()))
 	late := func(w *journalpb.Window) bool {
 		known := a.windows[idOf(w)]
-		return model.Time(w.GetStart())+lateNews < now && (known == nil || known.Start != model.Time(w.GetStart()))
+		return overdueAt(model.Time(w.GetStart()), model.Time(w.GetEnd())) <= now && (known == nil || known.Start != model.Time(w.GetStart()))
 	}
 	lapsed := now >= model.LeaseEnd(a.gridTime)
+	if w := a.lease.awaiting; w != nil && w.fixedAt(model.Time(update.GetTime())) {
+		lapsed, a.lease.awaiting = lapsed || now >= overdueAt(w.Start, w.End), nil
+	}
 	if a.lease.inForce && a.inCharge && a.lease.lapsedAt == 0 && (lapsed || slices.ContainsFunc(schedule.GetAdded(), late)) {
 		a.lease.lapsedAt = a.gridTime
 	}
@@ -124,7 +132,11 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 		opened := &journalpb.Lapse_Opened{Cell: uint64(w.Cell), Id: w.Reservation}
 		// A device that runs freely, or is still at work on a command, has lost nothing. Any other's commands may not even have come.
 		if since := model.LeaseEnd(a.lease.lapsedAt); !w.runsFreely && w.running == nil {
-			if w.nextCommand == 1 {
+			switch {
+			case w.nextCommand > 1:
+			case w.heldBack:
+				since = w.Start
+			case now >= since:
 				since = max(w.Start, a.lease.lapsedAt)
 			}
 			opened.Lost = int64(max(0, min(now, w.End)-since))
@@ -134,13 +146,24 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 	return lapse
 }
 
+// fixedAt reports whether no seal after one of that time can move the window.
+func (w *window) fixedAt(sealed model.Time) bool {
+	return !w.movable || sealed >= w.Start-grid.Handover
+}
+
 // stays reports whether a window is known not to move any more. If a command waits for that,
 // it asks for news: the grid answers a confirmation in the next epoch, even while it is idle.
 func (a *Agent) stays(w *window) bool {
-	if !w.movable || a.gridTime >= w.Start-grid.Handover {
+	if w.fixedAt(a.gridTime) {
 		return true
 	}
-	if w.ready() != nil && a.applied >= a.lease.seq {
+	if w.ready() == nil {
+		return false
+	}
+	if w.heldBack = true; a.lease.awaiting == nil {
+		a.lease.awaiting = w
+	}
+	if a.applied >= a.lease.seq {
 		a.sendHeard(nil)
 	}
 	return false

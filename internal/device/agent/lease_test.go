@@ -187,3 +187,53 @@ func TestTheLargestSettingsAndOutcomeFitTheirInputs(t *testing.T) {
 		t.Error("the outcome was not saved")
 	}
 }
+
+// lostBy returns what the only lapse says of the windows that were open.
+func (w *world) lostBy() map[uint64]time.Duration {
+	w.Helper()
+	lapses, lost := w.lapses(), map[uint64]time.Duration{}
+	if len(lapses) != 1 {
+		w.Fatalf("it reported the lapses %v", lapses)
+	}
+	for _, opened := range lapses[0].GetOpened() {
+		lost[opened.GetId()] = time.Duration(opened.GetLost())
+	}
+	return lost
+}
+
+// The lease lasts throughout. Window 2 has no commands, and so loses nothing.
+func TestTimeThatAMovableWindowWaitsForNewsIsReported(t *testing.T) {
+	for end, want := range map[time.Duration]time.Duration{600 * ms: 100 * ms, time.Minute: 500 * ms} {
+		w := newWorld(t, 1)
+		w.schedule.Leased = true
+		w.grant(1, 0, 500*ms, end)
+		w.grant(2, 1, 200*ms, time.Minute)
+		w.schedule.Added[0].Movable = true
+		w.runTo(305 * ms)
+		w.command(1, 1)
+		w.frozen = true
+		w.runTo(995 * ms)
+		w.checkStarted()
+		w.frozen = false
+		w.runTo(1100 * ms)
+		if lost := w.lostBy(); lost[1].Round(100*ms) != want || lost[2] != 0 {
+			t.Errorf("with its end at %v, the windows lost %v", end, lost)
+		}
+	}
+}
+
+func TestAShortWindowThatIsOverWhenItsNewsComesIsReported(t *testing.T) {
+	w := newWorld(t, 1)
+	w.schedule.Leased = true
+	w.runTo(305 * ms)
+	w.frozen = true
+	w.grant(1, 0, 360*ms, 400*ms)
+	w.runTo(450 * ms)
+	w.frozen = false
+	w.runTo(465 * ms)
+	w.schedule.Added = nil
+	w.runTo(600 * ms)
+	if lost := w.lostBy(); len(lost) != 0 || w.lapses()[0].GetStart() > int64(at(360*ms)) {
+		t.Errorf("it reported %v", w.lapses())
+	}
+}

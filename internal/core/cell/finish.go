@@ -40,6 +40,7 @@ func (c *Cell) finish() {
 	c.phase = draining
 	c.logJob(&reprisev1.JobEvent{State: reprisev1.JobState_JOB_STATE_FINISHING})
 	if c.lastReservation > 0 {
+		c.leaveAllUnanswered()
 		c.tell(releaseAll())
 	}
 	for r := range c.holdings {
@@ -93,11 +94,7 @@ func (c *Cell) end(e ending) {
 	if e.failure != nil {
 		c.tell(&journalpb.Request{Kind: &journalpb.Request_Escalate{Escalate: e.failure}})
 	}
-	for id, r := range c.reservations.entries {
-		if id == r.id {
-			c.leaveUnanswered(r)
-		}
-	}
+	c.leaveAllUnanswered()
 	request, kind := releaseAll(), reprisev1.ReservationEvent_KIND_RELEASED
 	if e.byFault {
 		request.Kind = &journalpb.Request_Forfeit{Forfeit: request.GetRelease()}

@@ -18,6 +18,14 @@ func (c *Cell) leaveUnanswered(r *reservation) {
 	}
 }
 
+func (c *Cell) leaveAllUnanswered() {
+	for id, r := range c.reservations.entries {
+		if id == r.id {
+			c.leaveUnanswered(r)
+		}
+	}
+}
+
 // succeed follows a provider's windows to its new agent.
 func (c *Cell) succeed(s *journalpb.Succession) {
 	agent, prefix := model.NodeID(s.Agent), s.Provider+"/"

@@ -11,7 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// lookAhead is how much further a slot knows its cell's flights, which covers a long trip of the cell.
+// lookAhead is how much further a slot knows its cell's flights, which covers a long trip of the cell or a stall of its lane.
 const lookAhead = model.Time(5 * time.Second)
 
 // flying is the part of a slot that knows its cell's commands while the cell cannot be asked.
@@ -28,8 +28,9 @@ type filedFlight struct {
 }
 
 // Flights returns the next commands without an outcome, of each window that its agent knows by now. It leaves no cell out.
-func (s *Set) Flights() (flights []cell.Flight) {
-	near := model.LeaseEnd(s.time)
+// The grid's time may be later than the cells' by some lag.
+func (s *Set) Flights(lag time.Duration) (flights []cell.Flight) {
+	near := model.LeaseEnd(s.time + min(model.Time(lag), lookAhead))
 	for _, sl := range s.slots {
 		switch {
 		case sl.image != nil:

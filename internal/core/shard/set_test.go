@@ -187,13 +187,13 @@ func TestOpenCommandsSurviveACheckpoint(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.push(markerOf(3))
-	if open := r.Flights()[0].Commands; len(open) != 1 || open[0].Address != 4 || open[0].Epoch != 2 || open[0].Number != 1 {
+	if open := r.Flights(0)[0].Commands; len(open) != 1 || open[0].Address != 4 || open[0].Epoch != 2 || open[0].Number != 1 {
 		t.Fatalf("the open commands are %v", open)
 	}
 	outcome := &model.Item{Flags: model.FlagLast, Reservation: 1, Command: 1}
 	r.push(model.Input{Kind: model.KindResults, Cell: first, Source: model.SourceOf(4, 1), Body: outcome.Append(nil)})
 	r.Run(1 << 40)
-	if open := r.Flights(); len(open) != 0 {
+	if open := r.Flights(0); len(open) != 0 {
 		t.Fatalf("%v is still open", open)
 	}
 }

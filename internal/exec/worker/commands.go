@@ -17,6 +17,8 @@ const (
 	resendBytes = 256 << 10
 	// lookEvery is the most logical time between two looks at the flights. An idle cluster's marker does not wait for a tick.
 	lookEvery = model.Lease / 3
+	// markedEvery is the most time between two markers of a lane that is well.
+	markedEvery = 500 * time.Millisecond
 )
 
 // commandSender decides when a copy sends its cells' commands.
@@ -24,6 +26,8 @@ type commandSender struct {
 	windows map[windowKey]*sentCommands
 	// markedAt is the time of the latest marker, and lookedAt what that was at the last look.
 	markedAt, lookedAt model.Time
+	// freshAt is the uptime of the first look at that marker.
+	freshAt time.Duration
 }
 
 type windowKey struct{ cell, reservation uint64 }
@@ -39,6 +43,14 @@ type sentCommands struct {
 }
 
 func (s *commandSender) due() bool { return s.markedAt-s.lookedAt >= lookEvery }
+
+// lag returns how far the grid has gone on, at least, if the lane has stalled. Its agents hear of new windows all the same.
+func (s *commandSender) lag(now time.Duration) time.Duration {
+	if s.markedAt != s.lookedAt {
+		s.freshAt = now
+	}
+	return max(0, now-s.freshAt-markedEvery)
+}
 
 // note records that an output is being sent.
 func (s *commandSender) note(out *meshpb.Output, now time.Duration) {
@@ -102,7 +114,8 @@ func (c *shardCopy) sendCommands() {
 	if c.cells.Complete() < c.subscriber.News.Verified {
 		return
 	}
-	for _, command := range c.commands.look(c.cells.Flights(), c.env.Uptime()) {
+	now := c.env.Uptime()
+	for _, command := range c.commands.look(c.cells.Flights(c.commands.lag(now)), now) {
 		if model.CellID(command.Cell) != c.orders.quarantined {
 			c.ready.outputs = append(c.ready.outputs, command)
 		}

@@ -40,11 +40,11 @@ func (b *bench) markUntil(at time.Duration) {
 func TestCommandsLeaveOnlyWhenTheirWindowIsNearAndAFewAtATime(t *testing.T) {
 	b := newQueuers(t, 1<<40, 1, 100, 3*time.Second, "pass")
 	b.markUntil(2 * time.Second)
-	if b.drain(); b.replies > 0 || len(b.Flights()) > 0 {
+	if b.drain(); b.replies > 0 || len(b.Flights(0)) > 0 {
 		t.Fatalf("%d commands left over a second early", b.replies)
 	}
 	b.markUntil(2100 * time.Millisecond)
-	if flights := b.Flights(); len(flights) != 1 || len(flights[0].Commands) != 20 {
+	if flights := b.Flights(0); len(flights) != 1 || len(flights[0].Commands) != 20 {
 		t.Fatalf("%d flights", len(flights))
 	}
 	outcome := &model.Item{Flags: model.FlagLast, Reservation: 1, Command: 1}
@@ -59,7 +59,7 @@ func TestAPartThatIsAlwaysAwayStillHasItsCommandsSent(t *testing.T) {
 	b.markUntil(time.Second)
 	for looks := 0; looks < 5; {
 		if b.Set.Run(sliceFuel); len(b.away) > 0 {
-			if looks++; len(b.Flights()) == 0 && looks > 1 {
+			if looks++; len(b.Flights(0)) == 0 && looks > 1 {
 				t.Fatalf("look %d found no command", looks)
 			}
 			b.finishErrands()
@@ -71,11 +71,11 @@ func TestASpilledPartsCommandsWaitOnTheDisk(t *testing.T) {
 	const jobs = 8
 	b := newQueuers(t, 16<<20, jobs, 40, 5*time.Second, "pass")
 	b.markUntil(time.Second)
-	if spilled := b.settle(); spilled == 0 || len(b.Flights()) > 0 {
-		t.Fatalf("%d parts are on the disk, and %d flights in memory", spilled, len(b.Flights()))
+	if spilled := b.settle(); spilled == 0 || len(b.Flights(0)) > 0 {
+		t.Fatalf("%d parts are on the disk, and %d flights in memory", spilled, len(b.Flights(0)))
 	}
 	b.markUntil(4100 * time.Millisecond)
-	flights := b.Flights()
+	flights := b.Flights(0)
 	if len(flights) != jobs || b.managed.Spilled() == 0 {
 		t.Fatalf("%d flights, with %d parts on the disk", len(flights), b.managed.Spilled())
 	}

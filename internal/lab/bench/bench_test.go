@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -129,6 +130,13 @@ func plants(ctx context.Context, r *run) []plant {
 				fault.Affected = append(fault.Affected, &reprisev1.Affected{Job: 1, Action: reprisev1.Action_ACTION_NOTIFY})
 			}
 		})},
+		{"a lapse that lists the service", check.Containment, "uses none of its devices", withLapses(func(f *reprisev1.Fault) {
+			f.Affected = []*reprisev1.Affected{{Job: 1}}
+		})},
+		{"a lapse that nothing explains", check.Containment, "has no cause", func(e *check.Evidence) {
+			withLapses(func(*reprisev1.Fault) {})(e)
+			e.NodeFaults, e.Outcome.Gaps = false, nil
+		}},
 		{"an outsider that is told", check.Containment, "were told", inResults(func(t *traffic.Tally) { t.Told++ })},
 		{"a delivery after termination", check.Containment, "had a delivery", inBlocks(func(b *reprisev1.Block) {
 			if b.Job != 0 {
@@ -155,6 +163,21 @@ func plants(ctx context.Context, r *run) []plant {
 			r.replayGrid(ctx, falseHash{remote.Dial(r.cluster.api.HTTP(), r.cluster.api.Endpoints()), model.Epoch(e.Grid.From + 20)})
 		}},
 	}
+}
+
+// withLapses follows each grant with a fault which says that its job has lost time.
+func withLapses(change func(*reprisev1.Fault)) func(*check.Evidence) {
+	return inBlocks(func(b *reprisev1.Block) {
+		for _, r := range b.Records {
+			if e := r.GetReservation(); b.Job == 0 && e.GetKind() == reprisev1.ReservationEvent_KIND_GRANTED {
+				f := &reprisev1.Fault{
+					Id: math.MaxUint64, Reason: reprisev1.Reason_REASON_AGENT_SILENT, Devices: []string{e.Device}, Affected: []*reprisev1.Affected{{Job: e.Job}},
+				}
+				change(f)
+				b.Records = append(b.Records, &reprisev1.Record{Kind: &reprisev1.Record_Fault{Fault: f}})
+			}
+		}
+	})
 }
 
 func inJobs(change func(*load.Job)) func(*check.Evidence) {

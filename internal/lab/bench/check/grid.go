@@ -44,8 +44,8 @@ type gridLog struct {
 	*checker
 	live    map[uint64]*job
 	numbers map[string]int
-	// windows holds each device's granted windows that have not ended, in order.
-	windows [][]window
+	// windows holds each device's granted windows that have not ended, in order, and ended its latest that have.
+	windows, ended [][]window
 	// unlogged counts the injected failures that no fault has matched yet, by their devices.
 	unlogged map[string]int
 	// faults holds the devices of each.
@@ -62,7 +62,7 @@ type member struct{ fault, job uint64 }
 func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
-		windows: make([][]window, len(c.Plan.Devices)), unlogged: map[string]int{},
+		windows: make([][]window, len(c.Plan.Devices)), ended: make([][]window, len(c.Plan.Devices)), unlogged: map[string]int{},
 		faults: map[uint64]map[int]bool{}, owed: map[member]uint64{}, sweeping: map[member]uint64{}, heirs: heirs.New(),
 	}
 	for device := range c.Plan.Devices {
@@ -210,10 +210,8 @@ func (g *gridLog) reservationEvent(block *reprisev1.Block, e *reprisev1.Reservat
 func startOf(w window, start int64) int { return cmp.Compare(w.start, start) }
 
 func (g *gridLog) grant(device int, w window, now int64) {
+	g.retire(device, now)
 	windows := g.windows[device]
-	for len(windows) > 0 && windows[0].end <= now {
-		windows = windows[1:]
-	}
 	at, _ := slices.BinarySearchFunc(windows, w.start, startOf)
 	if w.start < now || at > 0 && windows[at-1].end > w.start || at < len(windows) && windows[at].start < w.end {
 		g.violation(Devices, "reservation %d of job %d overlaps the past or another window on %s", w.id, w.job, g.Plan.DeviceName(device))
@@ -247,9 +245,8 @@ func (g *gridLog) takeBack(device int, w window, now int64) bool {
 
 // fault compares the jobs that a fault lists as affected with those that the format's rules name.
 func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
-	// An agent's lapse only logs time that was idle, which has a check of its own.
-	acts := slices.ContainsFunc(f.Affected, func(a *reprisev1.Affected) bool { return a.Action != reprisev1.Action_ACTION_UNSPECIFIED })
-	if f.Reason == reprisev1.Reason_REASON_AGENT_SILENT && len(f.Affected) > 0 && !acts {
+	if isLapse(f) {
+		g.lapse(block, f)
 		return
 	}
 	listed := map[uint64]reprisev1.Action{}

@@ -112,6 +112,7 @@ type Account struct {
 	// The rest is a provider's, and is as in an Outcome.
 	Downs         [][]int
 	Results, Idle uint64
+	Gaps          []Gap
 }
 
 // close hands over the books' content. Replies that come later are ignored.
@@ -147,4 +148,5 @@ func (a *Account) addTo(o *Outcome, jobs map[uint64]*Job, warmUp time.Duration) 
 	o.Unacknowledged += a.Unacknowledged
 	o.Scored = max(o.Scored, a.LastReply-warmUp)
 	o.Downs, o.Results, o.Idle = append(o.Downs, a.Downs...), o.Results+a.Results, o.Idle+a.Idle
+	o.Gaps = append(o.Gaps, a.Gaps...)
 }

@@ -27,6 +27,8 @@ type Outcome struct {
 	WarmUp Volume
 	// Results counts the scored results of working devices, and Idle those that no window held.
 	Results, Idle uint64
+	// Gaps lists the stretches in which providers had no window open on a device.
+	Gaps []Gap
 	// TelemetryLag is how long the last epoch of the run took to become readable.
 	TelemetryLag time.Duration
 	// ReadRecords counts the telemetry records that readers received.
@@ -121,3 +123,12 @@ type Replay struct {
 	Verdict *reprisev1.ReplayJobResponse
 	Err     error
 }
+
+// Gap is a stretch of at least shortestGap without an open window, in logical time.
+type Gap struct {
+	Device     int
+	Start, End int64
+}
+
+// shortestGap is less than any loss that the grid logs, and more than lies between two windows that adjoin.
+const shortestGap = 20 * time.Millisecond

@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ type provider struct {
 	next          time.Duration
 	downs         [][]int
 	results, idle uint64
+	gaps          []Gap
 	// result and its payload are reused, as the agent copies them.
 	result agent.Result
 }
@@ -48,6 +50,9 @@ type device struct {
 	// window is the latest that held the device, and totals those of its job.
 	window *agent.Window
 	totals *traffic.Totals
+	// open says that it has a window, and closedAt when its last one was released.
+	open     bool
+	closedAt model.Time
 }
 
 // change is the start (+1) or end (-1) of a failure of some of a provider's devices.
@@ -103,10 +108,25 @@ func (p *provider) Describe() (string, []*reprisev1.Device) {
 	return p.plan.ProviderName(p.number), devices
 }
 
-// The devices run whether or not a window holds them, and the handler gives them no commands.
-func (p *provider) Acquire(model.Time, *agent.Window) {}
-func (p *provider) Release(model.Time, *agent.Window) {}
-func (p *provider) Start(model.Time, *agent.Command)  {}
+// Acquire only notes a gap: the devices run whether or not a window holds them.
+func (p *provider) Acquire(now model.Time, w *agent.Window) {
+	p.Lock()
+	defer p.Unlock()
+	d := p.devices[w.Device]
+	if d.open = true; time.Duration(now-d.closedAt) >= shortestGap {
+		p.gaps = append(p.gaps, Gap{d.number, int64(d.closedAt), int64(now)})
+	}
+}
+
+func (p *provider) Release(now model.Time, w *agent.Window) {
+	p.Lock()
+	defer p.Unlock()
+	d := p.devices[w.Device]
+	d.open, d.closedAt = false, min(now, w.End)
+}
+
+// Start is never called, as the handler gives the devices no commands.
+func (p *provider) Start(model.Time, *agent.Command) {}
 
 func (p *provider) Control(model.Time, *reprisev1.ControlDeviceRequest) error {
 	return errors.New("these devices follow a workload file; edit its events instead")
@@ -247,6 +267,11 @@ func (p *provider) account() Account {
 	a := p.close()
 	p.Lock()
 	defer p.Unlock()
-	a.Downs, a.Results, a.Idle = p.downs, p.results, p.idle
+	a.Downs, a.Results, a.Idle, a.Gaps = p.downs, p.results, p.idle, slices.Clone(p.gaps)
+	for _, d := range p.devices {
+		if !d.open {
+			a.Gaps = append(a.Gaps, Gap{d.number, int64(d.closedAt), math.MaxInt64})
+		}
+	}
 	return a
 }

@@ -1,0 +1,68 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/lab/bench/load"
+)
+
+// lapseReach is how far back a lapse may name windows.
+const lapseReach = int64(15 * time.Second)
+
+// isLapse reports whether a fault only logs device time that was lost for want of news. No workload plans those.
+func isLapse(f *reprisev1.Fault) bool {
+	acts := slices.ContainsFunc(f.Affected, func(a *reprisev1.Affected) bool { return a.Action != reprisev1.Action_ACTION_UNSPECIFIED })
+	return f.Reason == reprisev1.Reason_REASON_AGENT_SILENT && len(f.Affected) > 0 && !acts
+}
+
+// lapse demands that each listed job uses a listed device. Unless a node fault explains it, the provider must also have seen a
+// device stand idle in such a job's window, whose results then count against the limit on idle time.
+// The jobs enter no scope here, so none may be told or lose a reservation in this fault's name.
+func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
+	var devices []int
+	for _, name := range f.Devices {
+		if device, ours := g.numbers[name]; ours {
+			devices = append(devices, device)
+		}
+	}
+	listed := map[uint64]bool{}
+	for _, a := range f.Affected {
+		j := g.byID[a.Job]
+		if j == nil {
+			continue
+		}
+		listed[j.ID] = true
+		if !slices.ContainsFunc(g.Plan.SlotDevices(j.Class, j.Slot), func(device int) bool { return slices.Contains(devices, device) }) {
+			g.violation(Containment, "no rule lets fault %d list job %d, which uses none of its devices", f.Id, j.ID)
+		}
+	}
+	if len(listed) == 0 {
+		return // it belongs to another user of the cluster
+	}
+	g.verdict.Faults++
+	g.verdict.Affected += len(listed)
+	now := block.Time.AsTime().UnixNano()
+	seen := func(gap load.Gap) bool {
+		lostIt := func(w window) bool {
+			return listed[w.job] && max(w.start, gap.Start, now-lapseReach) < min(w.end, gap.End, now)
+		}
+		return slices.Contains(devices, gap.Device) && (slices.ContainsFunc(g.ended[gap.Device], lostIt) || slices.ContainsFunc(g.windows[gap.Device], lostIt))
+	}
+	if !g.NodeFaults && !slices.ContainsFunc(g.Outcome.Gaps, seen) {
+		g.violation(Containment, "fault %d in epoch %d has no cause: no node failed, and no device stood idle in its jobs' windows: %s", f.Id, block.Epoch, f.Detail)
+	}
+}
+
+// retire takes the windows that are over from a device's list, and keeps those that a lapse may yet name.
+func (g *gridLog) retire(device int, now int64) {
+	windows, ended := g.windows[device], g.ended[device]
+	for ; len(windows) > 0 && windows[0].end <= now; windows = windows[1:] {
+		ended = append(ended, windows[0])
+	}
+	for len(ended) > 0 && ended[0].end <= now-lapseReach {
+		ended = ended[1:]
+	}
+	g.windows[device], g.ended[device] = windows, ended
+}

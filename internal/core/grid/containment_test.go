@@ -47,7 +47,12 @@ type generator struct {
 	fixed bool
 	// stretch multiplies lengths and waits. Lanes in which it is over 1 reach past what is near, and use every kind of request.
 	stretch model.Time
+	// leases draws what agents and cells say about leases, or is nil.
+	leases *rand.Rand
 }
+
+// Lanes from this seed on also have those inputs.
+const withLeases = 1 << 32
 
 // onceFailed are lanes that found leaks, before windows could move.
 var onceFailed = []uint64{257, 1290}
@@ -70,6 +75,9 @@ func randomLane(seed uint64) []epoch {
 	if g.stretch = 1; !g.fixed && seed%6 != 1 {
 		g.stretch = []model.Time{1, 50, 200}[seed%3]
 	}
+	if seed >= withLeases {
+		g.leases = rand.New(rand.NewPCG(seed, 1))
+	}
 	lane := make([]epoch, 150)
 	for i := range providerCount {
 		lane[0].inputs = append(lane[0].inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
@@ -87,6 +95,9 @@ func randomLane(seed uint64) []epoch {
 		for range g.IntN(9) {
 			lane[i].inputs = append(lane[i].inputs, g.input())
 		}
+		if g.leases != nil && i > 0 {
+			lane[i].inputs = g.addLeaseInputs(lane[i].inputs, uint64(i))
+		}
 		if g.stretch > 1 && i+1 < len(lane) {
 			rulesFor(seed)(d)
 			d.apply(lane[i].inputs...)
@@ -94,6 +105,27 @@ func randomLane(seed uint64) []epoch {
 		}
 	}
 	return lane
+}
+
+// addLeaseInputs leaves commands unanswered, and has agents confirm, lapse and fall silent.
+func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.Input {
+	r := g.leases
+	cell := model.CellOf(model.JobID(max(g.jobs-r.IntN(14), 1)), 0, lanes)
+	inputs = slices.Insert(inputs, 0, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Unanswered{Unanswered: g.lastID[cell] - r.Uint64N(2)}}))
+	provider, ago := r.IntN(providerCount), g.now-model.Time(r.IntN(2000))*ms
+	heard := &journalpb.Heard{Epoch: sealed - r.Uint64N(2)}
+	switch n := r.IntN(100); {
+	case n < 2:
+		return append(inputs, devicesDown(journalSource, deviceNames(providerName(provider), devicesEach)...))
+	case n < 10:
+		opened := &journalpb.Lapse_Opened{Cell: uint64(cell), Id: g.lastID[cell], Lost: int64(model.Time(r.IntN(100)) * ms)}
+		heard.Lapse = &journalpb.Lapse{Start: int64(ago), End: int64(g.now), Opened: []*journalpb.Lapse_Opened{opened}}
+	case n < 15:
+		heard.Through = int64(ago)
+	case n >= 40:
+		return inputs
+	}
+	return append(inputs, control(agentSource(provider+1, g.incarnations[provider]), &journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}}))
 }
 
 // acceptOffers returns the one answer that the cells give, since an offer that is ignored holds up the next.
@@ -335,7 +367,9 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	var faults, compared, joined, heirs, moves, offers int
 	tried := slices.Concat(onceFailed, onceMislabelled)
 	for seed := range uint64(*seeds) {
-		tried = append(tried, *firstSeed+seed)
+		if tried = append(tried, *firstSeed+seed); seed%2 == 0 {
+			tried = append(tried, withLeases+*firstSeed+seed)
+		}
 	}
 	for _, seed := range tried {
 		lane, underRules := randomLane(seed), rulesFor(seed)
@@ -413,7 +447,11 @@ func playAware(t *testing.T, lane []epoch, omit uint64, handOver func(*journalpb
 }
 
 func TestSavingAndAskingChangeNothing(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for i := range uint64(*seeds + *seeds/2) {
+		seed := i
+		if i >= uint64(*seeds) {
+			seed += withLeases
+		}
 		lane := randomLane(seed)
 		var saves [][]byte
 		straight := playLane(lane, func(d *driver) {

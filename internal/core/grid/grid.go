@@ -119,6 +119,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	seal.Time = max(seal.Time, before)
 	g.seal = seal
 
+	g.noteStop(rulesBefore)
 	g.expireReservations()
 	g.forgetJobs()
 	sweeps := before/sweepInterval != g.now()/sweepInterval

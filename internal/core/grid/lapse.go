@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -32,6 +33,24 @@ type pastWindow struct {
 	expired model.Time
 }
 
+// noteStop marks every agent if the last seal's lease ran out before this one. One that lives reports what it lost, but a power cut leaves none.
+func (g *Grid) noteStop(before rules.Set) {
+	if !before.LeasesWindows() || g.now() < g.announced {
+		return
+	}
+	for _, a := range g.agents.Values() {
+		a.stoppedAt = a.idleSince(g.announced)
+	}
+}
+
+// idleSince returns the start of a stop that has yet to be made good, if that is before some time, or else that time.
+func (t *tenure) idleSince(latest model.Time) model.Time {
+	if t.stoppedAt > t.madeGood {
+		return min(t.stoppedAt, latest)
+	}
+	return latest
+}
+
 // remember keeps a window that has just expired. If time has leapt over it, no agent will close it.
 func (g *Grid) remember(r *reservation) {
 	if !g.Rules().LeasesWindows() {
@@ -42,7 +61,7 @@ func (g *Grid) remember(r *reservation) {
 		d.past = d.past[1:]
 	}
 	// An agent that had lacked news for longer at the seal before would have been taken for silent.
-	span := r.After(min(g.announced, g.now()) - model.Lease - Silence)
+	span := r.After(d.agent.idleSince(min(g.announced, g.now()) - model.Lease - Silence))
 	d.past = append(d.past, pastWindow{windowName{r.part.cell, r.id}, span, r.payment, g.now()})
 	if r.status == granted && r.Start >= max(g.announced, d.agent.toldUntil) {
 		g.tellMissed(r.part, r.id)
@@ -63,8 +82,8 @@ type loss struct {
 }
 
 // makeGood refunds the time that an agent's windows lost in a span, in the name of a fault. The windows
-// that it had open lost what it says, and any other all of its time in that span. With pastOnly, those that are still held are left out.
-func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[windowName]model.Time, pastOnly bool) (losses []loss) {
+// that it had open lost what it says, and any other all of its time in that span. Those that are still held count only after heldFrom.
+func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[windowName]model.Time, heldFrom model.Time) (losses []loss) {
 	visit := func(d *device, name windowName, window spans.Span, paid *payment) {
 		j, overlap := g.job(name.cell.Job()), window.Within(span)
 		lost, wasOpen := opened[name]
@@ -86,12 +105,9 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 				visit(d, w.windowName, w.Span, &w.payment)
 			}
 		}
-		if pastOnly {
-			continue
-		}
 		for _, r := range d.appendStarting(nil, 0, span.End) {
 			g.preserve(r.part)
-			visit(d, windowName{r.part.cell, r.id}, r.Span, &r.payment)
+			visit(d, windowName{r.part.cell, r.id}, r.After(heldFrom), &r.payment)
 		}
 	}
 	a.madeGood = max(a.madeGood, span.End)
@@ -105,7 +121,7 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 	for _, w := range lapse.Opened {
 		opened[windowName{model.CellID(w.Cell), w.Id}] = model.Time(w.Lost)
 	}
-	losses := g.makeGood(id, a, span, opened, false)
+	losses := g.makeGood(id, a, span, opened, 0)
 	if len(losses) == 0 || id == g.omitted {
 		return
 	}
@@ -133,7 +149,7 @@ func (g *Grid) silenced(id uint64, down *journalpb.DevicesDown) reprisev1.Reason
 	var losses []loss
 	if devices, _ := g.ownDevices(nil, down.Devices); len(devices) > 0 && g.Rules().LeasesWindows() {
 		a := devices[0].agent
-		losses = g.makeGood(id, a, spans.Span{Start: max(g.now()-Silence+model.Lease, a.madeGood), End: g.now()}, nil, false)
+		losses = g.makeGood(id, a, spans.Span{Start: max(a.idleSince(g.now()-Silence+model.Lease), a.madeGood), End: g.now()}, nil, 0)
 	}
 	reason := g.devicesDown(id, nil, down)
 	g.addLosers(id, losses)
@@ -146,10 +162,10 @@ func (g *Grid) addLosers(fault uint64, losses []loss) {
 	}
 }
 
-// unaccounted makes good the windows that have ended since an incarnation, which is being replaced, last spoke for them.
+// unaccounted makes good the windows that have ended since an incarnation, which is being replaced, last spoke for them, and open ones since a stop.
 func (g *Grid) unaccounted(fault uint64, a *agent) []loss {
 	if !g.Rules().LeasesWindows() {
 		return nil
 	}
-	return g.makeGood(fault, a, spans.Span{Start: a.madeGood, End: g.now()}, nil, true)
+	return g.makeGood(fault, a, spans.Span{Start: a.madeGood, End: g.now()}, nil, a.idleSince(g.now()))
 }

@@ -22,6 +22,8 @@ type tenure struct {
 	earlierLease model.Time
 	// madeGood is the time before which every window has been run or refunded.
 	madeGood model.Time
+	// stoppedAt is when its lease ran out for want of a seal. It counts until that has been made good.
+	stoppedAt model.Time
 }
 
 // doubt is time on a device that is closed to new windows. It is blind state.

@@ -99,6 +99,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		node := model.NodeID(a.Node)
 		g.agents.Set(node, &agent{node: node, incarnation: a.Incarnation, appliedSeq: a.AppliedSeq, provider: a.Provider, tenure: tenure{
 			switched: model.Epoch(a.Switched), toldUntil: model.Time(a.ToldUntil), earlierLease: model.Time(a.EarlierLease), madeGood: model.Time(a.MadeGood),
+			stoppedAt: model.Time(a.StoppedAt),
 		}})
 	}
 	for _, saved := range state.Devices {

@@ -33,6 +33,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 		head.Agents = append(head.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
 			Switched: uint64(a.switched), ToldUntil: int64(a.toldUntil), EarlierLease: int64(a.earlierLease), MadeGood: int64(a.madeGood),
+			StoppedAt: int64(a.stoppedAt),
 		})
 	}
 	now(head)

@@ -284,7 +284,9 @@ type GridAgent struct {
 	// When the lease of the incarnation before ends at the latest. Since semantics 3.
 	EarlierLease int64 `protobuf:"varint,7,opt,name=earlier_lease,json=earlierLease,proto3" json:"earlier_lease,omitempty"`
 	// Its lapses before this time have been made good. Since semantics 3.
-	MadeGood      int64 `protobuf:"varint,8,opt,name=made_good,json=madeGood,proto3" json:"made_good,omitempty"`
+	MadeGood int64 `protobuf:"varint,8,opt,name=made_good,json=madeGood,proto3" json:"made_good,omitempty"`
+	// When its lease ran out for want of a seal. It counts only if it is after made_good. Since semantics 3.
+	StoppedAt     int64 `protobuf:"varint,9,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *GridAgent) GetEarlierLease() int64 {
 func (x *GridAgent) GetMadeGood() int64 {
 	if x != nil {
 		return x.MadeGood
+	}
+	return 0
+}
+
+func (x *GridAgent) GetStoppedAt() int64 {
+	if x != nil {
+		return x.StoppedAt
 	}
 	return 0
 }
@@ -1467,7 +1476,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x03 \x01(\rR\n" +
-	"millicores\"\xfb\x01\n" +
+	"millicores\"\x9a\x02\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -1478,7 +1487,9 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
 	"told_until\x18\x06 \x01(\x03R\ttoldUntil\x12#\n" +
 	"\rearlier_lease\x18\a \x01(\x03R\fearlierLease\x12\x1b\n" +
-	"\tmade_good\x18\b \x01(\x03R\bmadeGood\"\xb4\x05\n" +
+	"\tmade_good\x18\b \x01(\x03R\bmadeGood\x12\x1d\n" +
+	"\n" +
+	"stopped_at\x18\t \x01(\x03R\tstoppedAt\"\xb4\x05\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +

@@ -64,6 +64,17 @@ func (g *Grid) expireReservations() {
 	}
 }
 
+// FirstWindow returns the earliest start of any window that is held, or the end of time.
+func (g *Grid) FirstWindow() model.Time {
+	start := never
+	for _, d := range g.allDevices() {
+		if first, found := d.held.First(); found {
+			start = min(start, first.Start)
+		}
+	}
+	return start
+}
+
 const never = model.Time(math.MaxInt64)
 
 // expire lets go of the windows that are over, and returns when the next will be. They never overlap, so they end in order.

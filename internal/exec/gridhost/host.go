@@ -92,6 +92,8 @@ func (h *Host) receive(from actor.Addr, msg any) {
 		h.continueSave(m)
 	case lane.Leadership:
 		h.leader = m.Leader
+	case lane.AskFirstWindow:
+		h.tellFirstWindow()
 	case lane.BarrierPassed:
 		h.queries.passed(m)
 	case *meshpb.WatchSchedule:

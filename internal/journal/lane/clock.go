@@ -21,8 +21,10 @@ const (
 	// clock moves it by at most steerOneIn times as long as it was wrong.
 	steerOneIn  = 100
 	minJumpWait = 30 * time.Second
-	// A cluster that starts cannot tell wrong clocks from a long stop. It believes one of up to likelyStop, and otherwise goes on from its last seal.
+	// A cluster that starts cannot tell wrong clocks from a long stop. It believes one of up to likelyStop, or
+	// of up to briefStop if that passes over a window, and otherwise goes on from its last seal.
 	likelyStop = 30 * 24 * time.Hour
+	briefStop  = 5 * time.Minute
 	// unsealedRun is how long agents may have run their devices after the last seal before a stop: an idle epoch and an election.
 	// A start that has no clock to go by skips that much. Under rules without leases, an agent that has restarted too would run those windows again.
 	unsealedRun = 2 * idleEpoch
@@ -65,6 +67,8 @@ type wallTime struct {
 	least, most model.Time
 	// partial says that some replica's clock has not been heard.
 	partial bool
+	// booked says that a start which followed them would pass over a window.
+	booked bool
 	// vouched is the latest time that an operator has called true.
 	vouched model.Time
 }
@@ -110,10 +114,12 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	case h.known:
 		h.leeway, h.at = handoverLeeway, uptime
 	case wall.known:
-		h.leeway = likelyStop
+		if h.leeway = likelyStop; wall.booked {
+			h.leeway = briefStop
+		}
 		if h.set(wall.nearest(wall.least), uptime); last == 0 {
 			h.leeway = math.MaxInt64
-		} else if stop := time.Duration(h.now(uptime) - last); stop < 0 || stop > likelyStop {
+		} else if stop := time.Duration(h.now(uptime) - last); stop < 0 || stop > h.leeway {
 			h.set(last+model.Time(unsealedRun), uptime)
 		}
 	default:
@@ -131,7 +137,7 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 		now += model.Time(gap)
 	}
 	// Clocks that were disbelieved at a start are followed as soon as they are set right.
-	disbelieved := h.leeway == likelyStop && wall.nearest(now) > now+model.Time(likelyStop)
+	disbelieved := h.leeway >= briefStop && time.Duration(wall.nearest(now)-now) > h.leeway
 	if wall.known && time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {
 		h.leeway = clockTolerance
 	}

@@ -21,6 +21,7 @@ type timeRig struct {
 	helm          helm
 	uptime        time.Duration
 	last, vouched model.Time
+	booked        bool
 }
 
 func newTimeRig(t *testing.T) *timeRig {
@@ -41,7 +42,7 @@ func (r *timeRig) run(d time.Duration, skews ...time.Duration) time.Duration {
 		r.clocks.expire(r.uptime)
 		first := !r.helm.steered
 		wall := r.clocks.read([]uint32{1, 2, 3}, 1, now+model.Time(skews[0]), r.uptime)
-		wall.vouched = r.vouched
+		wall.vouched, wall.booked = r.vouched, r.booked
 		sealed, ok := r.helm.steer(wall, r.last, r.uptime)
 		if !ok || !first && time.Duration(sealed-r.last) < idleEpoch*99/100 {
 			r.Fatalf("at %v, logical time went from %d to %d", r.uptime, r.last, sealed)
@@ -179,6 +180,18 @@ func TestAStartWaitsForAThirdClockWhileTwoDisagree(t *testing.T) {
 		}
 		if waited != c.waits {
 			t.Errorf("with the skews %v, it waits for %v", c.skews, waited)
+		}
+	}
+}
+
+func TestAStartThatWouldPassOverAWindowWaitsAsARunningClusterDoes(t *testing.T) {
+	for stopped, waits := range map[time.Duration]time.Duration{briefStop - time.Second: 0, time.Hour: 36 * time.Second} {
+		r := newTimeRig(t)
+		r.last, r.booked = trueStart-model.Time(stopped), true
+		for r.run(idleEpoch, 0, 0, 0) != 0 && r.uptime < time.Hour {
+		}
+		if (r.uptime - waits).Abs() > time.Second {
+			t.Errorf("after a stop of %v, it jumped at %v", stopped, r.uptime)
 		}
 	}
 }

@@ -35,6 +35,7 @@ type controlDuties struct {
 	topology *journalpb.Topology
 	seal     model.Seal
 	helm     helm
+	calendar calendar
 	// sealedAt is when the latest seal was due, and timerAt when the timer will next fire.
 	sealedAt, timerAt time.Duration
 
@@ -83,6 +84,8 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.GridAnswer:
 		c.heardCancelling(from.Node, m.Answer)
+	case FirstWindow:
+		c.calendar.FirstWindow = m
 	case LiveJobs:
 		c.intake.live = fair.Tally(m)
 	case *meshpb.TakeCheckpoint:

@@ -82,7 +82,7 @@ func (c *controlDuties) wallTime() (wallTime, time.Duration) {
 	own, uptime := c.env.Now(), c.env.Uptime()
 	wall := c.clocks.read(c.topology.Lanes[model.ControlLane].Replicas, c.env.Self().Node, own, uptime)
 	wall.vouched = model.Time(c.topology.TrueTime)
-	return c.helm.await(wall, uptime), uptime
+	return c.consultCalendar(c.helm.await(wall, uptime), uptime), uptime
 }
 
 // wrongClocks lists the clocks that differ from logical time, in order of node.

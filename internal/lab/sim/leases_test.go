@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var queueingJob = compiled("queue.star", []byte(`
@@ -29,11 +28,11 @@ def operate(role):
         release(window)
     elif role == "moves up":
         emit("error", run(book("p0/q1", 0.2, movable = True), "mine").error)
-    elif role == "gives up":
+    elif role in ("gives up", "is finished"):
         window = book("p0/q1", 4)
         for i in range(400):
             run(window, "step", wait = False)
-        sleep(1)
+        sleep(1 if role == "gives up" else 2)
         release(window)
     else:
         book("p0/q1", 2, movable = False)
@@ -132,9 +131,7 @@ func TestNoCommandRunsTwiceAfterAPowerCutWhateverTheClocks(t *testing.T) {
 		})
 		w.net.After(5*time.Second, func() {
 			_, restore := w.powerCut()
-			if w.setClocks(skew, w.machines()); skew == time.Hour {
-				w.clocks.skipped = skew // It passes for a stop.
-			}
+			w.setClocks(skew, w.machines())
 			w.net.After(100*time.Millisecond, restore)
 		})
 		if mustKeepPromises(t, w); len(w.devices.runs) < 10 {
@@ -143,20 +140,36 @@ func TestNoCommandRunsTwiceAfterAPowerCutWhateverTheClocks(t *testing.T) {
 	}
 }
 
-// A cluster that starts believes clocks that are up to 30 days ahead, even if that passes over windows.
-func TestAStartWithClocksAheadSkipsNoBookedWindow(t *testing.T) {
-	knownbug.Fails(t, `commands ran`)
-	t.Parallel()
-	w := cast(0, map[time.Duration]string{500: "queues"})
-	w.faultsEnd = 3 * time.Second
+// restartedAhead cuts the power, and brings every machine back with its clock ten days ahead.
+func restartedAhead(roles map[time.Duration]string, trueStop bool) *world {
+	const ahead = 240 * time.Hour
+	w := cast(0, roles)
+	w.faultsEnd = 5 * time.Second
 	w.net.After(time.Second, func() {
 		_, restore := w.powerCut()
-		w.clocks.skipped = 240 * time.Hour
-		w.setClocks(w.clocks.skipped, w.machines())
+		if w.setClocks(ahead, w.machines()); trueStop {
+			w.clocks.skipped = ahead
+		}
 		w.net.After(100*time.Millisecond, restore)
 	})
-	if w.run(); len(w.devices.runs) == 0 {
+	return w
+}
+
+func TestAStartWithClocksAheadSkipsNoBookedWindow(t *testing.T) {
+	t.Parallel()
+	w := restartedAhead(map[time.Duration]string{500: "queues"}, false)
+	w.net.After(4*time.Second, func() { w.setClocks(0, w.machines()) })
+	if mustKeepPromises(t, w); len(w.devices.runs) == 0 {
 		t.Errorf("none of 40 commands ran")
+	}
+}
+
+func TestAStartThatSkipsNoWindowFollowsItsClocksAtOnce(t *testing.T) {
+	t.Parallel()
+	w := restartedAhead(nil, true)
+	w.start()
+	if w.net.Run(5 * time.Second); time.Duration(w.trueTime()-w.clocks.last) > time.Second {
+		t.Errorf("logical time is %v behind", time.Duration(w.trueTime()-w.clocks.last))
 	}
 }
 
@@ -211,6 +224,29 @@ func TestTimeThatAnAgentMayStillUseGoesToNoOtherJob(t *testing.T) {
 	last := w.devices.runs[len(w.devices.runs)-1]
 	if own := byID[commandID{cell: model.CellOf(last.cell.Job(), 0, 1), reservation: 1}]; last.at <= own.lostAt {
 		t.Errorf("no command started after the release, so nothing was shown")
+	}
+}
+
+func TestTimeOfAJobThatIsFinishedWithCommandsOpenGoesToNoOtherJob(t *testing.T) {
+	t.Parallel()
+	w := cast(0, map[time.Duration]string{500: "is finished", 1700: "comes last"})
+	w.withholdNews(1500*time.Millisecond, 4500*time.Millisecond)
+	w.net.After(1550*time.Millisecond, func() {
+		w.client.control(&journalpb.Control{Kind: &journalpb.Control_Finish{Finish: w.client.jobs[len(w.client.jobs)-1].job.Id}})
+	})
+	mustKeepPromises(t, w)
+}
+
+// The cell's lane stands still, but the grid and the agent are well.
+func TestQueuedCommandsKeepTheirWindowsWhileTheirLaneStalls(t *testing.T) {
+	t.Parallel()
+	w := cast(0, map[time.Duration]string{500: "queues"})
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		_, feed := msg.(*meshpb.Feed)
+		return !feed || to.Node.Role() != model.Worker || w.net.Now() < 2*time.Second || w.net.Now() >= 4500*time.Millisecond
+	})
+	if mustKeepPromises(t, w); len(w.devices.runs) != 40 {
+		t.Errorf("%d of 40 commands ran", len(w.devices.runs))
 	}
 }
 

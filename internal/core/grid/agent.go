@@ -205,6 +205,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 	}
 	g.touchAgent(a)
 
+	g.offerAgain(start.Devices)
 	for _, d := range a.devices {
 		d.retired = true
 		g.bringUp(d)

@@ -60,6 +60,9 @@ var onceFailed = []uint64{257, 1290}
 // onceMislabelled are lanes in which the label on freed time depended on another fault.
 var onceMislabelled = []uint64{10276, 20099}
 
+// onceForgotten is a lane in which a fault decided whether a retired device was forgotten, and with it the windows that a lapse names.
+const onceForgotten = 2*withLeases + 166
+
 func pick[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
 
 func providerName(i int) string { return fmt.Sprintf("p%d", i) }
@@ -365,7 +368,7 @@ func blank(lane []epoch, ordinal uint64) []epoch {
 
 func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	var faults, compared, joined, heirs, moves, offers int
-	tried := slices.Concat(onceFailed, onceMislabelled)
+	tried := slices.Concat(onceFailed, onceMislabelled, []uint64{onceForgotten})
 	for seed := range uint64(*seeds) {
 		if tried = append(tried, *firstSeed+seed); seed%2 == 0 {
 			tried = append(tried, withLeases+*firstSeed+seed)

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"slices"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -31,8 +32,17 @@ func (g *Grid) forgetDevices() {
 	g.deviceList = nil
 }
 
+// offerAgain makes the devices that were retired as new. Whether they have been forgotten depends on faults, and a later lapse must not.
+func (g *Grid) offerAgain(offered []*reprisev1.Device) {
+	for _, o := range offered {
+		if d, known := g.devices.Get(o.Name); known && d.retired {
+			d.past = nil
+		}
+	}
+}
+
 func (g *Grid) forgettable(d *device) bool {
 	toCome := func(m *journalpb.Maintenance) bool { return spanOf(m).End > g.now() }
-	return d.retired && d.firstHeld() == nil && d.withheld.Len()+len(d.outages) == 0 &&
+	return d.retired && d.firstHeld() == nil && d.withheld.Len()+len(d.outages) == 0 && d.doubt.End <= g.now() &&
 		d.voided.Next(g.now()) == never && !slices.ContainsFunc(d.maintenance, toCome)
 }

@@ -29,12 +29,15 @@ rules deal with the second that is left.
 
 Time that an agent lost is over when the grid learns of it. So the fault lists the jobs and refunds them, and acts on no process: a slow election
 should not terminate a job with `abort`. The grid keeps ten seconds of ended windows, so that an agent cannot name jobs that it never served. An agent
-that never returns is covered by the fault for its silence, or by its successor's start.
+that never returns is covered by the fault for its silence, or by its successor's start. Both reach back to a stop of the whole cluster, which the grid notes when a lease ends between two seals.
+
+No workload plans such a fault, but a loaded machine can cause one. So the benchmark allows it only if each listed job uses a listed device, and either the run has node
+faults or the provider saw that device idle in such a job's window. Those results count against the limit on idle time.
 
 ## Sending commands
 
 A copy sends a window's commands when it is announced, 256 or 2 MiB at a time, and again at 512 KiB a second while nothing moves. That follows the
-latest marker, not the cell, so a part that is busy or on the disk loses nothing. It changes no record, and holds under all rules.
+latest marker, or the copy's own clock for 5 s after a marker is overdue, and not the cell. So a part that is busy or on the disk loses nothing. It changes no record, and holds under all rules.
 
 ## The switch
 
@@ -45,7 +48,7 @@ a successor loses them. An old agent never confirms: it counts as silent, and it
 
 - Devices start nothing once the control lane has been down for a second.
 - A restart revokes a second of windows, not 50 ms.
-- The first command in a movable window may wait an epoch.
+- The first command in a movable window may wait an epoch and a trip to the cluster.
 - A command that is running when news stops goes on, at most to its window's end. So does a free-running device.
 - A journal that loses committed entries, by `--accept-loss` or a restore, also forgets what it announced.
 - A process that was replaced before the switch, and is still cut off, keeps its old windows.

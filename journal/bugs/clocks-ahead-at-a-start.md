@@ -1,9 +1,14 @@
-# Clocks that are ahead at a start pass over bookings (open)
+# Clocks that were ahead at a start passed over bookings
 
-**How it shows.** A cluster starts with most clocks up to 30 days ahead. Logical time follows them, and booked windows in between never open.
+**How it showed.** A cluster started with most clocks up to 30 days ahead. Logical time followed them for good, and booked windows in between never opened.
 
-**Cause.** It cannot tell that from a stop of that length, and the lane that keeps time does not know the calendar.
+**Cause.** It cannot tell that from a stop of that length, and the lane that keeps time did not know the calendar.
 
-**State.** Open. From semantics 3 those windows' commands fail at once, and the fault of their agent's restart lists and refunds the jobs. Asking an operator before passing any window would also delay every true stop.
+**Fix.** After what looks like a stop of over five minutes, the leader asks its grid before the first seal. If a window lies in between, it goes on from its last seal, and treats
+the clocks as a running cluster does: it names them, and jumps after a hundredth of the gap, once they are set right, or at `reprise cluster accept-clocks`.
 
-**Test.** `TestAStartWithClocksAheadSkipsNoBookedWindow`, expected to fail.
+**Tests.** `TestAStartWithClocksAheadSkipsNoBookedWindow`, `TestAStartThatSkipsNoWindowFollowsItsClocksAtOnce`, `TestAStartAfterARecoveryPassesOverBookedWindows`.
+
+**Cost.** After a true stop with bookings in it, logical time is behind for that wait, and the next windows run then. Clocks are still believed if nothing is booked in between.
+
+**What failed.** The first version also went on from the last seal after a recovery, and so would have opened the windows of the lost stretch again. A start now follows its clocks if a topology lies after the last seal.

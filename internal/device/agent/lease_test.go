@@ -9,9 +9,11 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/device/runner"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func (w *world) lapses() (lapses []*journalpb.Lapse) {
@@ -235,5 +237,62 @@ func TestAShortWindowThatIsOverWhenItsNewsComesIsReported(t *testing.T) {
 	w.runTo(600 * ms)
 	if lost := w.lostBy(); len(lost) != 0 || w.lapses()[0].GetStart() > int64(at(360*ms)) {
 		t.Errorf("it reported %v", w.lapses())
+	}
+}
+
+// withoutNews returns a world whose agent has started a command in a long window, and then heard nothing for ten seconds.
+func withoutNews(t *testing.T) *world {
+	w := newWorld(t, 1)
+	w.schedule.Leased, w.driver.holding = true, true
+	w.grant(1, 0, 100*ms, time.Hour)
+	w.runTo(110 * ms)
+	w.command(1, 1)
+	w.runTo(200 * ms)
+	w.frozen = true
+	w.runTo(10 * time.Second)
+	return w
+}
+
+func TestACommandThatWaitsInARunnerStartsOnlyOnceNewsComes(t *testing.T) {
+	w, started := withoutNews(t), make(chan struct{})
+	driver := runner.New("lab", []*reprisev1.Device{{Name: deviceNames[0]}})
+	defer driver.Close()
+	driver.Launch(at(w.sim.Now()), w.driver.running[0].Command, func(*runner.Task) { close(started) })
+	select {
+	case <-started:
+		t.Fatal("it started on old news")
+	case <-time.After(100 * ms):
+	}
+	// The runner's time is real, so this keeps well ahead of it.
+	w.frozen = false
+	w.runTo(2 * time.Minute)
+	select {
+	case <-started:
+	case <-time.After(time.Minute):
+		t.Error("it never started")
+	}
+}
+
+// By then the grid may have revoked the window, and given its time to a job that a successor serves.
+func TestADeviceIsLeftAloneAfterALongTimeWithoutNews(t *testing.T) {
+	knownbug.Fails(t, `is still open`)
+	if w := withoutNews(t); w.driver.open[0] != nil {
+		t.Error("the window is still open, and its command runs on")
+	}
+}
+
+func TestVeryManyWindowsOpenInOrderHoweverTheyAreAnnounced(t *testing.T) {
+	const windows = 200_000
+	w := newWorld(t, 1)
+	w.frozen = true
+	schedule := &journalpb.Schedule{Incarnation: w.schedule.Incarnation, AppliedSeq: w.schedule.AppliedSeq}
+	for id := uint64(windows); id > 0; id-- {
+		start := 100*ms + time.Duration(id)*ms
+		schedule.Added = append(schedule.Added, w.window(id, 0, start, start+ms))
+	}
+	w.post(&meshpb.ScheduleUpdate{Epoch: w.epoch + 1, Since: w.epoch, Time: int64(at(w.sim.Now())), Schedule: schedule})
+	w.runTo(200*ms + ms/2)
+	if opened := w.driver.acquiredAt; len(opened) != 100 || !slices.IsSorted(opened) {
+		t.Errorf("%d windows opened", len(opened))
 	}
 }

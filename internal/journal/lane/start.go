@@ -35,6 +35,10 @@ func (c *controlDuties) consultCalendar(wall wallTime, uptime time.Duration) wal
 	if c.helm.known || !wall.known || c.seal.Time == 0 || time.Duration(now-c.seal.Time) <= briefStop {
 		return wall
 	}
+	// After a recovery, devices may have run the windows of the stretch that was lost. Going on from the last seal would open those again.
+	if c.ledger.Reshaped {
+		return wall
+	}
 	if k.Epoch == c.seal.Epoch {
 		wall.booked = k.Start < now
 		return wall

@@ -37,6 +37,8 @@ type deviceLog struct {
 	// fences has the incarnation that opened each.
 	fences map[commandID]uint64
 	runs   []run
+	// incarnations counts each provider's.
+	incarnations map[int]int
 }
 
 type commandID struct {
@@ -58,6 +60,10 @@ type driver struct {
 }
 
 func newDriver(w *world, provider int, r *rand.Rand) *driver {
+	if w.devices.incarnations == nil {
+		w.devices.incarnations = map[int]int{}
+	}
+	w.devices.incarnations[provider]++
 	heard := &w.heard[provider]
 	*heard = heardReplies{replies: map[outputID]bool{}, excused: heard.replies != nil}
 	return &driver{world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{}}

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var queueingJob = compiled("queue.star", []byte(`
@@ -26,6 +27,9 @@ def operate(role):
         window = book("p0/q1", 1.5)
         sleep(1)
         release(window)
+    elif role == "sleeps first":
+        sleep(1)
+        run(book("p0/q1", 0.2), "once")
     elif role == "moves up":
         emit("error", run(book("p0/q1", 0.2, movable = True), "mine").error)
     elif role in ("gives up", "is finished"):
@@ -173,6 +177,31 @@ func TestAStartThatSkipsNoWindowFollowsItsClocksAtOnce(t *testing.T) {
 	}
 }
 
+// Every disk goes back to before the job booked, as in a restore.
+func TestACommandOfAStretchThatWasLostDoesNotRunAgain(t *testing.T) {
+	knownbug.Fails(t, `(ran|was opened) twice`)
+	t.Parallel()
+	w := cast(0, map[time.Duration]string{500: "sleeps first"})
+	w.faultsEnd = 4 * time.Second
+	w.net.After(time.Second, func() {
+		for _, n := range w.machines() {
+			backup := n.Disk().Clone()
+			w.net.After(time.Second, func() {
+				n.Crash()
+				n.Disk().Restore(backup)
+				w.net.After(100*time.Millisecond, n.Start)
+			})
+		}
+	})
+	w.start()
+	w.net.Run(6 * time.Second)
+	for _, v := range w.result.Violations {
+		if v.Promise == Delivery {
+			t.Error(v.Detail)
+		}
+	}
+}
+
 // The agent has been told of the window's old time, and misses its move.
 func unheardMove() *world {
 	w := cast(0, map[time.Duration]string{500: "leaves early", 700: "moves up", 1900: "comes last"})
@@ -304,4 +333,24 @@ func TestAnAgentOutlivesTheRefusalOfOneJobsResults(t *testing.T) {
 	if mustKeepPromises(t, w); refusals == 0 {
 		t.Error("nothing was refused")
 	}
+}
+
+// No cell is known to make such a crossing, so one is planted.
+func TestAWorkerOutlivesTheRefusalOfOneJobsCrossing(t *testing.T) {
+	knownbug.Fails(t, `worker-\d+ stopped: the journal refused`)
+	t.Parallel()
+	w, planted := cast(0, map[time.Duration]string{500: "comes last"}), false
+	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+		if offer, ok := msg.(*meshpb.Offer); ok && from.Node.Role() == model.Worker && !planted {
+			for in := range model.Inputs(offer.Inputs) {
+				if planted = in.Kind == model.KindCrossing; planted {
+					in.Body = make([]byte, model.MaxBody+1)
+					offer.Inputs = in.Append(nil)
+					break
+				}
+			}
+		}
+		return true
+	})
+	mustKeepPromises(t, w)
 }

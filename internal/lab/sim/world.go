@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -189,10 +190,11 @@ func (w *world) addJournal(cfg server.Config) {
 // watch keeps checking that no node has failed and that replicas commit the same entries.
 func (w *world) watch() {
 	for _, n := range w.net.Nodes() {
-		if err := n.Err(); err != nil && !errors.Is(err, agent.ErrSuperseded) {
+		rivalled := w.devices.incarnations[slices.Index(w.agents, n)] > 1
+		if err := n.Err(); err != nil && (!rivalled || !errors.Is(err, agent.ErrSuperseded)) {
 			w.violated(Progress, "%s stopped: %v", n.ID(), err)
 		} else if err != nil {
-			// A delayed message of its earlier life fenced it off. Its supervisor would start it again.
+			// A second process, or a delayed message of its earlier life, fenced it off. Its supervisor would start it again.
 			n.Start()
 		}
 	}

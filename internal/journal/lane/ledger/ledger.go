@@ -49,6 +49,8 @@ type Ledger struct {
 	Chained        model.Epoch
 	Hash           model.Hash
 	CheckpointTime model.Time
+	// Reshaped says that a topology follows the latest seal, as after a recovery or a restore. It is not saved.
+	Reshaped bool
 }
 
 // New returns the ledger of an empty lane.
@@ -116,7 +118,7 @@ func (l *Ledger) apply(in *model.Input) error {
 		})
 	case model.KindTopology:
 		return decoded(in, func(t *journalpb.Topology) error {
-			l.Topology = t
+			l.Topology, l.Reshaped = t, true
 			return CheckTopology(t)
 		})
 	case model.KindEnded:
@@ -162,7 +164,7 @@ func (l *Ledger) applySeal(in *model.Input) error {
 		l.CheckpointTime = seal.Time
 	}
 	l.balances = l.balances[min(seal.Chained-l.Seal.Chained, model.Epoch(len(l.balances))):]
-	l.Seal = seal
+	l.Seal, l.Reshaped = seal, false
 	l.Streams.Advance(seal)
 	l.dropChained(seal.Chained)
 	if in.Kind == model.KindMarker {

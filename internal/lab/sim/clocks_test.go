@@ -55,9 +55,9 @@ func TestJobsRunThroughWrongClocks(t *testing.T) {
 
 func TestWrongTimesAreNoticed(t *testing.T) {
 	for want, plant := range map[string]func(*world){
-		// Replicas do not tell each other logical time.
+		// Replicas do not tell each other logical time, so a new leader takes a few minutes for a stop.
 		"has jumped": func(w *world) {
-			wrongForGood(w, time.Hour)
+			wrongForGood(w, 4*time.Minute)
 			w.net.After(1600*time.Millisecond, func() { w.agents[0].Kill(); w.agents[1].Kill() })
 			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
 				if sample, ok := msg.(*meshpb.ClockSample); ok {

@@ -111,7 +111,7 @@ def test_whatif(client, admin):
         job.wait(60)
     finally:
         admin.restore("beta/a0")
-    result = client.whatif(next(client.faults(job=job.id)).id)
+    result = client.whatif(next(f.id for f in client.faults(job=job.id) if f.affected[job.id] == "terminate"))
     assert result.contained
     assert [(changed.job, changed.excuse) for changed in result.tests[0].changed] == [(job.id, "affected")]
     assert bystander.status().state == "running"

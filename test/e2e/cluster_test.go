@@ -172,9 +172,9 @@ func outage(u user) {
 	checkpoint := strings.TrimSpace(u.ok("checkpoint"))
 	u.json("devices", "fail", "beta/q1").is("devices.0.state", "down")
 	u.ok("send", outsider, "1", "--reply")
-	end := u.json("status", job, "--wait").is("result.0", "beta/q1")
+	u.json("status", job, "--wait").is("result.0", "beta/q1")
 	u.json("devices", "restore", "beta/q1").is("devices.0.state", "up")
-	fault := end.text("faults.0")
+	fault := u.faults("--job", job).is("#", 1).text("0.fault")
 	u.json("faults", fault).is("faults.0.affected.#", 1, "faults.0.affected.0.job", holder.at("job"), "faults.0.revoked", 1)
 	u.ok("finish", outsider, "--wait")
 	u.ok("replay", outsider) // which waits until its last epoch is verified

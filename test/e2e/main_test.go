@@ -203,6 +203,17 @@ func (v value) at(path string) any {
 	return here
 }
 
+// faults lists all but agents' lapses, which any stall of the machine can add.
+func (u user) faults(args ...string) value {
+	u.Helper()
+	listed := u.json(append([]string{"faults"}, args...)...)
+	all, _ := listed.at("faults").([]any)
+	listed.root = slices.DeleteFunc(all, func(fault any) bool {
+		return strings.HasPrefix(value{listed.T, fault}.text("detail"), "news did not reach")
+	})
+	return listed
+}
+
 func (v value) text(path string) string {
 	v.Helper()
 	return fmt.Sprint(v.at(path))

@@ -148,7 +148,7 @@ func upgradeNodeByNode(r release, old, u user) {
 	u.change("restart", "worker-1", "worker-2", "worker-3")
 	u.asks(elder, r.semantics > 1)
 	u.asks(holding, true)
-	u.json("faults").is("faults.#", 1)
+	u.faults().is("#", 1)
 	u.ok("devices", "restore", "alpha/q0")
 	u.ok("send", failing, "0")
 	for job, state := range map[string]string{waiting: "succeeded", failing: "failed", sibling: "terminated"} {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/web"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 )
@@ -72,12 +74,12 @@ func control(t *testing.T, c *nodetest.Cluster, target, action string) {
 	must(t, err)
 }
 
-// latestFault returns the route of the newest fault.
+// latestFault returns the route of the newest fault that is no lapse.
 func latestFault(t *testing.T, c *nodetest.Cluster) string {
 	t.Helper()
-	listed, err := client.Call(t.Context(), c.Client, client.API.ListFaults, &reprisev1.ListFaultsRequest{Limit: 1})
+	listed, err := client.Call(t.Context(), c.Client, client.API.ListFaults, &reprisev1.ListFaultsRequest{})
 	must(t, err)
-	return fmt.Sprint("faults/", listed.Faults[0].Id)
+	return fmt.Sprint("faults/", slices.DeleteFunc(listed.Faults, grid.IsLapse)[0].Id)
 }
 
 // startProxy serves the page as `reprise web` does. The handler may be wrapped.

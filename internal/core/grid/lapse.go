@@ -144,6 +144,12 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 	g.record(f.record())
 }
 
+// IsLapse reports whether a fault only logs device time that was lost for want of news. Any stall of a second can cause one.
+func IsLapse(f *reprisev1.Fault) bool {
+	acts := slices.ContainsFunc(f.Affected, func(a *reprisev1.Affected) bool { return a.Action != reprisev1.Action_ACTION_UNSPECIFIED })
+	return f.Reason == reprisev1.Reason_REASON_AGENT_SILENT && len(f.Affected) > 0 && !acts
+}
+
 // silenced is devicesDown for an agent that has gone silent, and may never say what it missed meanwhile.
 func (g *Grid) silenced(id uint64, down *journalpb.DevicesDown) reprisev1.Reason {
 	var losses []loss

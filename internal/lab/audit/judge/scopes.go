@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/heirs"
@@ -91,7 +92,9 @@ func (j *judge) checkHeirs() {
 }
 
 func (s *scopes) add(epoch uint64, f *reprisev1.Fault) {
-	s.outages[devicesKey(f.Devices)]++
+	if !grid.IsLapse(f) {
+		s.outages[devicesKey(f.Devices)]++
+	}
 	for _, a := range f.Affected {
 		s.members[member{f.Id, a.Job}] = true
 		if a.Action == terminate {

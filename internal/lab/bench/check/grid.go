@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/lab/heirs"
@@ -245,7 +246,7 @@ func (g *gridLog) takeBack(device int, w window, now int64) bool {
 
 // fault compares the jobs that a fault lists as affected with those that the format's rules name.
 func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
-	if isLapse(f) {
+	if grid.IsLapse(f) {
 		g.lapse(block, f)
 		return
 	}

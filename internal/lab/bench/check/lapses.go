@@ -11,12 +11,6 @@ import (
 // lapseReach is how far back a lapse may name windows.
 const lapseReach = int64(15 * time.Second)
 
-// isLapse reports whether a fault only logs device time that was lost for want of news. No workload plans those.
-func isLapse(f *reprisev1.Fault) bool {
-	acts := slices.ContainsFunc(f.Affected, func(a *reprisev1.Affected) bool { return a.Action != reprisev1.Action_ACTION_UNSPECIFIED })
-	return f.Reason == reprisev1.Reason_REASON_AGENT_SILENT && len(f.Affected) > 0 && !acts
-}
-
 // lapse demands that each listed job uses a listed device. Unless a node fault explains it, the provider must also have seen a
 // device stand idle in such a job's window, whose results then count against the limit on idle time.
 // The jobs enter no scope here, so none may be told or lose a reservation in this fault's name.

@@ -16,3 +16,15 @@ each other's outcomes. A plain rerun did the like once the windows' length chang
 
 **What failed.** With devices and processes alone, a third of the generated continuations still differed. A stand-in opens at once, so it ended during a sleep that the job had spent waiting for its window;
 the loan now answers a command after that end. And a process that tried a failed command again took another's outcome; the loan now marks where its share ends.
+
+**Found later.** Generated programs with supervisors, children and commands that do not wait showed that a continuation still shifted or swapped outcomes.
+
+| Cause | Now |
+|---|---|
+| A loan named processes by pid, and children are spawned in another order when nothing waits for a device. | It names them by their parent and their place among its children (`cell.Lineage`). A child with another pid still has another random stream. |
+| A command's process and failure were read from its delivery, which one that nobody receives never has. | The cell tells the rerun of each command as it is issued and as it ends. |
+| The failure of a command in a refused or pending booking was not taken, and struck the next command. | It is taken when the command is issued. |
+| A cancelled or unfinished command had no entry, so it took the next one's outcome, or another process's. | Each has an entry, which for an unfinished one says to run it. A process that has ended borrows from nobody. |
+| A release could cancel a borrowed command that the job had seen through. | It waits for what was lent. |
+
+`TestAnEventfulContinuationGivesEachProcessItsOwnOutcomes` shows these, and `TestALoanIsWholeInEveryCheckpoint` that such a loan is saved and restored at every epoch.

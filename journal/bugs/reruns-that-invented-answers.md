@@ -16,3 +16,6 @@
 `TestAChangedProgramGetsOnlyWhatTheJobGot` generate jobs of several parts with joint bookings, services, faults and pauses. They run 150 seeds; 4,000 passed once.
 
 **Cost.** A recording also holds the name of each crossing between parts. No rule or format changes.
+
+**Found later.** A job of several parts that was told to finish, and ended before the grid had found it idle, was drained in its rerun, and so gave another result. A rerun now drains only where the tape does, or after its end.
+`TestAnEventfulJobRerunsAsItRan` shows it, among supervisors, clients, streamed shots, restarts of agents and changes of semantics.

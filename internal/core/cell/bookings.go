@@ -18,13 +18,39 @@ type Booking struct {
 	Domain reprisev1.Domain
 }
 
-// BookingSink is a Sink that hears of a booking whenever that has a record.
-type BookingSink interface {
+// DealingSink is a Sink that hears what a loan is made from.
+type DealingSink interface {
+	Spawned(id model.CellID, pid, parent uint64)
+	// Booked is called whenever a booking has a record.
 	Booked(model.CellID, Booking)
+	Issued(id model.CellID, command, process uint64)
+	// Settled tells of an outcome as it comes. Its record waits until the process takes it, which may be never.
+	Settled(id model.CellID, command uint64, failure reprisev1.Reason)
+}
+
+func (c *Cell) noteSpawn(p *process) {
+	if c.loan.lendsByRole() {
+		c.loan.lineage.Add(p.pid, p.parent)
+	}
+	if sink, listens := c.env.Sink.(DealingSink); listens {
+		sink.Spawned(c.id, p.pid, p.parent)
+	}
+}
+
+func (c *Cell) noteIssue(cmd *command) {
+	if sink, listens := c.env.Sink.(DealingSink); listens {
+		sink.Issued(c.id, cmd.id, cmd.process)
+	}
+}
+
+func (c *Cell) noteSettlement(cmd *command, reason reprisev1.Reason) {
+	if sink, listens := c.env.Sink.(DealingSink); listens {
+		sink.Settled(c.id, cmd.id, reason)
+	}
 }
 
 func (c *Cell) noteBooking(r *reservation) {
-	if sink, listens := c.env.Sink.(BookingSink); listens {
+	if sink, listens := c.env.Sink.(DealingSink); listens {
 		b := Booking{Call: r, Process: r.holder, Handle: r.handle, ID: r.id}
 		if r.state == granted {
 			b.Device, b.Domain = r.window.device, r.window.domain

@@ -18,6 +18,8 @@ type command struct {
 	domain   reprisev1.Domain // of the process
 	blocking bool
 	json     string
+	// promised says that its process's own entry in a loan is about to answer it. It is never saved.
+	promised bool
 
 	// Set when it is sent. Numbers have no gaps, as agents run commands in order.
 	number uint64
@@ -28,6 +30,7 @@ func (cmd *command) bytes() int64 { return entryBytes + int64(len(cmd.json)) }
 
 // issue sends a command, holds it until its window is granted, or refuses it.
 func (c *Cell) issue(handle uint64, cmd *command) {
+	c.noteIssue(cmd)
 	r := c.reservations.get(handle)
 	var refusal reprisev1.Reason
 	switch {
@@ -41,6 +44,8 @@ func (c *Cell) issue(handle uint64, cmd *command) {
 		refusal = reprisev1.Reason_REASON_RESERVATION_REVOKED
 	case r == nil || !r.held():
 		refusal = reprisev1.Reason_REASON_WINDOW_ENDED
+	case r.pending() && c.lendWithoutWindow(handle, cmd):
+		return
 	default:
 		r.commands = append(r.commands, cmd)
 		c.openCommands++
@@ -53,7 +58,7 @@ func (c *Cell) issue(handle uint64, cmd *command) {
 		}
 		return
 	}
-	if !c.lendLate(handle, cmd, refusal) {
+	if !windowIsOver(refusal) || !c.lendWithoutWindow(handle, cmd) {
 		c.refuseCommand(handle, handle, cmd, refusal)
 	}
 }
@@ -69,6 +74,7 @@ func (c *Cell) failure(id, handle uint64, cmd *command, reason reprisev1.Reason)
 }
 
 func (c *Cell) settle(cmd *command, outcome *message) {
+	c.noteSettlement(cmd, outcome.reason)
 	if cmd.blocking {
 		c.resolve(cmd.process, waitOutcome, cmd.id, outcome)
 	} else {
@@ -112,11 +118,16 @@ func (c *Cell) output(r *reservation, cmd *command) *meshpb.Output {
 
 // failCommands gives every open command of a reservation an error as its outcome.
 func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
+	var promised []*command
 	for _, cmd := range r.commands {
-		c.settle(cmd, c.failure(r.id, r.handle, cmd, reason))
+		if cmd.promised {
+			promised = append(promised, cmd)
+		} else {
+			c.settle(cmd, c.failure(r.id, r.handle, cmd, reason))
+		}
 	}
-	c.openCommands -= len(r.commands)
-	r.commands = nil
+	c.openCommands -= len(r.commands) - len(promised)
+	r.commands = promised
 }
 
 func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {

@@ -40,6 +40,8 @@ type lentOutcomes struct {
 	bytes int64
 	// windows has the device of each booking that has been taken, by handle.
 	windows btree.Map[uint64, string]
+	// passed has the ids of the commands that are to run on a device, whatever is left.
+	passed btree.Set[uint64]
 	// devices and queues only speed up searches, which give what a scan of all would.
 	devices []lentDevice
 	queues  map[lentKey][]int
@@ -154,6 +156,11 @@ func (l *lentOutcomes) walk(k *codec, settings int, roles bool) {
 	}
 	if roles {
 		l.walkWindows(k)
+		passed := l.passed.Keys()
+		numberList(k, &passed)
+		for i := 0; k.loading() && i < len(passed); i++ {
+			l.passed.Insert(passed[i])
+		}
 	}
 }
 

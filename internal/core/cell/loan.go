@@ -25,11 +25,16 @@ var lender = model.NodeOf(model.Agent, 0)
 // NothingMoreLent is the failure of an outcome that is never taken. It says that its process's further commands are to run on a device.
 const NothingMoreLent = reprisev1.Reason_REASON_JOB_ENDED
 
+// NotLent is the failure of an outcome that says that its process's next command is to run on a device, since it had no end in the rerun.
+const NotLent = reprisev1.Reason_REASON_LATE
+
 type loan struct {
 	outcomes lentOutcomes
 	settings []string
 	// roles says that it was taken under rules that heed each outcome's role.
 	roles bool
+	// lineage has the names by which it knows the live processes.
+	lineage Lineage
 	awaited
 	// due holds the results of borrowed commands. A cell takes them all before it settles, so they are never saved.
 	due []dueResults
@@ -43,6 +48,8 @@ type dueResults struct {
 	// cause is that of the step which sent the command.
 	cause *Cause
 }
+
+func (l *loan) lendsByRole() bool { return l.roles && (l.outcomes.left > 0 || l.missing > 0) }
 
 func (c *Cell) takeLoan(l *journalpb.Loan) {
 	if !c.rules.BorrowsOutcomes() {
@@ -88,7 +95,7 @@ func (c *Cell) nextLent(process uint64, booking bool) (*lentOutcome, int) {
 	if !c.loan.roles {
 		return nil, -1
 	}
-	at := c.loan.outcomes.head(lentKey{process: process, bookings: booking})
+	at := c.loan.outcomes.head(lentKey{process: c.loan.lineage.Name(process), bookings: booking})
 	if at < 0 {
 		return nil, -1
 	}
@@ -171,7 +178,7 @@ func (c *Cell) lentFor(r *reservation, cmd *command) int {
 	if !c.rules.KeepsLentDevices() {
 		return c.findLent(&r.want, request)
 	}
-	if at := c.ownLent(cmd, r.window.device, request); at >= 0 || c.lendsNoMore(cmd.process) {
+	if at := c.ownLent(cmd, r.window.device, request); at >= 0 || c.lendsNoMore(cmd.process) || c.loan.outcomes.passed.Contains(cmd.id) {
 		return at
 	}
 	return c.findLent(&wish{device: r.window.device}, request)
@@ -180,26 +187,38 @@ func (c *Cell) lentFor(r *reservation, cmd *command) int {
 // ownLent returns the index of the next outcome of a command's process, if that answers it on the device, or else -1.
 func (c *Cell) ownLent(cmd *command, device string, request [sha256.Size]byte) int {
 	o, at := c.nextLent(cmd.process, false)
-	if o == nil || o.failure == NothingMoreLent || len(o.request) > 0 && (o.device != device || !bytes.Equal(o.request, request[:])) {
+	switch {
+	case o == nil, o.failure == NothingMoreLent, c.loan.outcomes.passed.Contains(cmd.id):
+		return -1
+	case o.failure == NotLent:
+		c.loan.outcomes.passed.Insert(cmd.id)
+		c.loan.outcomes.take(at)
+		return -1
+	case len(o.request) > 0 && (o.device != device || !bytes.Equal(o.request, request[:])):
 		return -1
 	}
 	c.spend(fuelVisit)
+	cmd.promised = true
 	return at
 }
 
-// lendsNoMore reports whether a process has had all that the loan has for it, and is to leave the rest to others.
+// lendsNoMore reports whether a process has ended or has had all that the loan has for it, and is to leave the rest to others.
 func (c *Cell) lendsNoMore(process uint64) bool {
 	o, _ := c.nextLent(process, false)
-	return o != nil && o.failure == NothingMoreLent
+	return o != nil && o.failure == NothingMoreLent || c.loan.roles && c.loan.lineage.Name(process) == 0
 }
 
-// lendLate reports whether the loan answers a command whose window is over. The job may have
-// had that window until later, since it had to wait for it, and the continuation did not.
-func (c *Cell) lendLate(handle uint64, cmd *command, refusal reprisev1.Reason) bool {
-	device, lent := c.loan.outcomes.windows.Get(handle)
-	if !lent || refusal != reprisev1.Reason_REASON_WINDOW_ENDED && refusal != reprisev1.Reason_REASON_RESERVATION_REVOKED {
+func windowIsOver(refusal reprisev1.Reason) bool {
+	return refusal == reprisev1.Reason_REASON_WINDOW_ENDED || refusal == reprisev1.Reason_REASON_RESERVATION_REVOKED
+}
+
+// lendWithoutWindow reports whether the loan answers a command whose window is over, or not granted. The job may have had that
+// window until later, since it had to wait for it. If it had none either, the failure is taken now, or it would strike the next command.
+func (c *Cell) lendWithoutWindow(handle uint64, cmd *command) bool {
+	if !c.loan.lendsByRole() {
 		return false
 	}
+	device, _ := c.loan.outcomes.windows.Get(handle)
 	at := c.ownLent(cmd, device, c.requestOf(cmd))
 	if at < 0 {
 		return false
@@ -226,6 +245,16 @@ func (c *Cell) lend(r *reservation, device string, cmd *command, index int) {
 	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Borrowed{Borrowed: borrowed}})
 	at := sort.Search(len(c.loan.due), func(i int) bool { return c.loan.due[i].rank > o.rank })
 	c.loan.due = slices.Insert(c.loan.due, at, dueResults{r, cmd, o.items, o.lentRole, c.cause})
+}
+
+// rejectBorrowed ends the borrowed commands whose reservations the cell has forgotten, when it ends before it has taken their results.
+func (c *Cell) rejectBorrowed() {
+	for _, due := range c.loan.due {
+		if r := due.reservation; slices.Contains(r.commands, due.command) {
+			c.reject(due.command.process, c.failure(r.id, r.handle, due.command, noReason), reprisev1.Reason_REASON_JOB_ENDED)
+		}
+	}
+	c.loan.due = nil
 }
 
 func jsonPayload(text string) *reprisev1.Payload {
@@ -280,7 +309,9 @@ func (c *Cell) walkLoan(k *codec) {
 
 func (l *loan) walk(k *codec) {
 	list(k, &l.settings, k.text)
-	l.outcomes.walk(k, len(l.settings), l.roles)
+	if l.outcomes.walk(k, len(l.settings), l.roles); l.roles {
+		l.lineage.walk(k)
+	}
 	if numbers(k, &l.missing); l.missing > 0 {
 		numbers(k, &l.next)
 		numbers(k, &l.print)

@@ -14,7 +14,7 @@ import (
 )
 
 // agent stands in for one provider. Its devices give random results inside
-// their windows, and answer every command with {"sample": N}.
+// their windows, and answer every command with {"sample": N}, after one such shot if it is streamed.
 type agent struct {
 	journal *Journal
 	node    model.NodeID
@@ -117,6 +117,9 @@ func (a *agent) produce() {
 				add(model.Item{Key: sample >> 32, Payload: binary.LittleEndian.AppendUint64(nil, sample)})
 			}
 			for _, c := range commands {
+				if strings.Contains(c.Payload.GetJson(), `"stream":true`) {
+					add(model.Item{Flags: model.FlagJSON, Command: c.Number, Tag: c.Tag, Payload: fmt.Appendf(nil, `{"sample": %d}`, j.random.IntN(1000))})
+				}
 				add(model.Item{
 					Flags: model.FlagJSON | model.FlagLast, Command: c.Number, Tag: c.Tag,
 					Payload: fmt.Appendf(nil, `{"sample": %s%d}`, strings.Repeat(" ", j.SampleBytes), j.random.IntN(1000)),

@@ -12,7 +12,8 @@ import (
 
 // dealing is what one command or booking of a rerun got, for a continuation to get again.
 type dealing struct {
-	cell          model.CellID
+	cell model.CellID
+	// process is its name in a cell.Lineage.
 	process, rank uint64
 	// order is higher for a later one of the process.
 	order uint64
@@ -30,42 +31,53 @@ type dealing struct {
 type dealings struct {
 	commands map[uint64]*dealing
 	bookings map[any]*dealing
-	// byWindow has the bookings by the ids of their granted requests.
+	// byWindow has the bookings by the ids of their requests.
 	byWindow map[uint64]*dealing
 	settled  uint64
+	lineage  cell.Lineage
 }
 
 func newDealings() dealings {
 	return dealings{commands: map[uint64]*dealing{}, bookings: map[any]*dealing{}, byWindow: map[uint64]*dealing{}}
 }
 
-// Booked implements cell.BookingSink.
+// Spawned implements cell.DealingSink.
+func (w *world) Spawned(id model.CellID, pid, parent uint64) {
+	w.parts[id.Part()].dealt.lineage.Add(pid, parent)
+}
+
+// Issued implements cell.DealingSink.
+func (w *world) Issued(id model.CellID, command, process uint64) {
+	d := &w.parts[id.Part()].dealt
+	d.commands[command] = &dealing{process: d.lineage.Name(process), order: command}
+}
+
+// Settled implements cell.DealingSink.
+func (w *world) Settled(id model.CellID, command uint64, failure reprisev1.Reason) {
+	d := &w.parts[id.Part()].dealt
+	d.settled++
+	dealt := d.commands[command]
+	if dealt.rank = d.settled; fromCell(failure) && !dealt.measured {
+		dealt.failure = failure
+	}
+}
+
+// Booked implements cell.DealingSink.
 func (w *world) Booked(id model.CellID, b cell.Booking) {
 	d := &w.parts[id.Part()].dealt
 	if d.bookings[b.Call] == nil {
-		d.bookings[b.Call] = &dealing{process: b.Process, order: b.Handle, booking: true}
+		d.bookings[b.Call] = &dealing{process: d.lineage.Name(b.Process), order: b.Handle, booking: true}
 	}
-	if booking := d.bookings[b.Call]; b.Device != "" {
-		booking.device, d.byWindow[b.ID] = cmp.Or(booking.device, device{b.Device, b.Domain}), booking
-	}
+	booking := d.bookings[b.Call]
+	booking.device, d.byWindow[b.ID] = cmp.Or(booking.device, device{b.Device, b.Domain}), booking
 }
 
 // answered notes that a command in a window is answered as a recorded one was.
 func (d *dealings) answered(id, window uint64, recorded *command) {
-	dealt := entry(d.commands, id)
-	dealt.order, dealt.outcome, dealt.device = id, recorded, recorded.device
+	dealt := d.commands[id]
+	dealt.outcome, dealt.device = recorded, recorded.device
 	if dealt.measured = recorded.outcome != nil; dealt.measured {
-		d.byWindow[window].measured = true
-	}
-}
-
-// delivered notes the end of a command.
-func (d *dealings) delivered(outcome *reprisev1.Delivery) {
-	dealt := entry(d.commands, outcome.Command)
-	d.settled++
-	dealt.order, dealt.process, dealt.rank = outcome.Command, outcome.Process, d.settled
-	if fromCell(outcome.Error) && !dealt.measured {
-		dealt.failure = outcome.Error
+		dealt.failure, entry(d.byWindow, window).measured = 0, true
 	}
 }
 
@@ -75,12 +87,16 @@ func (d *dealings) lendable(done bool) []*dealing {
 	inOrder := func(a, b *dealing) int { return cmp.Compare(a.order, b.order) }
 	bookings := throughLast(slices.SortedFunc(maps.Values(d.bookings), inOrder), func(b *dealing) bool { return b.measured || done && b.device.name != "" })
 	commands := slices.DeleteFunc(slices.SortedFunc(maps.Values(d.commands), inOrder), func(c *dealing) bool {
-		return !c.measured && (c.failure == 0 || abandoned(c.failure) || c.failure == reprisev1.Reason_REASON_DOMAIN_BREACH)
+		// A continuation refuses these by itself.
+		return c.failure == reprisev1.Reason_REASON_DOMAIN_BREACH || c.failure == reprisev1.Reason_REASON_UNKNOWN_RESERVATION
 	})
 	last := map[uint64]*dealing{}
 	for _, c := range commands {
-		if last[c.process] = c; c.rank == 0 { // It was never delivered.
+		if last[c.process] = c; c.rank == 0 { // It never came.
 			c.rank = d.settled + 1
+		}
+		if !c.measured && (c.failure == 0 || c.failure == reprisev1.Reason_REASON_JOB_ENDED) {
+			c.outcome, c.failure = nil, cell.NotLent
 		}
 	}
 	commands = throughLast(commands, func(c *dealing) bool { return c.measured && (last[c.process] != c || !c.outcome.failed()) })

@@ -1,6 +1,7 @@
 package rerun_test
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
@@ -19,7 +20,7 @@ func (l lab) submitContinuation(job *reprisev1.Job, source string) (model.JobID,
 	l.must(err)
 	loan := l.rerun(job, source).Loan()
 	l.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
-		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: 1, Parts: job.Spec.GetParts(), ArgsJson: job.Spec.GetArgsJson()}, ProgramHash: hash, Program: program, Loan: loan.Submitted,
+		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: cmp.Or(job.Spec.GetSeed(), job.Id), Parts: job.Spec.GetParts(), ArgsJson: job.Spec.GetArgsJson()}, ProgramHash: hash, Program: program, Loan: loan.Submitted,
 	}}})
 	return model.JobID(len(l.Jobs) + 1), loan
 }

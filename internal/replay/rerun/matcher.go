@@ -155,7 +155,8 @@ func (p *part) borrow(b *reprisev1.Borrowed) {
 	c := p.recorded.borrowed(b)
 	recorded := p.borrowed[c.borrowed]
 	// Under semantics 2 a loan could answer for another device. Only what the job itself was told may be told again.
-	if window := p.dealt.byWindow[b.Reservation].device; window.name != b.Device && (recorded == nil || recorded.slot != c.slot || recorded.id != c.id) {
+	if window := entry(p.dealt.byWindow, b.Reservation).device; b.FromCommand != 0 && window.name != "" && window.name != b.Device &&
+		(recorded == nil || recorded.slot != c.slot || recorded.id != c.id) {
 		asked := *c
 		asked.device = window
 		p.mislead()

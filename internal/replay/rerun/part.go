@@ -127,10 +127,8 @@ func (p *part) checkRecord(r *reprisev1.Record) {
 	d := r.GetDelivery()
 	if m := p.open[d.GetCommand()]; m != nil && fromCell(d.Error) && !abandoned(d.Error) && d.Error != m.recorded.failure {
 		p.mislead()
+		p.dealt.commands[d.Command].failure = 0
 		p.stopAt(m.asked, m.recorded, "has no recorded outcome")
-	}
-	if d.GetCommand() != 0 && !p.misled {
-		p.dealt.delivered(d)
 	}
 	delete(p.open, d.GetCommand())
 	delete(p.open, r.GetRejection().GetCommand())

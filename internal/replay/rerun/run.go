@@ -64,7 +64,7 @@ type world struct {
 	taped model.Epoch
 	// sentAt holds when the job sent each of its commands, in order.
 	sentAt []model.Time
-	// drainsLater says that the tape has yet to say that all parts are idle.
+	// drainsLater says that the tape may yet say that all parts are idle.
 	drainsLater bool
 	// rules, if set, are those of every epoch.
 	rules *rules.Set
@@ -85,7 +85,7 @@ func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	w := &world{rules: later, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
+	w := &world{rules: later, drainsLater: true, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
 	w.set = shard.New(new(cell.Programs), w)
 	w.set.SkipCheckpoints()
 	for _, recorded := range r.parts {
@@ -93,7 +93,6 @@ func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 		start.Spec = cmp.Or(start.Spec, new(reprisev1.JobSpec))
 		start.Program, start.ProgramHash, start.Spec.ArgsJson = code, hash, cmp.Or(program.ArgsJSON, start.Spec.ArgsJson)
 		w.parts = append(w.parts, newPart(w, recorded, start))
-		w.drainsLater = w.drainsLater || recorded.drains
 		for _, c := range recorded.commands {
 			w.sentAt = append(w.sentAt, c.sentAt)
 		}
@@ -141,6 +140,7 @@ func (w *world) play(ctx context.Context, epochs []epoch) (err error) {
 		}
 	}
 	if w.drainsLater = false; !w.done() && err == nil {
+		w.drainIfIdle()
 		err = w.deliverHeld(ctx)
 	}
 	for extra, fuel := 0, w.set.Fuel(); !w.done() && err == nil; extra++ {

@@ -40,8 +40,6 @@ type recordedPart struct {
 	runsFreely bool
 	// granted lists the windows that it had, in order.
 	granted []*recordedWindow
-	// drains says that the grid told it that every part was idle.
-	drains bool
 
 	recordedMail
 }
@@ -149,7 +147,6 @@ func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 			succeed(w.granted, s)
 		}
 	}
-	p.drains = p.drains || d.GetDrained()
 }
 
 // succeed gives a window, which may be nil, to the new agent of its provider.

@@ -9,3 +9,6 @@
 **Test.** `TestArithmeticOnBitsDoesNotWrap`.
 
 **Cost.** A circuit that used `+` on bits for their parity must use `^`, a cast, or an assignment to a bit.
+
+**Found later.** Giving a loop's variable its type made `for uint i` wrap, so `-i * pi / 3` was silently wrong outside a gate's argument, and `[0:i-1]` was refused. A plain `int` or `uint` loop variable is a whole number again.
+An assignment, an argument or a return still converted between bits and an angle by value, and is now refused as a cast is. And a literal that needs a signed type's top bit counts as wider than it. The same tests have these cases.

@@ -1,6 +1,7 @@
 package qasm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -267,7 +268,7 @@ func (c *compiler) assign(line int, target symbol, source *expr) error {
 	if source.kind == exprMeasure {
 		return c.measure(line, source.args[0], &target)
 	}
-	f, err := c.formula(source, false)
+	f, err := c.formulaFor(cmp.Or(target.typeName, "bit"), source) // A piece of any variable is bits.
 	if err != nil {
 		return err
 	}

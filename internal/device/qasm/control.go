@@ -168,6 +168,10 @@ func (c *compiler) passes(line int, s forLoop) ([]value, error) {
 		if values[i], err = convertWhole(v, kind, width); err != nil {
 			return nil, errorAt(line, "loop variable %q: %v", s.variable, err)
 		}
+		// The language leaves open the width of a plain int or uint, and nobody means -i or i - 1 to wrap.
+		if s.typ.size == nil && (s.typ.name == "int" || s.typ.name == "uint") {
+			values[i] = value{integer: values[i].integer}
+		}
 	}
 	return values, c.spend(line, len(values)*(width/64))
 }

@@ -102,6 +102,15 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	return formula{}, errorAt(e.line, "expected a number")
 }
 
+// formulaFor compiles an expression whose value is given to something of a type.
+func (c *compiler) formulaFor(typeName string, e *expr) (formula, error) {
+	if typeName != "bit" && typeName != "angle" {
+		return c.formula(e, false)
+	}
+	checked := &expr{kind: exprCast, line: e.line, args: []*expr{e}}
+	return c.transform(checked, false, func(v value) (value, error) { return v, typeSpec{name: typeName}.checkAngle(v) })
+}
+
 // checkAngle refuses a conversion that would need an angle's bits, which are a fraction of a turn. An angle is a float here.
 func (t typeSpec) checkAngle(v value) error {
 	if t.name == "bit" && v.isFloat() || t.name == "angle" && v.width > 0 && !v.signed {

@@ -104,7 +104,7 @@ func (c *compiler) pass(line int, param declaration, arg *expr, caller *scope) e
 	local := c.scope
 	c.scope = caller
 	if kind != typeQubit {
-		initial, err := c.formula(arg, false)
+		initial, err := c.formulaFor(param.typ.name, arg)
 		if c.scope = local; err != nil {
 			return err
 		}
@@ -136,7 +136,7 @@ func (c *compiler) leaveSubroutine(line int, result *expr) error {
 			return err
 		}
 	default:
-		returned, err := c.formula(result, false)
+		returned, err := c.formulaFor(f.definition.returns.name, result)
 		if err != nil {
 			return err
 		}

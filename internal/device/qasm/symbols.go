@@ -12,6 +12,8 @@ type symbol struct {
 	kind     typeKind
 	cells    []int // lowest bit first; never modified
 	constant *value
+	// typeName is that of a whole variable's declaration, or else empty.
+	typeName string
 }
 
 // constantSymbol has no cells, whatever its type, and so is treated like a float.
@@ -131,7 +133,7 @@ func (c *compiler) declareValue(line int, d declaration, kind typeKind, width in
 	if err != nil {
 		return err
 	}
-	if isOutput {
+	if variable.typeName = d.typ.name; isOutput {
 		c.addOutput(d, variable.cells)
 	}
 	if d.initial != nil && d.initial.kind == exprMeasure {
@@ -158,11 +160,7 @@ func (c *compiler) initialValue(line int, d declaration, kind typeKind, width in
 	if d.initial == nil || d.initial.kind == exprMeasure {
 		return nil, nil
 	}
-	initial := d.initial
-	if d.typ.name == "bit" || d.typ.name == "angle" {
-		initial = &expr{kind: exprCast, line: line, args: []*expr{initial}, cast: &d.typ}
-	}
-	f, err := c.formula(initial, false)
+	f, err := c.formulaFor(d.typ.name, d.initial)
 	return &f, err
 }
 
@@ -242,7 +240,7 @@ func (c *compiler) register(e *expr) (symbol, error) {
 	case s.kind == typeFloat:
 		return symbol{}, errorAt(e.line, "a constant or a float cannot be sliced, joined or used as qubits")
 	case s.kind != typeQubit:
-		s.kind = typeUnsigned
+		s.kind, s.typeName = typeUnsigned, ""
 	}
 	return s, nil
 }

@@ -250,10 +250,18 @@ func integerOperation(operator string, a, b value) (value, error) {
 	}
 	result := value{width: max(a.width, b.width), signed: a.signed || b.signed}
 	// A literal that is wider than the other operand cannot adapt to it.
-	if a.exact || b.exact || result.width > 0 && max(a.integer.BitLen(), b.integer.BitLen()) > result.width {
+	if a.exact || b.exact || result.width > 0 && (result.tooNarrowFor(a) || result.tooNarrowFor(b)) {
 		result = value{exact: true}
 	}
 	return result.with(operation(new(big.Int), a.integer, b.integer))
+}
+
+func (v value) tooNarrowFor(operand value) bool {
+	bits := operand.integer.BitLen()
+	if v.signed && operand.width == 0 && operand.integer.Sign() > 0 {
+		bits++
+	}
+	return bits > v.width
 }
 
 // scale applies the operators whose result can dwarf their operands.

@@ -28,6 +28,7 @@ func TestArithmeticOnBitsDoesNotWrap(t *testing.T) {
 		two + "c[2] = c[0] + c[1]; if (!c[2] && ~c[0] == 0) x q[2];":     "111",
 		two + "if (uint[1](c[0] + c[1]) == 0) x q[2];":                   "111",
 		two + "if ((c[0] | 4) == 5) x q[2];":                             "111",
+		"int[8] k = 1; if (k + 200 == 201 && k + 127 == -128) x q[0];":   "001",
 		"bool a = true; rx((a + a) * pi / 2) q[0];":                      "001",
 		"uint[2] k = 2; rx(2 * k * pi / 4) q[0];":                        "001",
 		"uint[4] k = 1; rx(k * pi / 3) q[0]; rx(-k * pi / 3) q[0];":      "000",
@@ -46,11 +47,14 @@ func TestADurationsNameHasAScope(t *testing.T) {
 
 func TestLoopTypesAndBackwardSlices(t *testing.T) {
 	checkCertain(t, map[string]string{
-		"for float v in {1} { float half = v / 2; rx(2 * pi * half) q[0]; }": "001",
-		"for uint[4] i in [8:8] { if (i[-1]) x q[0]; }":                      "001",
-		"let r = q[:-1:]; x r[0];":                                           "100",
-		"x q[1:-1:];":                                                        "011",
-		"x q[:-1:1];":                                                        "110",
+		"for float v in {1} { float half = v / 2; rx(2 * pi * half) q[0]; }":          "001",
+		"for uint[4] i in [8:8] { if (i[-1]) x q[0]; }":                               "001",
+		"for uint i in [0:2] { for uint j in [i-1:-1:0] { x q[j]; } }":                "010",
+		"for uint i in [1:1] { angle t = -i * pi / 3; rx(t) q[0]; rx(pi / 3) q[0]; }": "000",
+		"for int i in [70:70] { if (2 ** i > 0) x q[0]; }":                            "001",
+		"let r = q[:-1:]; x r[0];":                                                    "100",
+		"x q[1:-1:];":                                                                 "011",
+		"x q[:-1:1];":                                                                 "110",
 	})
 }
 
@@ -69,6 +73,11 @@ func TestWhatATypeCannotHoldIsRefused(t *testing.T) {
 		{"input int n; for uint[2] i in [0:n] { }", 4, "cannot hold 4"},
 		{"input bit[2] n; qubit q; rx(angle[2](n)) q;", 2, "between bits and an angle"},
 		{"input bit[2] n; angle[2] a = n;", 2, "between bits and an angle"},
+		{"input angle[4] n; bit[4] b; b = n;", 1.5, "between bits and an angle"},
+		{"input angle[4] n; uint[8] b; b[0:3] = n;", 1.5, "between bits and an angle"},
+		{"input bit[2] n; angle[2] a; a = n;", 2, "between bits and an angle"},
+		{"input bit[2] n; qubit q; def r(angle[2] a, qubit z) { rx(a) z; } r(n, q);", 2, "between bits and an angle"},
+		{"input angle[4] n; def f(angle[4] a) -> bit[4] { return a; } bit[4] b = f(n);", 1.5, "between bits and an angle"},
 		{"input angle[4] n; if (bit[4](n) == 4) { }", 1.5, "between bits and an angle"},
 	} {
 		if _, err := qasm.Compile(c.source, map[string]float64{"n": c.input}); err == nil || !strings.Contains(err.Error(), c.want) {

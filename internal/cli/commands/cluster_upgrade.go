@@ -38,7 +38,8 @@ func newRestartCommand() *cobra.Command {
 		Use:   "restart [NODE]...",
 		Short: "Restart this machine's nodes one at a time, with this executable",
 		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it: a rolling upgrade.\n" +
-			"Without names, that is every journal node and worker. Restarting an agent revokes its open windows.",
+			"Without names, that is every journal node and worker. Restarting an agent revokes its windows that are\n" +
+			"open or start within a second.",
 		Example: "  ./new/reprise cluster restart",
 	}
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
@@ -63,7 +64,8 @@ func newSemanticsCommand() *cobra.Command {
 		Use:   "semantics VERSION",
 		Short: "Put a semantics version in force, once every node supports it",
 		Long: "Journal a record that puts a semantics version in force. It is refused unless every journal node and worker\n" +
-			"is up and supports it. There is no way back: older releases stop when they meet it.",
+			"is up and supports it, and while an agent that is too old for it is connected. There is no way back: older\n" +
+			"releases stop when they meet it.",
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
 		number, err := parseCount("semantics version", args[0])

@@ -28,3 +28,4 @@ the loan now answers a command after that end. And a process that tried a failed
 | A release could cancel a borrowed command that the job had seen through. | It waits for what was lent. |
 
 `TestAnEventfulContinuationGivesEachProcessItsOwnOutcomes` shows these, and `TestALoanIsWholeInEveryCheckpoint` that such a loan is saved and restored at every epoch.
+A borrowed command whose window was forgotten had no outcome in the log if the job ended in the same instant: `TestABorrowedCommandHasAnOutcomeThoughItsJobEndsAtOnce`.

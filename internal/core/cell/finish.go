@@ -110,6 +110,7 @@ func (c *Cell) end(e ending) {
 		}
 		r.commands = nil
 	}
+	c.rejectBorrowed()
 }
 
 // windDown removes one process of an ending cell, or after the last, all its state.

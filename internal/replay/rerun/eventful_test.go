@@ -235,3 +235,39 @@ func TestALoanIsWholeInEveryCheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestABorrowedCommandHasAnOutcomeThoughItsJobEndsAtOnce(t *testing.T) {
+	const source = `
+def measure(parent):
+    w = book("p/0", 0.3, at = now() + 1000 if job() == 1 else None)
+    sleep(1000)
+    run(w, "circuit", wait = False)
+    send(parent, None)
+
+def main(args):
+    spawn(measure, me(), domain = "quantum")
+    recv()
+    if job() == 1:
+        sleep(0.2)
+`
+	l := newLab(t, 1, rules.Latest())
+	hurry := func(id model.JobID) *reprisev1.Job {
+		for range 2 { // A window that is over is forgotten after ten minutes.
+			l.Run(3)
+			l.Step(l.Now()+model.Time(time.Second), false)
+			l.Step(l.Now()+model.Time(498*time.Second), false)
+		}
+		return l.wait(id)
+	}
+	borrowed, ended := 0, 0
+	for _, r := range l.records(hurry(l.continued(hurry(l.submit(source, nil)), source))) {
+		if r.GetBorrowed() != nil {
+			borrowed++
+		} else if r.GetRejection().GetCommand() != 0 {
+			ended++
+		}
+	}
+	if borrowed != 1 || ended != 1 {
+		t.Errorf("%d commands were borrowed, and %d had an outcome", borrowed, ended)
+	}
+}

@@ -9,34 +9,42 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Both copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again, or a receiver claims to have them.
 func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 	t.Parallel()
 	const spell = 600 * time.Millisecond
-	missed := func(plant func(*meshpb.OutputsTaken)) (found bool) {
-		for seed := uint64(1); seed <= 3 && !found; seed++ {
-			w := newWorld(seed, nil)
-			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
-				if taken, ok := msg.(*meshpb.OutputsTaken); ok {
-					plant(taken)
-				}
-				_, outputs := msg.(*meshpb.Outputs)
-				return !outputs || w.healed || w.net.Now()%spell > spell/3
-			})
-			found = slices.ContainsFunc(w.run().Violations, func(v Violation) bool { return strings.Contains(v.Detail, "replies never came") })
+	missed := func(seed uint64, calm bool, plant func(*meshpb.OutputsTaken)) bool {
+		w := newWorld(seed, nil)
+		w.calm = calm
+		w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+			if taken, ok := msg.(*meshpb.OutputsTaken); ok {
+				plant(taken)
+			}
+			_, outputs := msg.(*meshpb.Outputs)
+			return !outputs || w.healed || w.net.Now()%spell > spell/3
+		})
+		violations := w.run().Violations
+		if calm && (w.heard[0].excused || w.heard[1].excused) {
+			t.Errorf("seed %d: an agent was told of a loss", seed)
 		}
-		return found
+		return slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Detail, "replies never came") })
 	}
-	if missed(func(*meshpb.OutputsTaken) {}) {
-		t.Error("replies were missed")
-	}
-	if !missed(func(taken *meshpb.OutputsTaken) { taken.Probed = 0 }) {
-		t.Error("a receiver that never asks again went unnoticed")
-	}
-	if !missed(func(taken *meshpb.OutputsTaken) { taken.Taken = taken.Probed }) {
-		t.Error("a receiver that claims to have everything went unnoticed")
+	// A seed's other faults may restart the agents, which excuses every loss. Without those, each planted bug must show in each seed.
+	for seed := uint64(1); seed <= 3; seed++ {
+		for _, calm := range []bool{false, true} {
+			if missed(seed, calm, func(*meshpb.OutputsTaken) {}) {
+				t.Errorf("seed %d: replies were missed; calm: %v", seed, calm)
+			}
+		}
+		if !missed(seed, true, func(taken *meshpb.OutputsTaken) { taken.Probed = 0 }) {
+			t.Errorf("seed %d: a receiver that never asks again went unnoticed", seed)
+		}
+		if !missed(seed, true, func(taken *meshpb.OutputsTaken) { taken.Taken = taken.Probed }) {
+			t.Errorf("seed %d: a receiver that claims to have everything went unnoticed", seed)
+		}
 	}
 }
 
@@ -60,10 +68,14 @@ func TestRepliesOutliveTheRelaysThatTookThem(t *testing.T) {
 func (w *world) deafen(from, until time.Duration) {
 	w.calm, w.faultsEnd = true, until+time.Second
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
-		_, outputs := msg.(*meshpb.Outputs)
-		_, probe := msg.(*meshpb.Listening)
-		return !outputs && !probe || to.Node.Role() != model.Agent || w.net.Now() < from || w.net.Now() > until
+		return !bringsReplies(msg) || to.Node.Role() != model.Agent || w.net.Now() < from || w.net.Now() > until
 	})
+}
+
+func bringsReplies(msg any) bool {
+	_, outputs := msg.(*meshpb.Outputs)
+	_, probe := msg.(*meshpb.Listening)
+	return outputs || probe
 }
 
 // The agents are deaf for longer than the copies keep their replies, and the relays that have them restart.
@@ -92,5 +104,41 @@ func TestOneDeadRelayRaisesNoAlarm(t *testing.T) {
 	w.net.After(returnsAt, func() { w.journals[0].Start() })
 	if violations := w.run().Violations; len(violations) > 0 || w.heard[0].excused || w.heard[1].excused {
 		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
+	}
+}
+
+// restartWorkersInTurn reports whether the first agent, which hears all along, is told of a loss. The second may be deaf meanwhile.
+func restartWorkersInTurn(t *testing.T, deaf bool) bool {
+	const deafFrom, firstAt, gap, deafUntil = time.Second, 3 * time.Second, time.Second, 8 * time.Second
+	w := newWorld(1, nil)
+	w.calm, w.faultsEnd = true, deafUntil+time.Second
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		return !deaf || !bringsReplies(msg) || to.Node != w.agents[1].ID() || w.net.Now() < deafFrom || w.net.Now() > deafUntil
+	})
+	w.net.After(firstAt, func() {
+		for i, worker := range w.workers {
+			w.net.After(time.Duration(i)*gap, func() {
+				worker.Kill()
+				worker.Start()
+			})
+		}
+	})
+	if violations := w.run().Violations; len(violations) > 0 {
+		t.Fatal(violations)
+	}
+	return w.heard[0].excused
+}
+
+func TestWorkersThatRestartInTurnRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	if restartWorkersInTurn(t, false) {
+		t.Error("an agent was told of a loss")
+	}
+}
+
+func TestOneDeafListenerAlarmsNoOtherWhenWorkersRestartInTurn(t *testing.T) {
+	knownbug.Fails(t, `an agent that missed nothing was told of a loss`)
+	if restartWorkersInTurn(t, true) {
+		t.Error("an agent that missed nothing was told of a loss")
 	}
 }

@@ -21,11 +21,13 @@ type cramped struct {
 	last  model.Epoch
 	mutex sync.Mutex
 	open  map[model.CellID]bool
+	most  int
 }
 
 func (c *cramped) Tape(ctx context.Context, id model.CellID, from, through model.Epoch, yield func([]byte) error) error {
 	c.mutex.Lock()
 	c.open[id] = true
+	c.most = max(c.most, len(c.open))
 	c.mutex.Unlock()
 	err := c.Source.Tape(ctx, id, from, through, yield)
 	c.mutex.Lock()
@@ -54,6 +56,9 @@ func TestAJobReplaysWhereOnlyOneOfItsPartsFits(t *testing.T) {
 	report, err := replay.Job(replay.WithRoom(t.Context(), node.room), node, j.Jobs[id], replay.JobOptions{})
 	must(t, err)
 	checkChain(t, j, id, report)
+	if node.most != 1 { // These parts are too small for the replay to ask for room as it goes.
+		t.Errorf("%d parts were in memory at once", node.most)
+	}
 }
 
 func TestPartsThatTakeTurnsGiveTheSameReport(t *testing.T) {

@@ -19,3 +19,6 @@
 
 **Found later.** A job of several parts that was told to finish, and ended before the grid had found it idle, was drained in its rerun, and so gave another result. A rerun now drains only where the tape does, or after its end.
 `TestAnEventfulJobRerunsAsItRan` shows it, among supervisors, clients, streamed shots, restarts of agents and changes of semantics.
+
+A changed program that got its outcomes at once ran ahead of its clients, and timed out on messages that the job had got in time. What clients and callers sent now comes as much earlier as any
+outcome has: `TestAProgramThatIsAheadGetsItsClientsMessagesInTime`. An order to finish keeps its recorded time.

@@ -311,3 +311,29 @@ func TestAnUnchangedContinuationBorrowsAllThatEachProcessGot(t *testing.T) {
 		}
 	})
 }
+
+func TestAProgramThatIsAheadGetsItsClientsMessagesInTime(t *testing.T) {
+	const source = `
+def measure():
+    w, heard = book("quantum", 5.0), []
+    listen([me()])
+    for i in range(100):
+        run(w, "circuit", inputs = {"i": i})
+        if i == 90:
+            heard.append(recv(timeout = 0.001))
+    heard += [recv(timeout = 2.0), recv(timeout = 0.5)]
+    return [m.value if m else None for m in heard]
+` + measureMain
+	underAllRules(t, func(l lab) {
+		id := l.submit(source, nil)
+		for i, epochs := range []int{30, 220} {
+			l.Run(epochs)
+			l.Send(id, 0, model.Item{Flags: model.FlagJSON, Payload: fmt.Append(nil, i)})
+		}
+		job := l.wait(id)
+		if job.Result.GetJson() != "[0,1,null]" {
+			t.Fatalf("the job got %s", job.Result)
+		}
+		l.wantSame(job, l.changed(source, "5.0", "6.0"))
+	})
+}

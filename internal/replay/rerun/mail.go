@@ -159,12 +159,12 @@ func (p *part) takePosted(recorded *model.Input) {
 }
 
 // wantedLetters returns what is to arrive now of a recorded crossing from another job.
-func (p *part) wantedLetters(in *model.Input) (body []byte) {
+func (p *part) wantedLetters(in *model.Input, callsCame bool) (body []byte) {
 	for letter := range cell.Letters(in.Body) {
 		asked := call{model.CellID(in.Source).Job(), letter.Call}
 		if letter.Kind == reprisev1.MessageKind_MESSAGE_KIND_ANSWER && !p.onTape[asked] {
 			p.passed[asked] = true
-		} else {
+		} else if letter.Kind == reprisev1.MessageKind_MESSAGE_KIND_ANSWER || !callsCame {
 			body = append(body, letter.Packed...)
 		}
 	}

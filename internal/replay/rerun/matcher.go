@@ -140,6 +140,7 @@ func (p *part) command(out *meshpb.Output) {
 			p.stopAt(asked, c, "has no recorded outcome")
 			return
 		}
+		p.reach(c.endedAt)
 		p.answer(asked, w, slices.Concat(c.streamed, c.outcome))
 		if cut && c.failure == reprisev1.Reason_REASON_WINDOW_ENDED {
 			p.answer(asked, w, (&model.Item{Flags: model.FlagClosed}).Append(nil))

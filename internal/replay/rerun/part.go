@@ -18,6 +18,8 @@ type part struct {
 	decisions []*journalpb.Decision
 	// idle says that it is finishing, and has nothing to do.
 	idle bool
+	// These count the recorded unasked inputs that have arrived, and that the tape has passed.
+	unaskedGiven, unaskedPassed int
 
 	calendar
 	matcher
@@ -63,7 +65,7 @@ func (p *part) takeDecisions(body []byte) {
 
 // takeInput passes on what the rerun has asked for of a recorded input, and all that comes unasked.
 func (p *part) takeInput(in model.Input) {
-	switch recorded := in.Body; {
+	switch recorded, early := in.Body, p.cameEarly(&in); {
 	case in.Kind == model.KindResults:
 		in.Body = nil
 		for item := range model.Items(recorded) {
@@ -75,8 +77,8 @@ func (p *part) takeInput(in model.Input) {
 		p.takePosted(&in)
 		return
 	case in.Kind == model.KindCrossing:
-		in.Body = p.wantedLetters(&in)
-	case in.Kind != model.KindClient:
+		in.Body = p.wantedLetters(&in, early)
+	case in.Kind != model.KindClient, early:
 		return
 	}
 	if len(in.Body) > 0 {

@@ -62,6 +62,8 @@ type world struct {
 	seal model.Seal
 	// taped is the recorded epoch that the present one repeats, or 0.
 	taped model.Epoch
+	// ahead is the most by which an outcome has come before its recorded time.
+	ahead model.Time
 	// sentAt holds when the job sent each of its commands, in order.
 	sentAt []model.Time
 	// drainsLater says that the tape may yet say that all parts are idle.
@@ -187,6 +189,9 @@ func (w *world) caughtUp() bool {
 // due returns when the rerun next has something of its own to do, or 0.
 func (w *world) due() model.Time {
 	due := w.set.Wake()
+	for _, p := range w.parts {
+		due = sooner(due, p.nextUnasked())
+	}
 	if w.finishAt != 0 {
 		due = sooner(due, w.finishAt+grace)
 	}
@@ -240,6 +245,7 @@ func (w *world) step(ctx context.Context, e epoch) error {
 			w.arrivals, p.decisions = append(w.arrivals, model.Input{Kind: model.KindDecision, Cell: p.id, Epoch: w.seal.Epoch, Body: body}), nil
 		}
 	}
+	w.giveUnasked()
 	if err := w.takeInputs(ctx, slices.Clone(e.inputs)); err != nil {
 		return err
 	}

@@ -40,6 +40,9 @@ type recordedPart struct {
 	runsFreely bool
 	// granted lists the windows that it had, in order.
 	granted []*recordedWindow
+	// unasked has what came from clients and callers until it was finishing.
+	unasked   []unaskedInput
+	finishing bool
 
 	recordedMail
 }
@@ -124,6 +127,7 @@ func (p *recordedPart) Input(in *model.Input) {
 			e.inputs = make([][]model.Input, 1)
 		}
 		e.inputs[0] = append(e.inputs[0], kept)
+		p.noteUnasked(kept)
 	}
 }
 
@@ -132,6 +136,7 @@ func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 		p.start = start
 		p.noteLoan(start.Loan)
 	}
+	p.finishing = p.finishing || d.GetFinish()
 	if id, answers := windowOf(d); answers {
 		entry(p.windows, id).answered = true
 	}

@@ -32,7 +32,7 @@ should not terminate a job with `abort`. The grid keeps ten seconds of ended win
 that never returns is covered by the fault for its silence, or by its successor's start. Both reach back to a stop of the whole cluster, which the grid notes when a lease ends between two seals.
 
 No workload plans such a fault, but a loaded machine can cause one. So the benchmark allows it only if each listed job uses a listed device, and either the run has node
-faults or the provider saw that device idle in such a job's window. Those results count against the limit on idle time.
+faults or the provider saw that device idle in such a job's window, or down. Those results count against the limit on idle time.
 
 ## Sending commands
 

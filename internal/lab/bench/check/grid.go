@@ -47,6 +47,8 @@ type gridLog struct {
 	numbers map[string]int
 	// windows holds each device's granted windows that have not ended, in order, and ended its latest that have.
 	windows, ended [][]window
+	// failedAt holds the time of each device's latest failure.
+	failedAt map[int]int64
 	// unlogged counts the injected failures that no fault has matched yet, by their devices.
 	unlogged map[string]int
 	// faults holds the devices of each.
@@ -63,7 +65,8 @@ type member struct{ fault, job uint64 }
 func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
-		windows: make([][]window, len(c.Plan.Devices)), ended: make([][]window, len(c.Plan.Devices)), unlogged: map[string]int{},
+		windows: make([][]window, len(c.Plan.Devices)), ended: make([][]window, len(c.Plan.Devices)),
+		failedAt: map[int]int64{}, unlogged: map[string]int{},
 		faults: map[uint64]map[int]bool{}, owed: map[member]uint64{}, sweeping: map[member]uint64{}, heirs: heirs.New(),
 	}
 	for device := range c.Plan.Devices {
@@ -274,6 +277,9 @@ func (g *gridLog) fault(block *reprisev1.Block, f *reprisev1.Fault) {
 
 	g.faults[f.Id] = failed
 	now := block.Time.AsTime().UnixNano()
+	for device := range failed {
+		g.failedAt[device] = now
+	}
 	named, near, all := g.named(failed, listed, now), g.holders(failed, now, now+int64(reachedAtOnce)), g.holders(failed, now, math.MaxInt64)
 	// Each epoch's step takes at least one window of every device.
 	due := block.Epoch

@@ -42,7 +42,11 @@ func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 		lostIt := func(w window) bool {
 			return listed[w.job] && max(w.start, gap.Start, now-lapseReach) < min(w.end, gap.End, now)
 		}
-		return slices.Contains(devices, gap.Device) && (slices.ContainsFunc(g.ended[gap.Device], lostIt) || slices.ContainsFunc(g.windows[gap.Device], lostIt))
+		// The grid's calendar is blind to faults, so a lapse also lists the windows that wait for a device that is down.
+		failedAt := g.failedAt[gap.Device]
+		wasDown := gap.Start < failedAt && max(failedAt, now-lapseReach) < gap.End
+		return slices.Contains(devices, gap.Device) &&
+			(wasDown || slices.ContainsFunc(g.ended[gap.Device], lostIt) || slices.ContainsFunc(g.windows[gap.Device], lostIt))
 	}
 	if !g.NodeFaults && !slices.ContainsFunc(g.Outcome.Gaps, seen) {
 		g.violation(Containment, "fault %d in epoch %d has no cause: no node failed, and no device stood idle in its jobs' windows: %s", f.Id, block.Epoch, f.Detail)

@@ -33,7 +33,7 @@ took the number of a right one, so that its job hung. Semantics 3 adds two thing
 **What cannot be undone waits for a second worker.** A copy holds a cell's end, its failure and its commands, and claims their marks
 at its lane's leader. They leave once another worker has claimed the same, or the copy's digests are agreed through their epoch. After
 250 ms for a command and 500 ms for the others they leave anyway, and at once if the twin is that far behind, but never while the
-shard's copies are known to differ. A twin that is on the path of commands is not fed in batches: with batches, one closed loop took 10 ms an iteration and not 2.
+shard's copies are known to differ. Commands also stop waiting for a twin that is [often late](bugs/a-slow-twin-cost-every-short-window.md). A twin that is on the path of commands is not fed in batches: with batches, one closed loop took 10 ms an iteration and not 2.
 
 | Option | Why not |
 |---|---|

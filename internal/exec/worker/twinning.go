@@ -47,6 +47,7 @@ type twinning struct {
 	// The leader said this at heardAt.
 	compared                        model.Epoch
 	twinLag, disputedUntil, heardAt time.Duration
+	twinTardy                       bool
 }
 
 type awaiting[T any] struct {
@@ -145,7 +146,11 @@ func (t *twinning) siftOutputs(sent []*meshpb.Output, now time.Duration) []*mesh
 	if t.due {
 		t.due = false
 		t.commands = slices.DeleteFunc(t.commands, func(a awaiting[*meshpb.Output]) bool {
-			free := frees(t, &a, commandPatience, now)
+			patience := commandPatience
+			if t.twinTardy && t.heardAt > a.since {
+				patience = 0
+			}
+			free := frees(t, &a, patience, now)
 			if free {
 				sent = append(sent, a.what)
 			}
@@ -170,7 +175,7 @@ func (t *twinning) hear(m *meshpb.Seconded, now time.Duration) {
 		}
 	}
 	t.compared, t.twinLag, t.due = max(t.compared, model.Epoch(m.Compared)), time.Duration(m.TwinLag), true
-	if t.heardAt = now; m.Disputed {
+	if t.heardAt, t.twinTardy = now, m.TwinTardy; m.Disputed {
 		t.disputedUntil = now + disputeFor
 	}
 }

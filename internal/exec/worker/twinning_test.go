@@ -18,6 +18,8 @@ func TestHowLongACopyWaitsForItsTwin(t *testing.T) {
 		"the twin agrees":        {func(marks []uint64) *meshpb.Seconded { return &meshpb.Seconded{Marks: marks} }, step, step},
 		"its epoch is agreed":    {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Compared: 5} }, step, step},
 		"the twin is far behind": {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{TwinLag: int64(time.Second)} }, step, step},
+		"the twin is tardy":      {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{TwinTardy: true} }, step, endPatience},
+		"a tardy twin differs":   {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{TwinTardy: true, Disputed: true} }, never, never},
 		"the twin is silent":     {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Compared: 4} }, commandPatience, endPatience},
 		"the leader is silent":   {nil, commandPatience, endPatience},
 		"the copies differ":      {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Disputed: true, TwinLag: int64(time.Second)} }, never, never},

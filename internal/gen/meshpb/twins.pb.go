@@ -102,7 +102,9 @@ type Seconded struct {
 	// About how many nanoseconds the nearest other copy is behind.
 	TwinLag int64 `protobuf:"varint,4,opt,name=twin_lag,json=twinLag,proto3" json:"twin_lag,omitempty"`
 	// The shard's copies differ, so none may act on its own word.
-	Disputed      bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// The other copy has been late with each of its last few claims, so commands are not to wait for it.
+	TwinTardy     bool `protobuf:"varint,6,opt,name=twin_tardy,json=twinTardy,proto3" json:"twin_tardy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *Seconded) GetTwinLag() int64 {
 func (x *Seconded) GetDisputed() bool {
 	if x != nil {
 		return x.Disputed
+	}
+	return false
+}
+
+func (x *Seconded) GetTwinTardy() bool {
+	if x != nil {
+		return x.TwinTardy
 	}
 	return false
 }
@@ -400,13 +409,15 @@ const file_reprise_mesh_v1_twins_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
 	"\x05marks\x18\x03 \x03(\x06R\x05marks\x12\x1a\n" +
-	"\bcommands\x18\x04 \x01(\bR\bcommands\"\x8d\x01\n" +
+	"\bcommands\x18\x04 \x01(\bR\bcommands\"\xac\x01\n" +
 	"\bSeconded\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\x12\x1a\n" +
 	"\bcompared\x18\x03 \x01(\x04R\bcompared\x12\x19\n" +
 	"\btwin_lag\x18\x04 \x01(\x03R\atwinLag\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xb7\x01\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12\x1d\n" +
+	"\n" +
+	"twin_tardy\x18\x06 \x01(\bR\ttwinTardy\"\xb7\x01\n" +
 	"\x05Audit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +

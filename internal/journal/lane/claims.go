@@ -14,35 +14,68 @@ const (
 	// A claim is remembered for between one and two times claimMemory, or until twice maxClaims more have come.
 	claimMemory = time.Second
 	maxClaims   = 1 << 17
+	// A copy is tardy once it has seconded tardyAfter claims in a row over promptWithin late, and until it is prompt again.
+	// It may be too quick to be replaced, and would then cost every command that long, and every short window its commands.
+	promptWithin, tardyAfter = 50 * time.Millisecond, 3
 	// A copy that has not reported for witnessTicks is asked nothing. An idle one reports with each epoch.
 	witnessTicks = int(2 * idleEpoch / leaderTickEvery)
 )
 
 // claims are the marks of what copies wait to send. A leader only matches them, so losing them costs no more than time.
 type claims struct {
-	recent, older map[uint64]claim
+	recent, older map[uint64]firstClaim
 	turnAt        time.Duration
 	// Until hurryUntil, a shard's twin is on the path of its commands.
 	hurryUntil [model.ShardsPerLane]time.Duration
+	delays     [model.ShardsPerLane]delays
 }
 
-// claim is the first for a mark.
+// claim names the copy that makes one.
 type claim struct {
 	node    model.NodeID
 	session uint64
 }
 
-// second notes a claim, and returns an earlier one from another worker, if there is one.
-func (c *claims) second(mark uint64, by claim, now time.Duration) (first claim, found bool) {
-	if now >= c.turnAt || len(c.recent) >= maxClaims {
-		c.older, c.recent, c.turnAt = c.recent, map[uint64]claim{}, now+claimMemory
+// firstClaim is the first for a mark.
+type firstClaim struct {
+	claim
+	at       time.Duration
+	seconded bool
+}
+
+// delays counts the times in a row that one copy has kept another waiting. The last ended at until.
+type delays struct {
+	by    claim
+	count int
+	until time.Duration
+}
+
+// note counts overlapping waits as one, so that a single pause makes no copy tardy.
+func (d *delays) note(by claim, since, now time.Duration) {
+	switch {
+	case now-since <= promptWithin:
+		*d = delays{}
+	case by != d.by:
+		*d = delays{by, 1, now}
+	case since >= d.until:
+		d.count, d.until = d.count+1, now
 	}
-	first = cmp.Or(c.recent[mark], c.older[mark], by)
-	if first.node == by.node {
-		first = by
+}
+
+// second notes a claim, and returns an earlier one from another worker, if there is one.
+func (c *claims) second(shard int, mark uint64, by claim, now time.Duration) (earlier claim, found bool) {
+	if now >= c.turnAt || len(c.recent) >= maxClaims {
+		c.older, c.recent, c.turnAt = c.recent, map[uint64]firstClaim{}, now+claimMemory
+	}
+	first := cmp.Or(c.recent[mark], c.older[mark], firstClaim{claim: by, at: now})
+	if found = first.node != by.node; !found {
+		first.claim = by
+	} else if !first.seconded {
+		first.seconded = true
+		c.delays[shard].note(by, first.at, now)
 	}
 	c.recent[mark] = first
-	return first, first != by
+	return first.claim, found
 }
 
 // claimed tells each copy which of its claims another has made too.
@@ -55,7 +88,7 @@ func (l *leader) claimed(from actor.Addr, m *meshpb.Claims) {
 	var firsts []claim
 	news := map[claim]*meshpb.Seconded{}
 	for _, mark := range m.Marks {
-		if first, found := l.checks.claims.second(mark, by, l.env.Uptime()); found {
+		if first, found := l.checks.claims.second(int(m.Shard), mark, by, l.env.Uptime()); found {
 			if news[first] == nil {
 				firsts, news[first] = append(firsts, first), l.standingOf(int(m.Shard), first)
 			}
@@ -77,9 +110,11 @@ func (l *leader) standingOf(shard int, of claim) *meshpb.Seconded {
 		return standing
 	}
 	var twin model.Epoch
+	late := l.checks.claims.delays[shard]
 	for _, run := range agreed.Standing() {
 		if run != own {
 			twin = max(twin, run.At)
+			standing.TwinTardy = standing.TwinTardy || late.count >= tardyAfter && late.by == claim{run.Node, run.Session}
 		}
 	}
 	// A new leader may have yet to hear from a twin, which has reached at least what is agreed.

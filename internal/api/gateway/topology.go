@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
@@ -21,6 +22,10 @@ import (
 
 // EndpointsHeader, once the topology has changed, holds its version and each journal node's URL.
 const EndpointsHeader = "Reprise-Endpoints"
+
+// RecoveryHeader, once the cluster has recovered from a lost majority, holds a number that rises with each recovery.
+// Epochs and the numbers of replies that a client saw before then may be given out again.
+const RecoveryHeader = "Reprise-Recovery"
 
 // ChangeTopology takes the next step of a change, and says what is still awaited.
 func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
@@ -55,7 +60,11 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 // advertise tells clients where the journal nodes are, since those in their configuration may be replaced.
 func (g *Gateway) advertise(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if topology := g.uplink.Topology(); topology.Version > 1 {
+		topology := g.uplink.Topology()
+		if term := identity.LastRecovery(topology); term > 0 {
+			w.Header().Set(RecoveryHeader, fmt.Sprint(term))
+		}
+		if topology.Version > 1 {
 			w.Header().Set(EndpointsHeader, fmt.Sprint(topology.Version, " ", strings.Join(reshape.Endpoints(topology), " ")))
 		}
 		g.stampNow(w.Header())

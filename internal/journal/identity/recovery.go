@@ -12,12 +12,17 @@ import (
 
 var errRecovered = errors.New("the journal nodes have recovered from a lost majority, and may have given up the history that this node ran")
 
+// LastRecovery returns the term of the cluster's last recovery, or 0.
+func LastRecovery(topology *journalpb.Topology) (term uint64) {
+	for _, kept := range topology.Lanes[model.ControlLane].Recoveries {
+		term = kept.Term
+	}
+	return term
+}
+
 // NoteRecoveries has a journal node's introductions name the last recovery in its topology.
 func (r *Record) NoteRecoveries(topology *journalpb.Topology) {
-	var last uint64
-	for _, kept := range topology.Lanes[model.ControlLane].Recoveries {
-		last = kept.Term
-	}
+	last := LastRecovery(topology)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.change(func(next *journalpb.Identity) { next.Recovery = &last })

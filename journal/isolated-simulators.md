@@ -9,6 +9,7 @@ A simulator that is served as a device may hold Python's interpreter lock while 
 Its `run` is called in another process, and `check` stays in the provider's. The process is forked, because backends are often local
 classes that cannot be pickled, in scripts that cannot be imported twice. Forking is unsafe once there are threads, so `serve` first forks
 a keeper for each such device, and the keeper forks each worker. It kills the worker when it is asked to, or when the provider dies.
+A worker leads a process group, so the programs that it started end with it. If the keeper is killed, the provider kills that group and exits.
 
 When a command is abandoned, the worker is told. It is killed if it does not answer in half a second, which means that the lock is held,
 or once it has computed for another quarter of a second, which the kernel times. One that only waits has a minute, so that it can cancel a job elsewhere.

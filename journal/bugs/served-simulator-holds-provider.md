@@ -7,3 +7,5 @@
   again.
 - **Test.** `test_an_endless_circuit_fails_only_itself`, `test_a_provider_in_which_nothing_can_run_exits`.
 - **Cost and limits.** Two more processes for each simulator. The next window's first command can wait half a second for the kill.
+- **Open.** A simulator of the provider's own is isolated only if it asks to be. If it holds the lock, the provider's other devices wait.
+  `test_a_simulator_of_the_providers_own_holds_up_no_other_device` is expected to fail.

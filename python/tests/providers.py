@@ -3,6 +3,8 @@
 Their devices log each run to FOLDER/runs, wait while FOLDER/hold exists, and are broken while FOLDER/broken does.
 """
 
+import ctypes
+import fcntl
 import sys
 import time
 from pathlib import Path
@@ -46,6 +48,7 @@ class Dial(provider.Device):
 
 def backends():
     from qiskit import QuantumCircuit, transpile
+    from qiskit.providers import BackendV2
     from qiskit.providers.basic_provider import BasicSimulator
     from qiskit.providers.fake_provider import GenericBackendV2
     from qiskit_aer import AerSimulator
@@ -68,11 +71,22 @@ def backends():
             count(f"{circuit.name} {sorted(circuit.count_ops().items())}")
             return super().run(circuit, **options)
 
+    class Own(BackendV2):
+        """A simulator of the provider's own, which keeps the interpreter's lock while FOLDER/runs is locked."""
+
+        target, max_circuits, _default_options = BasicSimulator().target, None, BasicSimulator._default_options
+
+        def run(self, circuit, **options):
+            count(circuit.name)
+            with (folder / "runs").open() as runs:
+                ctypes.PyDLL(None).flock(runs.fileno(), fcntl.LOCK_EX)
+            return BasicSimulator().run(circuit, **options)
+
     # A provider may have used its libraries, and so started their threads, before it serves.
     AerSimulator().run(transpile(QuantumCircuit(1).measure_all(inplace=False), AerSimulator())).result()
     pairs = [[0, 1], [1, 2], [2, 3], [3, 4]]
     line = Line(5, ["rz", "sx", "x", "ecr"], coupling_map=pairs, control_flow=True, seed=1)
-    return {"aer": Counted(), "line": line, "basic": BasicSimulator()}
+    return {"aer": Counted(), "line": line, "basic": BasicSimulator(), "own": Own(backend_version="1")}
 
 
 if kind == "dial":

@@ -1,5 +1,6 @@
 """The provider kit, and the agent for Qiskit backends with Aer behind it, as processes beside a real cluster."""
 
+import fcntl
 import os
 import re
 import signal
@@ -14,6 +15,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 from cluster import Cluster, events, eventually
+from programs import DICE
 from qiskit import QuantumCircuit, transpile
 from qiskit.circuit.classical import expr
 from qiskit.circuit.random import random_circuit
@@ -187,8 +189,9 @@ def test_a_circuit_too_long_for_its_window_never_reaches_the_backend(client, lab
             with pytest.raises(reprise.DeviceError, match=r"its window is 60 s long; shots that fit: \d+$"):
                 booking.run(program, shots=1_000_000, timeout=30)
     assert len(lab.runs()) == before
-    with client.session("lab/line", 2) as session:
-        assert sum(session.run(native, shots=2500, timeout=60).counts.values()) == 2500
+    # Aer does not wait out a delay, so the pieces are far from the window's end on any machine.
+    with client.session("lab/line", 200) as session:
+        assert sum(session.run(native.replace("1ms", "100ms"), shots=2500, timeout=60).counts.values()) == 2500
     assert [event["event"] for event in events(session.job, "split", "retry")] == ["split"]
 
 
@@ -204,6 +207,29 @@ def test_an_endless_circuit_fails_only_itself(client, lab):
         endless.cancel()
     with client.session("lab/aer") as session:
         assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
+
+
+@pytest.mark.known_bug("TimeoutError: session .* is still busy")
+def test_a_simulator_of_the_providers_own_holds_up_no_other_device(client, lab):
+    before = len(lab.runs())
+    with client.session("lab/own") as own, client.session("lab/basic") as other, (lab.folder / "runs").open() as runs:
+        fcntl.flock(runs, fcntl.LOCK_EX)
+        own.submit([FLIP], shots=1)
+        eventually(lambda: len(lab.runs()) > before)
+        for _ in range(20):  # It takes the lock a moment after it has counted the run.
+            other.run(FLIP, shots=1, timeout=3)
+
+
+def test_a_simulator_whose_process_was_replaced_repeats_no_shots(client, lab):
+    def shots_of_a_new_process():
+        keepers = psutil.Process(lab.process.pid).children()
+        for worker in [worker for keeper in keepers for worker in keeper.children()]:
+            worker.kill()
+            eventually(lambda worker=worker: worker.status() == psutil.STATUS_ZOMBIE and worker.num_threads() == 1)
+        with client.session("lab/basic") as session:
+            return session.run(DICE, shots=20, stream=True, timeout=60).shots
+
+    assert shots_of_a_new_process() != shots_of_a_new_process()
 
 
 def test_wide_shots_take_little_memory(client, lab):

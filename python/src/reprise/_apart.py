@@ -28,6 +28,7 @@ Run = Callable[[Json, threading.Event, Write], bytes]
 # One that only waits, as for a job elsewhere to be cancelled, has longer.
 _HEARING_S, _COMPUTING_S, _WAITING_S = 0.5, 0.25, 60.0
 _POLL_S = 0.05
+_PID_BYTES = 4
 _controls: list[socket.socket] = []
 
 
@@ -40,6 +41,7 @@ class Apart:
         self._keeper = _fork(lambda: _keep(theirs, prepare, run))
         theirs.close()
         self._worker: Connection | None = None
+        self._worker_pid = 0
 
     def close(self) -> None:
         _controls.remove(self._control)
@@ -50,7 +52,9 @@ class Apart:
     @property
     def broken(self) -> bool:
         """Says whether the keeper has been killed, so that no command can run any more."""
-        return os.waitpid(self._keeper, os.WNOHANG)[0] != 0
+        if (killed := os.waitpid(self._keeper, os.WNOHANG)[0] != 0) and self._worker_pid:
+            _kill(self._worker_pid)
+        return killed
 
     def run(self, call: Json, abandoned: threading.Event, write: Write) -> bytes:
         """Is a :data:`Run`, for one call at a time."""
@@ -72,7 +76,7 @@ class Apart:
         ours, theirs = socket.socketpair()
         with theirs:
             socket.send_fds(self._control, [b"."], [theirs.fileno()])
-        self._control.recv(1)  # The last worker is gone.
+        self._worker_pid = int.from_bytes(self._control.recv(_PID_BYTES, socket.MSG_WAITALL))  # The last one is gone.
         self._worker = Connection(ours.detach())
         return self._worker
 
@@ -92,6 +96,12 @@ class Apart:
                     case "heard", heard_for if heard_for == call["id"]:
                         kill_at = time.monotonic() + _WAITING_S
         raise EOFError("it did not stop")
+
+
+def _kill(worker: int) -> None:
+    """Ends a worker, and the programs that it has started."""
+    with suppress(OSError):  # They have all ended.
+        os.killpg(worker, signal.SIGKILL)
 
 
 def _fork(work: Callable[[], None]) -> int:
@@ -120,7 +130,8 @@ def _keep(control: socket.socket, prepare: Callable[[], None], run: Run) -> None
     """Replaces the worker whenever it is sent a socket for one."""
     for each in _controls:
         each.close()
-    # The server hears these too, and has commands to abandon first.
+    os.setpgid(0, 0)  # It has to outlive the server, even if that one's whole group is killed.
+    # A service manager may send these to every process, and the server has commands to abandon first.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     signal.signal(signal.SIGPROF, signal.SIG_DFL)
@@ -132,16 +143,21 @@ def _keep(control: socket.socket, prepare: Callable[[], None], run: Run) -> None
             _work(Connection(line), run)
 
         worker = _fork(work)
+        with suppress(ProcessLookupError):
+            os.setpgid(worker, worker)
         os.close(sockets[0])
         try:
-            control.sendall(b".")
+            control.sendall(worker.to_bytes(_PID_BYTES))
             control.recv(1, socket.MSG_PEEK)
         finally:
-            os.kill(worker, signal.SIGKILL)
+            _kill(worker)
             os.waitpid(worker, 0)
 
 
 def _work(server: Connection, run: Run) -> None:
+    # Simulators draw their seeds from NumPy's generator, of which every worker inherits the same state.
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed()
     writing = threading.Lock()
 
     def tell(kind: str, content: object) -> None:

@@ -1,0 +1,7 @@
+# A simulator computed on after its provider had gone
+
+- **Showed.** With its keeper killed, a worker in an endless circuit ran on for ever. So did programs that a killed worker had started.
+- **Cause.** Only the keeper killed the worker, and only that one process.
+- **Fix.** A worker leads a process group, which the keeper kills, or the provider if the keeper is gone.
+- **Test.** `python/tests/test_isolation.py`.
+- **Cost and limits.** A busy worker still runs on if the provider and the keeper are killed at the same moment.

@@ -1,0 +1,34 @@
+"""The processes of an isolated device."""
+
+import subprocess
+import sys
+
+import pytest
+
+# Its worker starts a program, and then keeps the interpreter's lock. Both hold standard output open.
+PROVIDER = """
+import ctypes, os, signal, subprocess, sys, threading, time
+from reprise._apart import Apart
+
+def run(call, abandoned, write):
+    subprocess.Popen(["sleep", "90"])
+    write(b"begun")
+    ctypes.PyDLL(None).sleep(90)
+
+apart, begun = Apart(lambda: None, run), threading.Event()
+threading.Thread(target=apart.run, args=({"id": 1}, threading.Event(), lambda _: begun.set()), daemon=True).start()
+begun.wait()
+if sys.argv[1] == "keeper":
+    os.kill(apart._keeper, signal.SIGKILL)
+    while not apart.broken:
+        time.sleep(0.01)
+os.killpg(0, signal.SIGKILL)
+"""
+
+
+@pytest.mark.parametrize("killed", ["provider", "keeper"])
+def test_nothing_of_a_simulator_outlives_its_provider(killed):
+    done = subprocess.run(
+        [sys.executable, "-c", PROVIDER, killed], capture_output=True, timeout=45, start_new_session=True
+    )
+    assert done.returncode == -9, done.stderr

@@ -24,4 +24,4 @@ gets an error for each command that has no room. A session of an earlier release
 One circuit in a session took 5.5 ms, against 5.1 ms before, over 300 runs on a loaded machine. `submit` now needs the session's worker
 to be running, though not the log to be verified: a pushed receipt counts out of order.
 
-A cancellation still waits while the session is inside `book`, and frees its room only then.
+A cancellation still waits while the session is inside `book`, and frees its room only then. It is taken before any command starts.

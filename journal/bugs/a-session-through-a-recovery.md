@@ -7,6 +7,6 @@ It also drops those of epochs that a stream had vouched for. Open new sessions a
 
 **Cause.** A session knows a reply by its part and number, and nothing tells it that history has gone back.
 
-**What would fix it.** A stream's first response could say how many recoveries the cluster has had, and a session would end when that changes. To compare epochs is not enough: a cut-off node's are low too, and the cluster's soon catch up.
+**What would fix it.** A session could end when the header `Reprise-Recovery` rises, as [Python's do](python-through-a-recovery.md). To compare epochs is not enough: a cut-off node's are low too, and the cluster's soon catch up.
 
 **Test.** `TestASessionDropsNoNewReplyAfterHistoryWentBack`, which is expected to fail.

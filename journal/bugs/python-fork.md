@@ -8,4 +8,4 @@
   parent's `with` block ends nothing.
 - **Test.** `python/tests/test_forks.py`.
 - **Cost and limits.** Each child opens its own connections. Processes that share a session see gaps in its replies, and so wait for the
-  log. Handles still cannot be pickled, since they hold the token.
+  log. For pools that do not fork, see [pickled handles](python-pickled-handles.md).

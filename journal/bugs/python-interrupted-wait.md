@@ -4,5 +4,7 @@
 - **Cause.** A reply was counted as taken before it was stored.
 - **Fix.** It is stored first, and storing the latest one again changes nothing. The path takes no lock that is written in Python.
 - **Test.** `test_a_result_is_whole_wherever_its_first_wait_was_interrupted`, which interrupts at every line in turn.
+- **Also.** About one interrupt in 3,000 during a call left a lock of httpcore held, and the client hung for good. Those locks are wrapped in
+  Python, so the package puts bare ones in their place, for the whole process. `test_an_interrupt_leaves_no_lock_of_the_connections_held`.
 - **Cost and limits.** An interrupt between `receive` returning and the caller storing its value still loses that value, as with any
   function.

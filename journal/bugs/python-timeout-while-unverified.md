@@ -6,3 +6,5 @@
 - **Test.** `test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept`.
 - **Cost and limits.** A timeout can be passed by about a second, or by five if a node falls silent. A reply behind a gap still waits for
   verification. Sending is bounded by `retry_for`, not by the timeout.
+- **Open.** The connection holds that reply, but cannot tell that the gap is another client's, since a part numbers all its replies
+  together. `test_a_reply_that_follows_anothers_comes_while_nothing_is_verified` is expected to fail.

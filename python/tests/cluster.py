@@ -65,10 +65,12 @@ class Cluster:
     def zone(self, node: str) -> str:
         return ("UTC", "Pacific/Chatham", "America/Los_Angeles")[NODES.index(node) % 3]
 
-    def start(self, *nodes: str) -> None:
+    def start(self, *nodes: str, accept_loss: bool = False) -> None:
         for node in nodes:
             with (self.folder / "logs" / f"{node}.log").open("ab") as log:
                 command = [self.binary, "node", node, "--cluster", self.folder / "reprise.toml", "--stop-with-stdin"]
+                if accept_loss and node.startswith("journal"):
+                    command.append("--accept-loss")
                 self._processes[node] = subprocess.Popen(
                     command, env=os.environ | {"TZ": self.zone(node)}, stdin=subprocess.PIPE, stdout=log, stderr=log
                 )

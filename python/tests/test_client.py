@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pyarrow.parquet
 import pytest
-from cluster import ROOT, eventually
+from cluster import ROOT, Cluster, eventually
 from programs import ECHO
 
 import reprise
@@ -74,6 +74,16 @@ def test_a_bad_configuration_is_named(cluster, tmp_path):
     other_authority = reprise.Config.load(tmp_path / "other" / "client.json").ca
     with pytest.raises(reprise.ConfigError, match="another cluster's"):
         reprise.connect(dataclasses.replace(cluster.config, ca=other_authority)).devices()
+
+
+def test_one_node_with_another_authority_stops_no_client(cluster, tmp_path):
+    other = Cluster(cluster.binary, tmp_path / "other")
+    try:
+        endpoints = other.config.endpoints[0], *cluster.config.endpoints[1:]
+        with reprise.connect(dataclasses.replace(cluster.config, endpoints=endpoints)) as client:
+            assert client.devices()
+    finally:
+        other.stop()
 
 
 def test_a_job_is_private_until_shared(cluster, client):

@@ -9,7 +9,7 @@ from itertools import groupby
 
 import pytest
 from cluster import events, eventually, granted
-from programs import BELL, DICE, ECHO, HOLDER
+from programs import BELL, DICE, ECHO
 
 import reprise
 
@@ -72,7 +72,9 @@ def test_the_rest_of_a_window_is_taken_back_after_a_crash(client, admin, kind):
 def test_a_lost_acknowledgement_makes_one_job_and_one_charge(client, proxied, proxy, admin, user):
     admin.set_quota(user, 100)
     proxy.cut_after_bytes = 0
-    job = proxied.submit(source=HOLDER, args={"device": "quantum", "seconds": 30})
+    # The window is far off, since an open one is refunded while its agent lacks news.
+    far = "def main(args):\n    emit('booked', book('quantum', 30, at = now() + 3600).ok)\n    recv(kind = 'finish')"
+    job = proxied.submit(source=far)
     assert proxy.lost == 1
     eventually(lambda: job.telemetry("booked").num_rows)
     assert [status.id for status in client.jobs()] == [job.id]

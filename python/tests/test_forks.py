@@ -1,11 +1,18 @@
-"""What was made before a fork, used in the children."""
+"""What one process made, used in others."""
 
 import multiprocessing
 import os
+import pickle
+from functools import partial
 from itertools import islice
+from operator import methodcaller
 
 import pytest
 from programs import BELL, ECHO
+from qiskit import QuantumCircuit
+
+import reprise
+from reprise.qiskit import Sampler, get_backend
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
 _work = None
@@ -69,3 +76,47 @@ def test_records_that_were_begun_go_on_in_both_processes(client):
     begun = list(islice(firsts, 1))
     (in_child,) = in_pool(lambda _: list(firsts), [0])
     assert begun + in_child == begun + list(firsts) == [r.fields["ints"][0] for r in job.records("telemetry")]
+
+
+@pytest.fixture(scope="module", params=multiprocessing.get_all_start_methods())
+def pool_map(request):
+    with multiprocessing.get_context(request.param).Pool(2) as pool:
+        yield lambda work, arguments: pool.map_async(work, arguments, chunksize=1).get(120)
+
+
+def test_jobs_and_connections_pass_to_a_pool_and_back(client, pool_map):
+    job = client.submit(source=ECHO)
+    pool_map(job.send, range(40))
+    with job.connect() as connection:
+        assert pool_map(partial(connection.ask, timeout=60), range(10)) == list(range(10))
+    job.finish()
+    assert job.result(60) == 50
+
+    pool_map(methodcaller("close"), [client] * 4)
+    submit = partial(client.submit, None, source="def main(args): return args['n']")
+    assert [each.result(60) for each in pool_map(submit, [{"n": n} for n in range(6)])] == list(range(6))
+    with pytest.raises(reprise.JobFailed, match="division by zero"):
+        pool_map(methodcaller("result", 60), [client.submit(source="def main(args): return 1 // 0")])
+
+
+def test_sessions_and_batches_pass_to_a_pool_and_back(client, pool_map):
+    with client.session() as session:
+        batches = pool_map(partial(session.submit, shots=7), [[BELL] * n for n in range(1, 7)])
+        assert session.run(BELL, timeout=60).ok  # It passes over the replies to those.
+        outcomes = [batch.result(60) for batch in batches]
+        assert [[sum(each.counts.values()) for each in batch] for batch in outcomes] == [[7] * n for n in range(1, 7)]
+        assert pool_map(methodcaller("result", 60), batches) == outcomes
+
+
+def test_backends_and_their_jobs_can_be_pickled(client, monkeypatch):
+    def elsewhere(handle):
+        pickled = pickle.dumps(handle)
+        monkeypatch.setattr("reprise._pickling._known", {})
+        return pickle.loads(pickled)
+
+    circuit = QuantumCircuit(1)
+    circuit.measure_all()
+    with get_backend(client=client).session() as held:
+        assert held.target
+        job = elsewhere(Sampler(held)).run([circuit], shots=9)
+        assert elsewhere(job).result(60)[0].data.meas.num_shots == 9

@@ -17,7 +17,7 @@ def test_a_client_shows_the_latest_word_of_growth_that_it_has(cluster, tmp_path)
 
     transport = Transport(Config.load(file), None, retry_for_s=1)
     transport.close()
-    transport._http = httpx.Client(transport=httpx.MockTransport(answer))
+    transport._pool = httpx.Client(transport=httpx.MockTransport(answer))
     for _ in range(3):
         transport.call("WhoAmI", {})
     assert shown == ["saved", "later", "later"]

@@ -1,6 +1,7 @@
 """Waits that time out, or that Ctrl-C interrupts."""
 
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
@@ -25,13 +26,17 @@ def main(args):
 """
 
 
-def interrupted_at(line, call):
-    """Raises KeyboardInterrupt at the nth line that takes in replies, and says whether the call came that far."""
-    lines, package = count(1), Path(reprise.__file__).parent
+def takes_in_replies(code):
     names = {"_accept", "_read_log", "_take_pushed", "_file", "add", "_whole", "decode_payload"}
+    return code.co_name in names and Path(code.co_filename).parent == Path(reprise.__file__).parent
+
+
+def interrupted_at(line, call, within=takes_in_replies):
+    """Raises KeyboardInterrupt at the nth line of such code, and says whether the call came that far."""
+    lines = count(1)
 
     def trace(frame, event, _):
-        if frame.f_code.co_name not in names or Path(frame.f_code.co_filename).parent != package:
+        if not within(frame.f_code):
             return None
         if event == "line" and next(lines) == line:
             raise KeyboardInterrupt
@@ -64,6 +69,23 @@ def test_a_result_is_whole_wherever_its_first_wait_was_interrupted(client, admin
     assert line > 20
 
 
+def test_an_interrupt_leaves_no_lock_of_the_connections_held(cluster):
+    def locks(code):
+        return Path(code.co_filename).match("httpcore/_synchronization.py") and code.co_name != "__init__"
+
+    def interrupt_everywhere():
+        for line in count(1):
+            with reprise.connect(cluster.config) as client:
+                if not interrupted_at(line, client.devices, locks):
+                    return lines.append(line)
+                client.devices()
+
+    lines, thread = [], threading.Thread(target=interrupt_everywhere, daemon=True)
+    thread.start()
+    thread.join(60)
+    assert lines and lines[0] > 1
+
+
 @pytest.mark.parametrize("first", [1, -1], ids=["answered late", "never answered"])
 def test_a_question_that_timed_out_does_not_answer_the_next(client, first):
     with client.submit(source=LATE).connect() as connection:
@@ -93,6 +115,14 @@ def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(cluster
             second.receive(1)
         assert time.monotonic() - began < 15
     assert second.receive(60).value == "mine"
+
+
+@pytest.mark.known_bug("TimeoutError: the job has not replied yet")
+def test_a_reply_that_follows_anothers_comes_while_nothing_is_verified(cluster, client):
+    job = client.submit(source=ECHO)
+    with cluster.paused("worker-1", "worker-2"), job.connect() as first, job.connect() as second:
+        first.ask("number 1", timeout=60)
+        assert second.ask("number 2", timeout=1) == "number 2"
 
 
 def test_a_send_that_cannot_be_encoded_spoils_no_other(client):

@@ -28,6 +28,13 @@ def test_a_command_longer_than_its_booking_is_refused_and_spends_nothing(client,
     assert (len(granted(booking.job)), events(booking.job, "retry")) == (1, [])
 
 
+@pytest.mark.known_bug("DeviceError: the command failed")
+def test_a_command_longer_than_the_rest_of_its_booking_spends_nothing(client, slow):
+    with client.book(slow, 4) as booking:
+        booking.submit([reprise.Command(BELL, shots=500), reprise.Command(BELL, shots=3800)])
+        booking.run(BELL, shots=10, timeout=90)
+
+
 @pytest.mark.parametrize("stream", [False, True])
 def test_a_session_splits_a_command_over_its_windows(client, slow, stream):
     with client.session(slow, 1) as session:

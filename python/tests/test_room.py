@@ -16,7 +16,7 @@ def test_a_submission_waits_for_room_past_the_time_for_retries_and_says_why(clus
 
     transport = Transport(cluster.config, None, retry_for_s=0.05)
     transport.close()
-    transport._http = httpx.Client(transport=httpx.MockTransport(answer))
+    transport._pool = httpx.Client(transport=httpx.MockTransport(answer))
     assert transport.call("Submit", {}) == {"job": {"id": "7"}}
     assert [record.getMessage() for record in caplog.records if record.name == "reprise"] == [
         "waiting, since jobs hold 500 MiB"

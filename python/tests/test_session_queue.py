@@ -1,6 +1,7 @@
 """A session runs all that it takes, and says at once what it does not take."""
 
 import threading
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -47,16 +48,44 @@ def test_small_commands_can_fill_the_queue_and_be_cancelled(client):
     assert booking.job.status().state == "running"
 
 
-def test_what_is_taken_while_the_device_is_down_runs(client, admin, impatient):
-    admin.fail("beta/q1")
+@contextmanager
+def failed(client, admin, device):
+    admin.fail(device)
     try:
-        eventually(lambda: client.device("beta/q1").down)
+        eventually(lambda: client.device(device).down)
+        yield
+    finally:
+        admin.restore(device)
+
+
+def test_a_batch_that_is_cancelled_while_the_device_is_down_never_starts(client, admin):
+    with failed(client, admin, "beta/q1"):
+        session = client.session("beta/q1")
+        first, second = session.submit([BELL] * 5), session.submit([BELL] * 5)
+        first.cancel()
+        second.cancel()
+        kept = session.submit([BELL])
+    assert kept.result(60)[0].ok
+    assert {outcome.error for batch in (first, second) for outcome in batch.result(60)} == {"cancelled"}
+    session.close()
+    session.job.wait(60)
+    assert len(list(session.job.commands())) == 1
+
+
+@pytest.mark.known_bug("TimeoutError: session .* is still busy")
+def test_a_cancelled_batch_ends_while_the_device_is_down(client, admin):
+    with failed(client, admin, "beta/q1"):
+        batch = client.session("beta/q1").submit([BELL])
+        batch.cancel()
+        assert batch.result(3)[0].error == "cancelled"
+
+
+def test_what_is_taken_while_the_device_is_down_runs(client, admin, impatient):
+    with failed(client, admin, "beta/q1"):
         session, batches = client.session("beta/q1", memory_mib=16), []
         with pytest.raises(reprise.ApiError, match="has room for"):
             for _ in range(12):
                 batches.append(session.submit([LARGE] * 10, shots=1))
-    finally:
-        admin.restore("beta/q1")
     assert [outcome.ok for batch in batches for outcome in batch.result(60)] == [True] * 60
 
 

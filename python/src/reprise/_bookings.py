@@ -4,7 +4,6 @@ import json
 import threading
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from functools import cached_property
 from typing import TYPE_CHECKING
 
 from ._fork import PerProcess
@@ -30,17 +29,15 @@ class OwnBookings(PerProcess):
     def __init__(self, client: "Client") -> None:
         self._client = client
         self._sessions: dict[tuple[int, int], Session] = {}
+        self._user = ""
         super().__init__()
 
     def _enter_process(self) -> None:
         self._lock = threading.Lock()
 
-    @cached_property
-    def _user(self) -> str:
-        return str(self._client._transport.call("WhoAmI", {})["user"])
-
     def in_the_way(self, device: str, seconds: Seconds, project: str | None) -> Session | None:
         """Returns a booking that is open on a quantum device, or that a window of ``seconds`` there would wait for."""
+        self._user = self._user or self._client._transport.call("WhoAmI", {})["user"]
         jobs = list(self._client._pages("ListJobs", "jobs", {"owner": self._user, "liveOnly": True}))
         live = {int(job["id"]) for job in jobs}
         with self._lock:
@@ -76,7 +73,8 @@ class OwnBookings(PerProcess):
 
     def _session(self, job: int, args: Json, key: int) -> Session:
         with self._lock:
-            if (job, key) not in self._sessions:
+            known = self._sessions.get((job, key))
+            if not known or known._channel.recovery != self._client._transport.recovery:
                 self._sessions[job, key] = Session(self._client._transport, self._client.job(job), args, key)
             return self._sessions[job, key]
 

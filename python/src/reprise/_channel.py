@@ -4,7 +4,6 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from typing import TypeVar
 
 from ._fork import PerProcess
@@ -103,7 +102,7 @@ class Channel(PerProcess):
         self._sender = Sender(transport, job, since_epoch)
         self._log = LogReader(transport, job, ["sent"])
         self._log.through_epoch = max(since_epoch - 1, 0)
-        self._last_number = 0
+        self._last_number, self.recovery = 0, transport.recovery
         self._looks = _Looks()
         super().__init__()
 
@@ -142,6 +141,7 @@ class Channel(PerProcess):
     def send(self, values: Iterable[object], key: int, tag: int) -> Posted:
         """Saves messages that want replies."""
         address, since = self.listen(), self._sender.earliest_epoch()
+        self._check_history()
         self._sender.send(values, self._part, key, tag, want_reply=True)
         self._looks.soon()
         return Posted(self._transport, self._job, address, tag, since)
@@ -154,6 +154,11 @@ class Channel(PerProcess):
     def change_address(self) -> None:
         """Has the replies to later messages sent to a new address."""
         self._sender = self._sender.successor()
+
+    @property
+    def read_through(self) -> int:
+        """No reply of this epoch or an earlier one is still to be handed over."""
+        return self._log.through_epoch
 
     def is_own(self, reply: Json) -> bool:
         return reply["address"] in self._addresses
@@ -176,8 +181,10 @@ class Channel(PerProcess):
             except TimeoutError:
                 break
             finally:
-                with suppress(RuntimeError):  # It was not acquired.
+                try:  # noqa: SIM105 - KeyboardInterrupt can come inside suppress.
                     self._reading.release()
+                except RuntimeError:  # It was not acquired.
+                    pass
             if found:
                 break
             last_turn = deadline.passed
@@ -185,6 +192,7 @@ class Channel(PerProcess):
 
     def _advance(self, keep: Keep, deadline: Deadline) -> Status | None:
         """Reads for one turn. Returns the job's status if it has ended, and every reply has been handed over."""
+        self._check_history()
         if self._listener and self._may_rest:
             self._open_listener()
         if self._pushes.untaken:
@@ -235,6 +243,7 @@ class Channel(PerProcess):
         return found_own
 
     def _accept(self, keep: Keep, reply: Json, epoch: int) -> bool:
+        self._check_history()
         number = int(reply["number"])
         if number <= self._last_number:
             return False
@@ -244,6 +253,10 @@ class Channel(PerProcess):
         # Replies are numbered in order, so no earlier epoch has one that is still unread.
         self._log.through_epoch = max(self._log.through_epoch, epoch - 1)
         return True
+
+    def _check_history(self) -> None:
+        """After a recovery, the job may give the numbers of replies that were lost to new ones."""
+        self._transport.check_history(self.recovery, f"connect or attach to job {self._job} again")
 
 
 def _rest_others(newest: Listener) -> None:

@@ -27,10 +27,14 @@ class Sender(PerProcess):
         self._job = job
         self.seen_epoch = seen_epoch
         """No later message is placed before this epoch."""
+        self._recovery = transport.recovery
         super().__init__()
 
     def _enter_process(self) -> None:
         self._lock = threading.Lock()
+        self._begin_session()
+
+    def _begin_session(self) -> None:
         self._acknowledged: dict[int, int] = {}
         self._in_doubt: dict[int, Json] = {}
         self.session = secrets.token_hex(16)
@@ -41,11 +45,18 @@ class Sender(PerProcess):
         common = {"job": self._job, "part": part, "key": key, "tag": tag, "wantReply": want_reply}
         payloads = [encode_payload(value) for value in values]
         with self._lock:
-            # Their numbers may be taken, and a new message under one of them would be dropped as a repeat.
-            if part in self._in_doubt:
-                self._settle(part)
-            for group in _request_sized(payloads):
-                self._save(part, [common | {"payload": payload} for payload in group])
+            try:
+                self._transport.check_history(self._recovery, "this message was not sent")
+                # Their numbers may be taken, and a new message under one of them would be dropped as a repeat.
+                if part in self._in_doubt:
+                    self._settle(part)
+                for group in _request_sized(payloads):
+                    self._save(part, [common | {"payload": payload} for payload in group])
+            except ApiError as error:
+                if error.code == "data_loss":  # The caller has been told, and the lane may lack this session's numbers.
+                    self._begin_session()
+                    self.seen_epoch, self._recovery = 0, self._transport.recovery
+                raise
 
     def successor(self) -> "Sender":
         """Returns a sender of another session, whose messages follow all of this one's."""
@@ -68,7 +79,7 @@ class Sender(PerProcess):
     def _settle(self, part: int) -> None:
         request = self._in_doubt[part]
         try:
-            response = self._transport.call("Send", request)
+            response = self._transport.call("Send", request, 0, None, None, self._recovery)
         except ApiError as error:
             if error.code in _NEVER_SAVED:
                 del self._in_doubt[part]

@@ -8,14 +8,17 @@ import logging
 import random
 import ssl
 import struct
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cached_property
+from dataclasses import replace
 
+import httpcore
 import httpx
 
 from ._fork import PerProcess
+from ._pickling import Portable, Recipe
 from ._wire import Deadline, Json, parse_json
 from .config import Config
 from .errors import ApiError, ConfigError, NotFound, Unavailable
@@ -47,11 +50,17 @@ class NoRoom(Transient):
 
 RETRYABLE = (Transient, httpx.TransportError)
 
+# httpcore wraps its locks in Python, where KeyboardInterrupt can leave one held and every later call waiting for it.
+# The bare ones do the same and have no such moment.
+for _user_of_locks in httpcore.ConnectionPool, httpcore.HTTPConnection, httpcore.HTTP11Connection:
+    _names = _user_of_locks.__init__.__globals__
+    _names.update(dict.fromkeys(_names.keys() & {"Lock", "ThreadLock"}, threading.Lock))
 
-class Transport(PerProcess):
+
+class Transport(PerProcess, Portable):
     """The connections of one client. It is safe for concurrent use, and a forked child opens its own."""
 
-    def __init__(self, config: Config, user: str | None, retry_for_s: float) -> None:
+    def __init__(self, config: Config, user: str | None, retry_for_s: float, recovery: int = 0) -> None:
         try:
             tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             tls.load_verify_locations(cadata=config.ca)
@@ -61,24 +70,41 @@ class Transport(PerProcess):
         if user is not None:
             headers[b"Reprise-User"] = user.encode()
         self._tls, self._headers = tls, headers
+        self._config, self._user, self._shared = config, user, False
         self.endpoints = config.endpoints
         self.retry_for_s = retry_for_s
         self.preferred = 0
         self.reached = False
+        self.recovery = recovery
+        """Rises when the cluster recovers from a lost majority. Its history may then have gone back."""
         self._topology_version, self._growth = 0, config.growth
         self._now, self._heard_at = (0, ""), 0.0
         super().__init__()
 
     def _enter_process(self) -> None:
-        vars(self).pop("_http", None)
+        self._opening = threading.Lock()
+        self._pool: httpx.Client | None = None
 
-    @cached_property
+    def _recipe(self) -> Recipe:
+        config = replace(self._config, endpoints=self.endpoints, growth=self._growth)
+        return Transport, (config, self._user, self.retry_for_s, self.recovery)
+
+    def _arrived(self) -> None:
+        self._shared = True
+
+    @property
     def _http(self) -> httpx.Client:
-        # Each open stream holds a connection, so the pool has no limit of its own.
-        return httpx.Client(verify=self._tls, headers=self._headers, limits=httpx.Limits(max_keepalive_connections=32))
+        # Python 3.11's cached_property has one lock for the class, which a child may inherit held.
+        with self._opening:
+            if self._pool is None:
+                # Each open stream holds a connection, so the pool has no limit of its own.
+                limits = httpx.Limits(max_keepalive_connections=32)
+                self._pool = httpx.Client(verify=self._tls, headers=self._headers, limits=limits)
+            return self._pool
 
     def close(self) -> None:
-        self._http.close()
+        if not self._shared:  # or else a pool's next task has the same one
+            self._http.close()
 
     @property
     def closed(self) -> bool:
@@ -91,10 +117,11 @@ class Transport(PerProcess):
         takes_s: float = 0,
         headers: Mapping[str, str] | None = None,
         deadline: Deadline | None = None,
+        recovery: int | None = None,
     ) -> Json:
         """Makes a unary call, for which a healthy node may need ``takes_s`` seconds.
 
-        It raises TimeoutError in place of trying again after the ``deadline``.
+        It raises TimeoutError in place of trying again after the ``deadline``, and ApiError after a later ``recovery``.
         """
         body, attempts = _encode(request), Attempts(self, takes_s, deadline)
         while True:
@@ -105,7 +132,14 @@ class Transport(PerProcess):
                     answer: Json = json.loads(response.read())
                     return answer
             except RETRYABLE as error:
+                if recovery is not None:
+                    self.check_history(recovery, "the job's records show which messages it has")
                 attempts.failed(error)
+
+    def check_history(self, recovery: int, advice: str) -> None:
+        """Raises ApiError if what was learnt since that recovery may no longer hold."""
+        if recovery != self.recovery:
+            raise ApiError("data_loss", f"the cluster was recovered, and may have lost its latest inputs; {advice}")
 
     def recently(self) -> tuple[int, str]:
         """Returns a recent epoch and time, by which the cluster can tell new requests from late retries."""
@@ -165,6 +199,7 @@ class Transport(PerProcess):
             self.reached = True
             epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
             self._now, self._heard_at = (max(int(epoch) - _EPOCH_SLACK, 0), now), time.time()
+            self.recovery = max(self.recovery, int(response.headers.get("Reprise-Recovery", 0)))
             self._learn(response.headers.get("Reprise-Endpoints", "0"))
             self._growth = response.headers.get("Reprise-Growth", self._growth)
             if response.status_code != httpx.codes.OK:
@@ -190,6 +225,7 @@ class Attempts:
         self._takes_s = takes_s
         self._node = transport.preferred
         self._told = False
+        self._untrusted: dict[str, str] = {}
         self.progressed()
 
     def progressed(self) -> None:
@@ -212,7 +248,11 @@ class Attempts:
         """Returns when it is time for the next attempt, or raises why there is none."""
         transport, nodes = self._transport, len(self._transport.endpoints)
         cause = f"{self.endpoint}: {error or type(error).__name__}"
-        if _is_untrusted(error):
+        if _is_untrusted(error):  # One node may have missed a change of the authority.
+            self._untrusted[self.endpoint] = cause
+        never_reached = self._failures + 1 >= 2 * nodes and not transport.reached
+        if len(self._untrusted) >= nodes or (self._untrusted and never_reached):
+            cause = min(self._untrusted.values())
             raise ConfigError(f"{cause}; the configuration is another cluster's, or is out of date") from error
         if isinstance(error, NoRoom):
             if not self._told:
@@ -223,7 +263,7 @@ class Attempts:
             return
         self._failures += 1
         self._silences += isinstance(error, httpx.TimeoutException)
-        if self._failures >= 2 * nodes and not transport.reached:
+        if never_reached:
             advice = "start it with `reprise up`, or check REPRISE_CONFIG"
             raise Unavailable("unavailable", f"cannot reach the cluster ({cause}); {advice}") from None
         pause = self._pause(error)

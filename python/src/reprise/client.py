@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack
 
 from ._bookings import OwnBookings, booking_rules
+from ._pickling import Portable, Recipe
 from ._replays import result_of
 from ._shapes import fill
 from ._text import read_program
@@ -22,7 +23,7 @@ from .config import Config
 from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
 from .past import Counterfactual
-from .session import Batch, Session, Together
+from .session import Batch, Session, Together, _found_batch
 from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
@@ -64,13 +65,19 @@ def connect(
     return Client(Transport(config if isinstance(config, Config) else Config.load(config), user, seconds_of(retry_for)))
 
 
-class Client:
-    """A connection to a cluster, from :func:`connect`. It is safe for concurrent use."""
+class Client(Portable):
+    """A connection to a cluster, from :func:`connect`. It is safe for concurrent use.
+
+    It can be pickled, as can all that comes from it. The pickle holds the token.
+    """
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._bookings = OwnBookings(self)
         self.admin = Admin(transport)
+
+    def _recipe(self) -> Recipe:
+        return Client, (self._transport,)
 
     def __enter__(self) -> Self:
         return self
@@ -214,8 +221,7 @@ class Client:
         parts = re.fullmatch(r"([0-9]+)-([0-9a-f]+)", id)
         if not parts:
             raise ValueError(f"{id!r} is not the id of a batch, which looks like '12-9f3c0d1e5a7b'")
-        session, tag = self.attach(int(parts[1])), int(parts[2], 16)
-        return Batch(session, tag, session._answers(tag))
+        return _found_batch(self.attach(int(parts[1])), int(parts[2], 16))
 
     def devices(self) -> list[Device]:
         return [Device._parse(device) for device in self._transport.call("ListDevices", {}).get("devices", ())]

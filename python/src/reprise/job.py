@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
+from ._pickling import Portable, Recipe
 from ._replays import REPLAY_QUEUE_S, Replays
 from ._sender import Sender
 from ._transport import Transport
@@ -21,7 +22,7 @@ if TYPE_CHECKING:
 _POLL_S = 2.0
 
 
-class Job(Replays):
+class Job(Replays, Portable):
     """A job in the cluster. It runs on without this object, and ``Client.job(id)`` finds it again."""
 
     def __init__(self, transport: Transport, status: Status) -> None:
@@ -29,6 +30,9 @@ class Job(Replays):
         self._status = status
         self._sender = Sender(transport, status.id)
         self.id = status.id
+
+    def _recipe(self) -> Recipe:
+        return Job, (self._transport, self._status)
 
     def __repr__(self) -> str:
         return f"<Job {self.id} {self._status.name!r}>"
@@ -76,7 +80,11 @@ class Job(Replays):
 
     def connect(self, part: int = 0) -> Connection:
         """Opens a two-way connection to one part."""
-        return Connection(self._transport, self.id, part, self._status_by)
+        # Nothing sent from now on is answered earlier, so an old job's log need not be read.
+        since = int(self._transport.call("GetCluster", {}).get("verifiedEpoch", 0))
+        connection = Connection(self._transport, self.id, part, self._status_by, since)
+        connection._channel.listen()
+        return connection
 
     def records(self, *kinds: str, follow: bool = False) -> Iterator[Record]:
         """Yields the job's records so far, of these kinds or all. With ``follow``, goes on until it ends."""

@@ -3,12 +3,12 @@
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Self
 
 from ._channel import Channel, Posted
 from ._fork import PerProcess
+from ._pickling import Portable, Recipe
 from ._transport import Transport
 from ._wire import Deadline, Json, Seconds, decode_payload
 from .views import Status
@@ -23,18 +23,21 @@ class Reply:
     epoch: int
 
 
-class Connection(PerProcess):
+class Connection(PerProcess, Portable):
     """Sends to one part of a job, and receives each of its replies once and in order.
 
-    In a forked child it is a connection of its own, which gets the replies to what that child sends.
+    In another process it is a connection of its own, which gets the replies to what that process sends.
     """
 
-    def __init__(self, transport: Transport, job: int, part: int, status: Callable[[Deadline], Status]) -> None:
-        # Nothing sent from now on is answered earlier, so an old job's log need not be read.
-        since = int(transport.call("GetCluster", {}).get("verifiedEpoch", 0))
+    def __init__(
+        self, transport: Transport, job: int, part: int, status: Callable[[Deadline], Status], since: int
+    ) -> None:
+        self._place = transport, job, part, status
         self._channel = Channel(transport, job, part, status, since_epoch=since)
         super().__init__()
-        self._channel.listen()
+
+    def _recipe(self) -> Recipe:
+        return Connection, (*self._place, self._channel.read_through)
 
     def _enter_process(self) -> None:
         self._asking = threading.RLock()
@@ -79,8 +82,10 @@ class Connection(PerProcess):
             self._unanswered = False
             return reply.value
         finally:
-            with suppress(RuntimeError):  # It was not acquired.
+            try:  # noqa: SIM105 - KeyboardInterrupt can come inside suppress.
                 self._asking.release()
+            except RuntimeError:  # It was not acquired.
+                pass
 
     def receive(self, timeout: Seconds | None = None) -> Reply:
         """Returns the next reply. Raises JobEnded once there can be no more."""

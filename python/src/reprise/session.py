@@ -14,6 +14,7 @@ from numbers import Integral
 from typing import Any, Self
 
 from ._channel import Channel, Posted
+from ._pickling import Portable, Recipe
 from ._transport import Transport
 from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
 from .errors import ApiError, DeviceError, JobEnded, RepriseError, Unavailable
@@ -165,6 +166,10 @@ class Batch:
     def __repr__(self) -> str:
         return f"<Batch {self.id}>"
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        # The session in the other process may have passed over this batch's replies already.
+        return _found_batch, (self.session._reader(), self._tag, self.total)
+
     @property
     def total(self) -> int | None:
         """How many commands it has. One that was found again knows that from its first outcome on."""
@@ -195,8 +200,14 @@ class Batch:
         return dict(sorted(self._answers.outcomes.copy().items()))
 
 
-class Session:
-    """Holds device time across many calls. It is safe for concurrent use, by threads and by forked processes.
+def _found_batch(reader: "Session", tag: int, total: int | None = None) -> Batch:
+    answers = reader._answers(tag)
+    answers.total = answers.total or total
+    return Batch(reader, tag, answers)
+
+
+class Session(Portable):
+    """Holds device time across many calls. It is safe for concurrent use, by threads and by processes.
 
     Leaving its ``with`` block closes it; leaving by an exception other than a timeout also abandons
     unfinished commands.
@@ -210,7 +221,8 @@ class Session:
         self._transport = transport
         self._args = args
         self._keys = devices if key is None else [key]
-        self._reattached = reattached
+        self._position, self._reattached = key, reattached
+        self._twin: Session | None = None
         self._open: dict[int, _Answers] = {}
         self._receipts: _Receipts = {}
         peek = partial(_note_receipt, self._receipts)
@@ -219,6 +231,16 @@ class Session:
         self._entered_in = os.getpid()
         self.job = job
         self.id = job.id
+
+    def _recipe(self) -> Recipe:
+        return Session, (self._transport, self.job, self._args, self._position, self._reattached)
+
+    def _reader(self) -> "Session":
+        """This session, as one that can be asked for any batch."""
+        if self._reattached:
+            return self
+        self._twin = self._twin or Session(self._transport, self.job, self._args, self._position, reattached=True)
+        return self._twin
 
     def __repr__(self) -> str:
         return f"<Session {self.id}>"
@@ -344,7 +366,7 @@ class Session:
             reader = Session(self._transport, self.job, self._args, None, reattached=True)
         replies = (record.fields for record in self.job.records("sent") if "payload" in record.fields)
         tags = dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"])
-        return [Batch(reader, tag, reader._answers(tag)) for tag in tags]
+        return [_found_batch(reader, tag) for tag in tags]
 
     def close(self) -> None:
         """Ends the session once its queued commands have run, without waiting. Their outcomes stay readable."""

@@ -248,8 +248,29 @@ def cancel_queued(state, tag):
         else:
             state["backlog"].append(m)
 
+def cancelled_meanwhile(state, request):
+    """Takes the messages that came while the session was booking, and says whether one cancels this request."""
+    send(me(), "caught up")
+    cancelled = False
+    while True:
+        m = recv(kind = "message")
+        if m.value == "caught up":
+            return cancelled
+        if m.value == {"hold": True}:
+            answer_hold(state, m, None)
+        elif m.value == {"cancel": True}:
+            cancel_queued(state, m.tag)
+            cancelled = cancelled or m.tag == request.tag
+        else:
+            state["backlog"].append(m)
+
 def run_round(state, args, request, tasks):
     """Runs the first tasks in the present window, and returns all that are left."""
+    if cancelled_meanwhile(state, request):
+        for task in tasks:
+            answer(request, task, error = "cancelled")
+        state["stay"] = None
+        return []
     window, running, streamed = state["window"], {}, 0
     for task in tasks[:IN_FLIGHT]:
         running[start_piece(request, task, window)] = task

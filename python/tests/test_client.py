@@ -134,11 +134,12 @@ def test_messages_reach_the_part_that_they_name(client):
 
 
 def test_dropped_connections_leave_no_threads(client):
+    earlier = set(threading.enumerate())
     job = client.submit(source=ECHO)
     for n in range(5):
         assert job.connect().ask(n, timeout=60) == n
     gc.collect()
-    eventually(lambda: all(thread.name != "reprise-replies" for thread in threading.enumerate()))
+    eventually(lambda: all(thread.name != "reprise-replies" for thread in set(threading.enumerate()) - earlier))
 
 
 EMITTER = """

@@ -112,6 +112,7 @@ def test_backends_and_their_jobs_can_be_pickled(client, monkeypatch):
     def elsewhere(handle):
         pickled = pickle.dumps(handle)
         monkeypatch.setattr("reprise._pickling._known", {})
+        monkeypatch.setattr("reprise._pickling._recent", [])
         return pickle.loads(pickled)
 
     circuit = QuantumCircuit(1)

@@ -146,9 +146,9 @@ def test_the_command_that_meets_each_windows_end_is_not_given_up(client, admin):
 
 def test_sessions_whose_results_are_unread_keep_few_threads(client, monkeypatch):
     monkeypatch.setattr("reprise._channel._IDLE_S", 0)
-    batches = []
+    batches, earlier = [], set(threading.enumerate())
     for _ in range(40):
         batches.append((session := client.session()).submit([BELL], shots=1))
         session.close()
-    eventually(lambda: sum(thread.name == "reprise-replies" for thread in threading.enumerate()) <= 20)
+    eventually(lambda: sum(thread.name == "reprise-replies" for thread in set(threading.enumerate()) - earlier) <= 20)
     assert all(batch.result(60)[0].ok for batch in batches)

@@ -21,7 +21,9 @@ def test_a_client_is_told_that_history_went_back(grid, tmp_path):
     job, session = client.submit(source=ECHO), client.session()
     connection, data = job.connect(), grid.folder / "data"
     assert connection.ask("kept", timeout=60) == "kept"
-    job.send("kept")
+    with grid.killed("journal-2"):  # What is saved now is on journal-1, and so is all that came before.
+        job.send("kept")
+        session.hold(60)
     with grid.killed(*NODES):
         shutil.copytree(data / "journal-1", tmp_path / "image")
     for _ in range(3):

@@ -101,6 +101,21 @@ def test_a_command_that_the_job_cannot_read_is_refused(client, before):
         assert repr(session.submit([Command(BELL, label=label)]).result(60)[0].label) == repr(label)
 
 
+def test_an_interrupted_submit_leaves_no_part_of_a_batch_to_run(client, monkeypatch):
+    booking = far_booking(client)
+    send = booking._channel.send
+
+    def interrupted(*arguments):
+        send(*arguments)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(booking._channel, "send", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        booking.submit([LARGE] * 20)
+    (part,) = eventually(booking.batches)
+    assert {outcome.error for outcome in eventually(part.so_far).values()} == {"cancelled"}
+
+
 def test_a_session_that_has_ended_takes_nothing(client):
     with client.session() as session:
         pass

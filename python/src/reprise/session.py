@@ -346,16 +346,17 @@ class Session(Portable):
                 raise self._is_closed()
             return refused
 
-        # The first message asks for room for all, so that a batch is taken whole or not at all.
-        if refused := refusal(messages[:1]):
-            return int(refused["free"])
         try:
+            # The first message asks for room for all, so that a batch is taken whole or not at all.
+            if refused := refusal(messages[:1]):
+                return int(refused["free"])
             for start in range(1, len(messages), _MAX_UNTAKEN_MESSAGES):
                 if refused := refusal(messages[start : start + _MAX_UNTAKEN_MESSAGES]):
                     raise self._full(refused["free"])
-        except ApiError as error:
-            if not isinstance(error, Unavailable):
-                self._tell({"cancel": True}, tag)
+        except (ApiError, KeyboardInterrupt) as error:
+            if len(messages) > 1 and not isinstance(error, Unavailable):
+                with suppress(RepriseError):  # The first error is the one to show.
+                    self._tell({"cancel": True}, tag)
             raise
         return None
 

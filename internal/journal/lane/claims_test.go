@@ -31,3 +31,14 @@ func TestOnlyWaitsOneAfterAnotherMakeATwinTardy(t *testing.T) {
 		t.Errorf("a twin that is prompt again still has %d against it", count)
 	}
 }
+
+func TestAWorkersWordSettlesOnlyEpochsThatAreAgreed(t *testing.T) {
+	d := &dataDuties{leader: &leader{verifier: newVerifier(1, 0)}}
+	shard := d.verifier.shards[0]
+	shard.Run(1, 1, 0).Add(0, 10, nil)
+	shard.Run(2, 2, 0).Add(0, 4, nil)
+	shard.Compare(2)
+	if ahead, modest, unknown := d.settledBy(0, 1, 10), d.settledBy(0, 1, 3), d.settledBy(0, 3, 10); ahead != 4 || modest != 3 || unknown != 0 {
+		t.Errorf("want epochs 4, 3 and 0, got %d, %d and %d", ahead, modest, unknown)
+	}
+}

@@ -28,8 +28,10 @@ type touch struct {
 // mismatch logs that what one copy alone has sent has taken effect. Several replicas may report the same.
 func (g *Grid) mismatch(id uint64, d *journalpb.Divergence) {
 	touches := g.touchesOf(d.Sends)
-	if id != g.omitted && slices.ContainsFunc(touches, (*touch).isNews) {
-		g.logMismatch(id, d, touches)
+	// Whether this fault arises may depend on an earlier one, so it must not reach a job for another's sake.
+	news := slices.DeleteFunc(slices.Clone(touches), func(t *touch) bool { return !t.isNews() })
+	if id != g.omitted && len(news) > 0 {
+		g.logMismatch(id, d, news)
 	}
 	// This stands for the parts' own last requests, and like those it does not depend on the fault.
 	for _, t := range touches {

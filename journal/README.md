@@ -108,6 +108,7 @@ from, and *early trials* are the measurements behind it.
 | [closed-loops](closed-loops.md) | Timing commands and their results, agents with many devices, and 40,000 tokens |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [measurements](measurements.md) | Full runs and scorecards from after the first release |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes of semantics 3 cost on the main workload |
 | [lanes-and-epochs](lanes-and-epochs.md) | One data lane against many, and the epoch length |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |

@@ -129,9 +129,10 @@ func (c *shardCopy) reviewReplies() {
 func (u *undelivered) advance(marker model.Seal) {
 	inForce, err := rules.For(marker.Semantics)
 	u.waived = err == nil && !inForce.AnswersForReplies()
-	u.timeline.Note(marker.Epoch, marker.Time)
 	switch marker.Epoch {
 	case u.unknown + 1:
+		// A copy never sees its checkpoint's marker. Later copies judge that epoch by this time too.
+		u.timeline.Note(u.unknown, marker.Time)
 		u.afterUnknown = marker.Time
 	case u.verified:
 		if u.verified = 0; u.afterUnknown+replies.MarginTime <= marker.Time {
@@ -139,6 +140,7 @@ func (u *undelivered) advance(marker model.Seal) {
 		}
 		u.from = min(u.from, cmp.Or(u.unknown, replies.Never))
 	}
+	u.timeline.Note(marker.Epoch, marker.Time)
 }
 
 func (c *shardCopy) nameDelivered(through model.Epoch) {

@@ -104,6 +104,9 @@ func TestProgramThatTheGridLacksIsSentAgain(t *testing.T) {
 	if job := submit(t, c.client(c.token, c.endpoints[0]), echoProgram); job.State != reprisev1.JobState_JOB_STATE_RUNNING {
 		t.Fatal(job)
 	}
+	if jobs := call(t, c.operator, client.API.ListJobs, &reprisev1.ListJobsRequest{}).Jobs; len(jobs) != 1 {
+		t.Errorf("one request is these jobs: %v", jobs)
+	}
 }
 
 func TestBadRequestsNameTheCause(t *testing.T) {

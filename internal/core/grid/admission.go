@@ -63,7 +63,7 @@ func startSize(program *journalpb.Program, s *journalpb.Submit) int {
 }
 
 func (g *Grid) submit(s *journalpb.Submit) {
-	if g.isRetry(s) || g.mayBeForgotten(s) {
+	if g.isRetry(s) || g.mayBeForgotten(s) || g.lacksProgram(s) {
 		return
 	}
 	if s.Spec == nil {
@@ -119,6 +119,12 @@ func (g *Grid) isRetry(s *journalpb.Submit) bool {
 	lackedProgram := earlier != nil && earlier.info.State == reprisev1.JobState_JOB_STATE_REFUSED &&
 		earlier.info.Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM
 	return seen && (!lackedProgram || s.Program == nil)
+}
+
+// lacksProgram reports whether a submission names a program that the grid does not hold. Its gateway finds no job, and sends the program.
+func (g *Grid) lacksProgram(s *journalpb.Submit) bool {
+	_, known := g.programs.Get(string(s.ProgramHash))
+	return s.Program == nil && !known && g.Rules().DropsBareSubmissions()
 }
 
 // mayBeForgotten reports whether the request id can have been used, and forgotten, since it was last known to be new.

@@ -12,4 +12,4 @@ the question. A call takes no doubtful push, and reads the log at once. Among th
 
 **Cost.** A reply from another part, or from one that has written to another part since an earlier epoch, now waits for its epoch to be verified. So does one whose question came before both copies began.
 
-**Not covered.** Workers of earlier releases mark nothing. An address that reaches another part only by way of a service or a device goes unnoticed, which matters if both parts then reply to it.
+**Not covered.** Workers of earlier releases mark nothing. An address that reaches another part only by way of a service or a device goes unnoticed, which matters if both parts then reply to it. That is [still open](an-address-passed-on-by-a-service.md).

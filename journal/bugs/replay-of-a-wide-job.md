@@ -11,4 +11,5 @@ A query of the log that finds no room derives one shard at a time.
 
 **Cost.** Such a replay uses fewer cores, and such a query starts from a checkpoint for each turn.
 
-**What remains.** A rerun runs all parts at once, as they talk to each other. One that does not fit is refused, and can be run on an evidence file on a larger machine.
+**Open.** A rerun runs all parts at once, as they talk to each other. One that does not fit is refused, and can be run on an evidence file on a larger machine.
+`TestAJobRerunsWhereItReplays` is expected to fail.

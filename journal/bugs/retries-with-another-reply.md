@@ -8,4 +8,4 @@
 
 **Tests.** `TestARetryReturnsTheFirstOfManyReplies`, `TestARetryToMoreJobsThanLogsCanBeOpenReturnsTheirReplies`.
 
-**Cost.** A retry waits until its reply is verified. A first attempt still takes the first push, which is a later reply only if the job sent several and both copies' pushes of the first were lost.
+**Cost.** A retry waits until its reply is verified. A first attempt takes a push [only if its copy knows it to be the first reply](a-later-reply-for-a-lost-one.md).

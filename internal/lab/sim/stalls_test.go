@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
+)
+
+var farCommandsJob = compiled("far.star", []byte(`
+def operate():
+    for wait in (3, 9):
+        run(book("p0/q1", 0.2, at = now() + wait, wait = False), "once", wait = False)
+    sleep(12)
+
+def main(args):
+    spawn(operate, domain = "quantum", watch = True)
+    recv(kind = "exit")
+`))
+
+// The first window begins 2 s into the stall, and the second 8 s.
+func TestAWindowThatALongStallOfItsLaneCostsIsAFault(t *testing.T) {
+	knownbug.Fails(t, `1 of 2 commands ran, and no fault says so`)
+	w := cast(0, nil)
+	w.net.After(500*time.Millisecond, func() {
+		w.client.submitProgram(farCommandsJob(), new(reprisev1.JobSpec))
+		w.client.jobs[len(w.client.jobs)-1].ending = true
+	})
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		_, feed := msg.(*meshpb.Feed)
+		return !feed || to.Node.Role() != model.Worker || w.net.Now() < 1500*time.Millisecond || w.net.Now() >= 11*time.Second
+	})
+	if p := mustKeepPromises(t, w); len(w.devices.runs) != 2 && len(p.faults) == 0 {
+		t.Errorf("%d of 2 commands ran, and no fault says so", len(w.devices.runs))
+	}
+}

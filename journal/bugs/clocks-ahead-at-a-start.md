@@ -12,3 +12,6 @@ the clocks as a running cluster does: it names them, and jumps after a hundredth
 **Cost.** After a true stop with bookings in it, logical time is behind for that wait, and the next windows run then. Clocks are still believed if nothing is booked in between.
 
 **What failed.** The first version also went on from the last seal after a recovery, and so would have opened the windows of the lost stretch again. A start now follows its clocks if a topology lies after the last seal.
+
+**Found later.** After a true stop, a window that had begun during it and was still open after the jump never opened, and its job waited for ever. The jump also moved the time at which the agent
+held itself to have started, so it left that window to an earlier incarnation. With leases the grid sees to that, and the agent takes every window that it is told of: `TestNoCommandIsLeftWaitingAfterALongStop`.

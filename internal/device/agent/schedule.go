@@ -139,9 +139,9 @@ func (a *Agent) addWindow(granted *journalpb.Window) {
 		return
 	}
 	d := a.byName[granted.GetDevice()]
-	// An earlier incarnation may have run commands in a window that has begun,
-	// and this one may have in a window so old that it is forgotten.
-	if d == nil || start < a.startedAt() || end <= a.gridTime {
+	// An earlier incarnation may have run commands in a window that has begun, and this one may have in a window so old that it
+	// is forgotten. With leases the grid rules out the first, and announces a window late if logical time has jumped into it.
+	if d == nil || !a.lease.inForce && start < a.startedAt() || end <= a.gridTime {
 		return
 	}
 	w := &window{

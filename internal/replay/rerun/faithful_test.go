@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const measureMain = `
@@ -336,4 +337,38 @@ def measure():
 		}
 		l.wantSame(job, l.changed(source, "5.0", "6.0"))
 	})
+}
+
+// rerunLateListener has one process run ahead, while another sleeps before it listens for a client's message.
+func rerunLateListener(l lab, betweenCommands string) {
+	source := `
+def measure():
+    w = book("quantum", 5.0)
+    for i in range(60):
+        run(w, "circuit", inputs = {"i": i})
+        ` + betweenCommands + `
+
+def serve():
+    listen([me()])
+    return recv().value
+
+def main(args):
+    spawn(measure, domain = "quantum")
+    sleep(1.5)
+    spawn(serve, watch = True)
+    return recv(kind = "exit").value
+`
+	id := l.submit(source, nil)
+	l.Run(170)
+	l.Send(id, 0, model.Item{Flags: model.FlagJSON, Payload: []byte("7")})
+	l.wantSame(l.wait(id), l.changed(source, "5.0", "6.0"))
+}
+
+func TestAMessageWaitsForAProcessThatIsNotAhead(t *testing.T) {
+	underAllRules(t, func(l lab) { rerunLateListener(l, "pass") })
+}
+
+func TestAMessageWaitsForAProcessThatIsNotAheadWhileAnotherSleepsToo(t *testing.T) {
+	knownbug.Fails(t, `still waits for a message`)
+	rerunLateListener(newLab(t, 1, rules.Latest()), "sleep(0.7 if i == 59 else 0)")
 }

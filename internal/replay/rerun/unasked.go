@@ -1,6 +1,8 @@
 package rerun
 
 import (
+	"slices"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -36,6 +38,12 @@ func (p *recordedPart) noteUnasked(in model.Input) {
 	}
 }
 
+func (p *recordedPart) noteTimer() {
+	if last := len(p.fired) - 1; p.wake != 0 && p.wake <= p.now && (last < 0 || p.fired[last] < p.wake) {
+		p.fired = append(p.fired, p.wake)
+	}
+}
+
 // cameEarly reports whether the unasked messages of the tape's next input have arrived already.
 func (p *part) cameEarly(in *model.Input) bool {
 	if len(unaskedIn(in)) == 0 {
@@ -52,7 +60,12 @@ func (p *part) nextUnasked() model.Time {
 	if p.ahead == 0 || p.unaskedGiven >= len(p.recorded.unasked) {
 		return 0
 	}
-	return p.recorded.unasked[p.unaskedGiven].at - p.ahead
+	// A timer that the job had too is of a process that is not ahead. What that does next, such as to listen, came before the message.
+	at, wake := p.recorded.unasked[p.unaskedGiven].at, p.set.Wake()
+	if _, onTime := slices.BinarySearch(p.recorded.fired, wake); onTime && wake <= at {
+		return 0
+	}
+	return at - p.ahead
 }
 
 // giveUnasked lets those arrive whose time has come.

@@ -43,6 +43,8 @@ type recordedPart struct {
 	// unasked has what came from clients and callers until it was finishing.
 	unasked   []unaskedInput
 	finishing bool
+	// fired has the times of the timers that came due, in order.
+	fired []model.Time
 
 	recordedMail
 }
@@ -106,6 +108,7 @@ func (p *recordedPart) Input(in *model.Input) {
 		seal, _ := in.Seal() // the replay fails on a marker that cannot be read
 		if p.epoch, p.now = seal.Epoch, seal.Time; keepsTape {
 			p.tape = append(p.tape, epoch{seal: seal, wake: p.wake})
+			p.noteTimer()
 		}
 		return
 	case model.KindDecision:

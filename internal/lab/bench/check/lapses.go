@@ -39,9 +39,7 @@ func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 	g.verdict.Affected += len(listed)
 	now := block.Time.AsTime().UnixNano()
 	seen := func(gap load.Gap) bool {
-		lostIt := func(w window) bool {
-			return listed[w.job] && max(w.start, gap.Start, now-lapseReach) < min(w.end, gap.End, now)
-		}
+		lostIt := func(w window) bool { return listed[w.job] && w.lostTo(gap, now) }
 		// The grid's calendar is blind to faults, so a lapse also lists the windows that wait for a device that is down.
 		failedAt := g.failedAt[gap.Device]
 		wasDown := gap.Start < failedAt && max(failedAt, now-lapseReach) < gap.End
@@ -51,6 +49,11 @@ func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 	if !g.NodeFaults && !slices.ContainsFunc(g.Outcome.Gaps, seen) {
 		g.violation(Containment, "fault %d in epoch %d has no cause: no node failed, and no device stood idle in its jobs' windows: %s", f.Id, block.Epoch, f.Detail)
 	}
+}
+
+// lostTo reports whether a gap took much of the window lately. Every window opens an instant late, so the gap before it always takes a little.
+func (w window) lostTo(gap load.Gap, now int64) bool {
+	return min(w.end, gap.End, now)-max(w.start, gap.Start, now-lapseReach) >= min(int64(load.ShortestGap), w.end-w.start)
 }
 
 // retire takes the windows that are over from a device's list, and keeps those that a lapse may yet name.

@@ -124,11 +124,11 @@ type Replay struct {
 	Err     error
 }
 
-// Gap is a stretch of at least shortestGap without an open window, in logical time.
+// Gap is a stretch of at least ShortestGap without an open window, in logical time.
 type Gap struct {
 	Device     int
 	Start, End int64
 }
 
-// shortestGap is less than any loss that the grid logs, and more than lies between two windows that adjoin.
-const shortestGap = 20 * time.Millisecond
+// ShortestGap is less than any loss that the grid logs, and more than lies between two windows that adjoin.
+const ShortestGap = 20 * time.Millisecond

@@ -113,7 +113,7 @@ func (p *provider) Acquire(now model.Time, w *agent.Window) {
 	p.Lock()
 	defer p.Unlock()
 	d := p.devices[w.Device]
-	if d.open = true; time.Duration(now-d.closedAt) >= shortestGap {
+	if d.open = true; time.Duration(now-d.closedAt) >= ShortestGap {
 		p.gaps = append(p.gaps, Gap{d.number, int64(d.closedAt), int64(now)})
 	}
 }

@@ -12,5 +12,7 @@ takes from the archive. A pack counts until every peer and the archive have deni
 
 **Cost.** Both commands take as long as the copying. A node of an earlier release reports no packs, and is not waited for.
 
-If every replica loses a checkpoint at once before it is archived, and the log has been cut up to it, copies still cannot start: they are never
+**Open.** If every replica loses a checkpoint at once before it is archived, and the log has been cut up to it, copies still cannot start: they are never
 fed from the archive. That is beyond the fault model. `reprise cluster` names it, and a restore cures it.
+`TestAClusterOutlivesEveryCopyOfACheckpointThatIsNotArchived` is expected to fail. A checkpoint is archived only with the segment that follows it,
+so this needs no outage of the archive, only a short `keep_local` or a disk that is low.

@@ -39,7 +39,6 @@ func TestListsLeaveOutBulkThatGetJobHas(t *testing.T) {
 }
 
 func TestAPageEndsAtItsBytes(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	spec := &reprisev1.JobSpec{}
 	for i := range maxNames {

@@ -177,7 +177,6 @@ func (c *testCluster) asOperator(g *Gateway) context.Context {
 }
 
 func TestLargeEarlyMessagesWaitAtTheGateway(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	g := c.gateways[0]
 	ctx := c.asOperator(g)

@@ -67,7 +67,6 @@ def main(args):
 `
 
 func TestUnreadAnswersWithoutATokenAreBounded(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	var open atomic.Int64
 	page := make([]byte, 64<<10)
@@ -116,7 +115,6 @@ func TestABurstSurvivesTheWaitForItsToken(t *testing.T) {
 }
 
 func TestUnreadRepliesAreBoundedInSum(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	held := c.smallRoom()
 	ada, token := c.researcher("ada")
@@ -152,7 +150,6 @@ func TestUnreadRepliesAreBoundedInSum(t *testing.T) {
 }
 
 func TestTheRepliesOfOneCallAreBounded(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	job := submit(t, c.operator, largeReplies)
 	request := &reprisev1.SendRequest{Session: "s", WaitMs: 60_000}
@@ -170,7 +167,6 @@ func TestTheRepliesOfOneCallAreBounded(t *testing.T) {
 }
 
 func TestUnreadResultsAreChargedAndMakeWayForAReader(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t)
 	held := c.smallRoom()
 	ada, token := c.researcher("ada")

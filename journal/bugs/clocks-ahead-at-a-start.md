@@ -15,3 +15,6 @@ the clocks as a running cluster does: it names them, and jumps after a hundredth
 
 **Found later.** After a true stop, a window that had begun during it and was still open after the jump never opened, and its job waited for ever. The jump also moved the time at which the agent
 held itself to have started, so it left that window to an earlier incarnation. With leases the grid sees to that, and the agent takes every window that it is told of: `TestNoCommandIsLeftWaitingAfterALongStop`.
+
+Under rules without leases, agents run on while the journal is down, so going on from the last seal opened their windows again. A window that time jumped into also stayed shut there, and its job waited for ever.
+Until the switch, a start therefore follows its clocks as released, even if they are ahead: `TestBeforeLeasesALongStopOpensNoWindowTwice`, `TestBeforeLeasesALongStopLeavesNoCommandWaiting`.

@@ -36,7 +36,8 @@ func (c *controlDuties) consultCalendar(wall wallTime, uptime time.Duration) wal
 		return wall
 	}
 	// After a recovery, devices may have run the windows of the stretch that was lost. Going on from the last seal would open those again.
-	if c.ledger.Reshaped {
+	// So it would without leases, since agents then run on while the journal is down.
+	if c.ledger.Reshaped || !c.inForce().LeasesWindows() {
 		return wall
 	}
 	if k.Epoch == c.seal.Epoch {

@@ -58,6 +58,8 @@ type world struct {
 	journal  *journal
 	// gone is the journal node that is lost for good, if any.
 	gone model.NodeID
+	// rules are those with which the cluster is founded.
+	rules rules.Set
 	// spared names a kind of fault that is not drawn.
 	spared string
 	// faultsEnd is when the last fault runs out.
@@ -89,7 +91,7 @@ type journalMachine struct {
 }
 
 func newWorld(seed uint64, log *slog.Logger) *world {
-	w := &world{seed: seed, net: simnet.New(seed), log: slog.New(slog.DiscardHandler)}
+	w := &world{seed: seed, net: simnet.New(seed), log: slog.New(slog.DiscardHandler), rules: rules.Latest()}
 	if log != nil {
 		w.log, w.net.Log = log, log
 	}
@@ -127,9 +129,9 @@ func (w *world) start() {
 	if w.skewed() {
 		lanes = skewedLanes
 	}
-	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas, rules.Latest()); w.grows() {
+	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas, w.rules); w.grows() {
 		w.growth = newGrowth(w, nodes, lanes)
-		w.topology = lane.FirstTopology(nodes[:w.growth.founders], lanes, w.growth.founders, rules.Latest())
+		w.topology = lane.FirstTopology(nodes[:w.growth.founders], lanes, w.growth.founders, w.rules)
 	}
 	w.journal = newJournal(w)
 	settings := lane.Settings{

@@ -1,5 +1,6 @@
 """Waits that time out, or that Ctrl-C interrupts."""
 
+import subprocess
 import sys
 import threading
 import time
@@ -143,3 +144,17 @@ def test_a_question_that_the_job_rejects_is_an_error(client):
         with pytest.raises(reprise.ApiError, match="malformed"):
             connection.ask(deep, timeout=30)
         assert connection.ask(1, timeout=60) == 1
+
+
+@pytest.mark.known_bug("_thread")
+def test_the_locks_of_a_module_that_wraps_httpcore_are_left_alone():
+    script = """
+import functools, httpcore
+from asyncio import Lock
+plain = httpcore.ConnectionPool.__init__
+httpcore.ConnectionPool.__init__ = functools.wraps(plain)(lambda *args, **kwargs: plain(*args, **kwargs))
+import reprise
+print(Lock.__name__, Lock.__module__)
+"""
+    printed = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
+    assert printed.split() == ["Lock", "asyncio.locks"], printed

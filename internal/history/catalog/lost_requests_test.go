@@ -16,7 +16,7 @@ func TestARequestIDThatWasUsedInAGapDoesNotPassForNew(t *testing.T) {
 	j, name := journaltest.New(1, 2), &journalpb.RequestName{Owner: "ada", RequestId: "once"}
 	j.CheckpointEvery = 70_000 // By then the grid has forgotten the job.
 	j.Run(10)
-	j.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{Owner: name.Owner, RequestId: name.RequestId}}})
+	j.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{Owner: name.Owner, RequestId: name.RequestId, Program: new(journalpb.Program)}}})
 	j.Run(70_010)
 	retry := &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: &journalpb.RequestNames{Names: []*journalpb.RequestName{name}}}}
 	whole, _ := run(t, disk.NewMem(1), &lane{Journal: j, end: j.Epoch()})

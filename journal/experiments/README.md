@@ -24,3 +24,5 @@ check out the commit beside one, and then `git apply` it.
 | [warming/one-array.patch](warming/one-array.patch) | Keeping the benchmark program's tally and state in one array | `ced75f2` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
 
 Forwarding a first copy's crossings through its own leader ([running-ahead](../running-ahead.md#forwarding-lost)) is commit `af6eb57` itself.
+
+[promise-checker.patch](promise-checker.patch) is no lost design, and applies to the outside checker, not to this repository. It holds commands to the lease ([promise-check](../promise-check.md)).

@@ -131,6 +131,7 @@ from, and *early trials* are the measurements behind it.
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |
 | [independent-check](independent-check.md) | The audit of real processes, from outside |
+| [promise-check](promise-check.md) | Every run of the outside checker and the directed cases against the fixes, the failed ones too |
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [review](review.md) | What a close reading found that no seed could |
 

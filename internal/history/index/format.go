@@ -141,7 +141,7 @@ func Intact(file []byte, summary *historypb.Summary) bool {
 	sound := func(s *historypb.Section) bool {
 		return s.GetOffset()+s.GetSize() <= uint64(len(file)) && Checksum(file[s.GetOffset():][:s.GetSize()]) == s.GetChecksum()
 	}
-	if !sound(summary.Timeline) || !sound(summary.Resume) || !sound(summary.Cells) {
+	if len(file) < RowBytes || !sound(summary.Timeline) || !sound(summary.Resume) || !sound(summary.Cells) {
 		return false
 	}
 	table := file[summary.Cells.GetOffset():]

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import os
+import re
 import select
 import signal
 import socket
@@ -43,6 +44,12 @@ class Cluster:
         # `up` founds the cluster on free ports. Its nodes then become our children, which end with us.
         try:
             self.cli("up", "--dir", folder, "--detach")
+            # Other clusters pass over a port whose UDP twin is held, and so cannot take that of a node which is down.
+            self._claims = []
+            for port in set(re.findall(r"127\.0\.0\.1:(\d+)", (folder / "reprise.toml").read_text(encoding="utf-8"))):
+                self._claims.append(socket.socket(type=socket.SOCK_DGRAM))
+                with suppress(OSError):  # One that is being founded has it, and has found the TCP port taken.
+                    self._claims[-1].bind(("127.0.0.1", int(port)))
         finally:
             self.cli("down", "--dir", folder)
         # Every test then runs on a configuration as Notepad would save it.
@@ -136,6 +143,8 @@ class Cluster:
     def stop(self) -> None:
         self.operator.close()
         self._kill(NODES)
+        for claim in self._claims:
+            claim.close()
 
 
 class LossyProxy:

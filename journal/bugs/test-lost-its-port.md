@@ -1,0 +1,7 @@
+# A test's node lost its port to another cluster
+
+**How it showed.** In one full run of the checks, a journal node of the Python tests could not start again: "address already in use". Every later test then waited for the cluster in vain.
+
+**Cause.** A port is claimed, by its UDP twin, only while the process that chose it lives. That was `reprise up`, so any cluster that was founded while the node was down could choose it too.
+
+**Fix.** The Python and end-to-end tests hold those claims themselves. It has no test of its own.

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
@@ -102,14 +103,46 @@ func (l laneLog) reach(ctx context.Context, limits *historypb.ReachRequest) (*hi
 			if err != nil {
 				return nil, fmt.Errorf("lane %d, entry %d: %w", l.lane, entry.Index, err)
 			}
+			if step.beyond && len(limits.Sent) > 0 { // Only those who are going to cut the log there limit its crossings.
+				r.Gone, err = l.strands(r.Last.Index)
+			}
 			if step.beyond {
-				return r, nil
+				return r, err
 			}
 			step.addTo(r)
 			r.Last.Term, r.Last.Index = entry.Term, entry.Index
 		}
 	}
 	return r, ctx.Err()
+}
+
+// strands reports whether a cut after an index would leave a shard nothing to start from. The log was let go
+// as far as the lasting checkpoints allowed, and the packs of the passing ones before those are deleted.
+func (l laneLog) strands(last uint64) (bool, error) {
+	snapshot := l.Snapshot(l.lane)
+	if snapshot.Index == 0 {
+		return false, nil
+	}
+	books, err := ledger.Load(l.lane, snapshot.Data)
+	if err != nil {
+		return false, err
+	}
+	for next := snapshot.Index + 1; index.ResumeIndex(books.Lasting) <= snapshot.Index; {
+		if next > last {
+			return true, nil
+		}
+		entries, err := l.Entries(l.lane, next, last+1, batchBytes)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			if err := books.Apply(entry.Index, entry.Data); err != nil {
+				return false, err
+			}
+			next = entry.Index + 1
+		}
+	}
+	return false, nil
 }
 
 // step is what one entry has to do with other lanes.

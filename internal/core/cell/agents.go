@@ -34,7 +34,7 @@ func (c *Cell) walkPartsAndAgents(k *codec) {
 	if bounded(k, &parts, 0, model.MaxParts); parts == 0 {
 		c.agents.complete, parts = true, c.parts
 		numberList(k, &c.agents.known)
-		if c.loan.outcomes.left > 0 || c.loan.missing > 0 {
+		if c.loan.lasts() {
 			parts = 0
 		}
 		if bounded(k, &parts, 0, model.MaxParts); parts == 0 {

@@ -20,7 +20,9 @@ type Booking struct {
 
 // DealingSink is a Sink that hears what a loan is made from.
 type DealingSink interface {
-	Spawned(id model.CellID, pid, parent uint64)
+	// Spawned also gives the number of the process's random stream, and Drew follows each run in which it has used that.
+	Spawned(id model.CellID, pid, parent, stream uint64)
+	Drew(id model.CellID, pid uint64)
 	// Booked is called whenever a booking has a record.
 	Booked(model.CellID, Booking)
 	Issued(id model.CellID, command, process uint64)
@@ -29,11 +31,19 @@ type DealingSink interface {
 }
 
 func (c *Cell) noteSpawn(p *process) {
+	stream := p.pid
 	if c.loan.lendsByRole() {
 		c.loan.lineage.Add(p.pid, p.parent)
+		stream = c.takeStream(p)
 	}
 	if sink, listens := c.env.Sink.(DealingSink); listens {
-		sink.Spawned(c.id, p.pid, p.parent)
+		sink.Spawned(c.id, p.pid, p.parent, stream)
+	}
+}
+
+func (c *Cell) noteDraw(p *process) {
+	if sink, listens := c.env.Sink.(DealingSink); listens {
+		sink.Drew(c.id, p.pid)
 	}
 }
 

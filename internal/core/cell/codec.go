@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"github.com/tidwall/btree"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 )
@@ -168,5 +170,23 @@ func rows[T any](k *codec, t *table[T], limit uint64, walk func(id uint64, value
 		value := new(T)
 		walk(id, value)
 		t.add(id, value)
+	}
+}
+
+func walkMap[V any](k *codec, m *btree.Map[uint64, V], each func(*V)) {
+	keys, values := m.KeyValues()
+	numberList(k, &keys)
+	list(k, &values, each)
+	k.require(len(keys) == len(values))
+	for i := 0; k.loading() && k.ok() && i < len(keys); i++ {
+		m.Set(keys[i], values[i])
+	}
+}
+
+func walkSet(k *codec, s *btree.Set[uint64]) {
+	keys := s.Keys()
+	numberList(k, &keys)
+	for i := 0; k.loading() && i < len(keys); i++ {
+		s.Insert(keys[i])
 	}
 }

@@ -16,7 +16,7 @@ func (c *Cell) Footprint() int64 {
 	if c.m == nil {
 		return 0
 	}
-	return cellBytes + c.m.Footprint() + c.loan.outcomes.bytes + int64(cap(c.records)+len(c.argsJSON)+c.parts*peerBytes)
+	return cellBytes + c.m.Footprint() + c.loan.outcomes.bytes + int64(c.loan.streams.of.Len()*LentStreamBytes+cap(c.records)+len(c.argsJSON)+c.parts*peerBytes)
 }
 
 // Weigh takes the garbage out of Footprint, and returns the work that this was, in fuel.

@@ -155,21 +155,7 @@ func (l *lentOutcomes) walk(k *codec, settings int, roles bool) {
 		l.add(o)
 	}
 	if roles {
-		l.walkWindows(k)
-		passed := l.passed.Keys()
-		numberList(k, &passed)
-		for i := 0; k.loading() && i < len(passed); i++ {
-			l.passed.Insert(passed[i])
-		}
-	}
-}
-
-func (l *lentOutcomes) walkWindows(k *codec) {
-	handles, devices := l.windows.KeyValues()
-	numberList(k, &handles)
-	list(k, &devices, k.name)
-	k.require(len(handles) == len(devices))
-	for i := 0; k.loading() && k.ok() && i < len(handles); i++ {
-		l.windows.Set(handles[i], devices[i])
+		walkMap(k, &l.windows, k.name)
+		walkSet(k, &l.passed)
 	}
 }

@@ -28,11 +28,5 @@ func (l *Lineage) Name(pid uint64) uint64 {
 }
 
 func (l *Lineage) walk(k *codec) {
-	pids, ancestors := l.of.KeyValues()
-	numberList(k, &pids)
-	list(k, &ancestors, func(a *ancestor) { numbers(k, &a.name, &a.children) })
-	k.require(len(pids) == len(ancestors))
-	for i := 0; k.loading() && k.ok() && i < len(pids); i++ {
-		l.of.Set(pids[i], ancestors[i])
-	}
+	walkMap(k, &l.of, func(a *ancestor) { numbers(k, &a.name, &a.children) })
 }

@@ -35,6 +35,7 @@ type loan struct {
 	roles bool
 	// lineage has the names by which it knows the live processes.
 	lineage Lineage
+	streams lentStreams
 	awaited
 	// due holds the results of borrowed commands. A cell takes them all before it settles, so they are never saved.
 	due []dueResults
@@ -49,7 +50,9 @@ type dueResults struct {
 	cause *Cause
 }
 
-func (l *loan) lendsByRole() bool { return l.roles && (l.outcomes.left > 0 || l.missing > 0) }
+func (l *loan) lasts() bool { return l.outcomes.left > 0 || l.missing > 0 || l.streams.len() > 0 }
+
+func (l *loan) lendsByRole() bool { return l.roles && l.lasts() }
 
 func (c *Cell) takeLoan(l *journalpb.Loan) {
 	if !c.rules.BorrowsOutcomes() {
@@ -71,6 +74,8 @@ func (c *Cell) addToLoan(l *journalpb.Loan) {
 		}
 		switch {
 		case int(o.Part) != c.id.Part() || int(o.Settings) > len(c.loan.settings):
+		case o.Stream != 0 && c.loan.roles:
+			c.addLentStream(o.Process, o.Stream)
 		case len(o.Request) == 0 && role.measured():
 			c.loan.outcomes.extend(o.Items)
 		default:
@@ -311,6 +316,7 @@ func (l *loan) walk(k *codec) {
 	list(k, &l.settings, k.text)
 	if l.outcomes.walk(k, len(l.settings), l.roles); l.roles {
 		l.lineage.walk(k)
+		l.streams.walk(k)
 	}
 	if numbers(k, &l.missing); l.missing > 0 {
 		numbers(k, &l.next)

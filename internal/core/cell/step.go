@@ -37,8 +37,11 @@ func (c *Cell) advance(slice int64) {
 		}
 	}
 	c.cause, c.m.Postmortem = c.step.cause, c.env.Observer != nil
+	stream := p.thread.Stream()
 	result := c.m.Run(p.thread, min(slice, c.fuelLimit()-c.spent(), MaxStepFuel-c.step.fuel))
-	c.step.fuel += result.Fuel
+	if c.step.fuel += result.Fuel; p.thread.Stream() != stream {
+		c.noteDraw(p)
+	}
 	switch {
 	case result.Status == vm.Failed:
 		c.wreck, c.wrecked = result.Err.Postmortem, p

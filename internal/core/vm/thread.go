@@ -60,6 +60,12 @@ func (m *Machine) StartTopLevel(seed uint64) *Thread {
 	return t
 }
 
+// Stream returns the state of the thread's random stream.
+func (t *Thread) Stream() uint64 { return t.random }
+
+// Seed starts that stream again.
+func (t *Thread) Seed(seed uint64) { t.random = seed }
+
 // Start returns a thread that will call fn. It copies neither fn nor args.
 func (m *Machine) Start(seed uint64, fn Value, args ...Value) (*Thread, error) {
 	return m.StartWithKeywords(seed, fn, args, Value{})

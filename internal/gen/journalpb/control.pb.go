@@ -1580,7 +1580,9 @@ type Loan_Outcome struct {
 	// The command failed for this reason after its items. Without a request, its window was over. Since semantics 3.
 	Failure reprisev1.Reason `protobuf:"varint,11,opt,name=failure,proto3,enum=reprise.v1.Reason" json:"failure,omitempty"`
 	// This is no outcome, but the process's next booking, and the device that it got, if any. Since semantics 3.
-	Booking       bool `protobuf:"varint,12,opt,name=booking,proto3" json:"booking,omitempty"`
+	Booking bool `protobuf:"varint,12,opt,name=booking,proto3" json:"booking,omitempty"`
+	// If set, this is no outcome, but the number of the random stream that the process drew from. Since semantics 3.
+	Stream        uint64 `protobuf:"varint,13,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1699,6 +1701,13 @@ func (x *Loan_Outcome) GetBooking() bool {
 	return false
 }
 
+func (x *Loan_Outcome) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
 var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
@@ -1760,12 +1769,12 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\fprogram_hash\x18\x04 \x01(\fR\vprogramHash\x125\n" +
 	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
-	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\xea\x03\n" +
+	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\x82\x04\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +
 	"\vinstalments\x18\x03 \x03(\rR\vinstalments\x12\x14\n" +
-	"\x05print\x18\x04 \x01(\x12R\x05print\x1a\xcf\x02\n" +
+	"\x05print\x18\x04 \x01(\x12R\x05print\x1a\xe7\x02\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
@@ -1779,7 +1788,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04rank\x18\n" +
 	" \x01(\x04R\x04rank\x12,\n" +
 	"\afailure\x18\v \x01(\x0e2\x12.reprise.v1.ReasonR\afailure\x12\x18\n" +
-	"\abooking\x18\f \x01(\bR\abooking\"-\n" +
+	"\abooking\x18\f \x01(\bR\abooking\x12\x16\n" +
+	"\x06stream\x18\r \x01(\x04R\x06stream\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +

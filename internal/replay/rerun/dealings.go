@@ -21,6 +21,9 @@ type dealing struct {
 	outcome *command
 	failure reprisev1.Reason
 
+	// stream, if set, makes it no dealing, but the random stream that the process drew from.
+	stream uint64
+
 	booking bool
 	device  device
 	// measured says that a device's outcome was taken for the command, or in the window.
@@ -35,15 +38,30 @@ type dealings struct {
 	byWindow map[uint64]*dealing
 	settled  uint64
 	lineage  cell.Lineage
+	// undrawn has the stream of each child that has not drawn from it, and drawn those of the others.
+	undrawn map[uint64]uint64
+	drawn   []*dealing
 }
 
 func newDealings() dealings {
-	return dealings{commands: map[uint64]*dealing{}, bookings: map[any]*dealing{}, byWindow: map[uint64]*dealing{}}
+	return dealings{commands: map[uint64]*dealing{}, bookings: map[any]*dealing{}, byWindow: map[uint64]*dealing{}, undrawn: map[uint64]uint64{}}
 }
 
 // Spawned implements cell.DealingSink.
-func (w *world) Spawned(id model.CellID, pid, parent uint64) {
-	w.parts[id.Part()].dealt.lineage.Add(pid, parent)
+func (w *world) Spawned(id model.CellID, pid, parent, stream uint64) {
+	d := &w.parts[id.Part()].dealt
+	if d.lineage.Add(pid, parent); pid != parent {
+		d.undrawn[pid] = stream
+	}
+}
+
+// Drew implements cell.DealingSink.
+func (w *world) Drew(id model.CellID, pid uint64) {
+	d := &w.parts[id.Part()].dealt
+	if stream, first := d.undrawn[pid]; first {
+		delete(d.undrawn, pid)
+		d.drawn = append(d.drawn, &dealing{process: d.lineage.Name(pid), stream: stream})
+	}
 }
 
 // Issued implements cell.DealingSink.
@@ -108,7 +126,7 @@ func (d *dealings) lendable(done bool) []*dealing {
 	for _, process := range slices.Sorted(maps.Keys(last)) {
 		commands = append(commands, &dealing{process: process, failure: cell.NothingMoreLent})
 	}
-	return append(bookings, commands...)
+	return slices.Concat(d.drawn, bookings, commands)
 }
 
 // throughLast drops the dealings of each process that follow its last one that counts.

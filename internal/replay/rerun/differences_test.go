@@ -2,6 +2,7 @@ package rerun_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -12,7 +13,6 @@ import (
 
 // In the job, the sleeper spawns first. Borrowed outcomes come at once, so in the continuation it spawns last.
 func TestAChildKeepsItsRandomNumbersInAContinuation(t *testing.T) {
-	knownbug.Fails(t, `the continuation's child draws 0\.\d+, and the job's 0\.\d+`)
 	const source = `
 def draw():
     return random.random()
@@ -39,6 +39,78 @@ def main(args):
 	if l.wantBorrowed(next, job, 50, 50); next.Result.GetJson() != job.Result.GetJson() {
 		t.Errorf("the continuation's child draws %s, and the job's %s", next.Result.GetJson(), job.Result.GetJson())
 	}
+}
+
+// The sleeper's child draws only in the changed program, where it has the pid that the other child had in the job.
+func TestNoTwoProcessesOfAContinuationShareAStream(t *testing.T) {
+	const source = `
+def draw(really):
+    return random.word() if really else None
+
+def sleeper():
+    sleep(0.1)
+    spawn(draw, job() > 1, watch = True)
+    return recv(kind = "exit").value
+
+def measure():
+    w = book("quantum", 5.0)
+    for i in range(50):
+        run(w, "circuit", inputs = {"i": i})
+    spawn(draw, True, watch = True)
+    return recv(kind = "exit").value
+
+def main(args):
+    spawn(sleeper, watch = True)
+    spawn(measure, domain = "quantum", watch = True)
+    drawn = [recv(kind = "exit").value for _ in range(2)]
+    return "shared" if drawn[0] == drawn[1] else sorted([n for n in drawn if n != None])
+`
+	l := newLab(t, 1, rules.Latest())
+	l.CheckpointEvery = 1
+	job := l.wait(l.submit(source, nil))
+	next := l.wait(l.continued(job, source))
+	if got := next.Result.GetJson(); !strings.Contains(got, ",") || !strings.Contains(got, strings.Trim(job.Result.GetJson(), "[]")) {
+		t.Errorf("the continuation's children draw %s, and the job's %s", got, job.Result.GetJson())
+	}
+	l.wantSame(next, strings.Replace(source, "job() > 1", "True", 1))
+	l.wantSameResult(l.wait(l.continued(next, source)), next)
+	l.wantReplayFromEachEpoch(next)
+}
+
+// So many streams come in instalments.
+func TestManyChildrenKeepTheirRandomNumbers(t *testing.T) {
+	const source = `
+def draw():
+    return random.random()
+
+def brood():
+    total = 0
+    for _ in range(4000):
+        spawn(draw, watch = True)
+        total += recv(kind = "exit").value
+    return total
+
+def sleeper():
+    sleep(0.1)
+    return brood()
+
+def measure():
+    w = book("quantum", 5.0)
+    for i in range(50):
+        run(w, "circuit", inputs = {"i": i})
+    return -brood()
+
+def main(args):
+    spawn(sleeper, watch = True)
+    spawn(measure, domain = "quantum", watch = True)
+    return sorted([recv(kind = "exit").value for _ in range(2)])
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	if l.rerun(job, source).Loan().PartBytes == 0 {
+		t.Error("the loan has no instalments")
+	}
+	l.wantSameResult(l.wait(l.continued(job, source)), job)
 }
 
 func TestARerunOfAFailedJobEmitsAllThatItsOtherPartsDid(t *testing.T) {

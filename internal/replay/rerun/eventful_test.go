@@ -227,11 +227,17 @@ func TestALoanIsWholeInEveryCheckpoint(t *testing.T) {
 		l.CheckpointEvery = 1
 		next := l.wait(l.continued(job, eventful))
 		l.wantSameEvents(next)
-		for from := model.Epoch(next.StartEpoch); from < model.Epoch(next.EndEpoch); from++ {
-			report, err := replay.Grid(t.Context(), l, replay.Options{From: from, Through: min(from+100, model.Epoch(next.EndEpoch))})
-			if err != nil || report.Divergence != nil {
-				t.Fatalf("seed %d, from epoch %d: %v, %v", seed, from, report, err)
-			}
+		t.Log("seed", seed)
+		l.wantReplayFromEachEpoch(next)
+	}
+}
+
+func (l lab) wantReplayFromEachEpoch(job *reprisev1.Job) {
+	l.t.Helper()
+	for from := model.Epoch(job.StartEpoch); from < model.Epoch(job.EndEpoch); from++ {
+		report, err := replay.Grid(l.t.Context(), l, replay.Options{From: from, Through: min(from+100, model.Epoch(job.EndEpoch))})
+		if err != nil || report.Divergence != nil {
+			l.t.Fatalf("from epoch %d: %v, %v", from, report, err)
 		}
 	}
 }

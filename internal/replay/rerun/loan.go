@@ -62,7 +62,14 @@ func (l *Loan) announce(taken []*dealing) {
 	l.Submitted = &journalpb.Loan{Instalments: make([]uint32, len(l.parts))}
 	print := xxhash.New()
 	for part, outcomes := range l.parts {
-		held := len(outcomes) * heldOutcomeBytes
+		held := 0
+		for _, o := range outcomes {
+			if o.stream != 0 {
+				held += cell.LentStreamBytes
+			} else {
+				held += heldOutcomeBytes
+			}
+		}
 		for piece := range pieces(outcomes, instalmentBytes) {
 			size, _ := print.Write(model.Marshal(piece))
 			held += size
@@ -108,7 +115,7 @@ func pieces(taken []*dealing, size int) iter.Seq[*journalpb.Loan] {
 		for _, d := range taken {
 			o := &journalpb.Loan_Outcome{
 				Part: uint32(d.cell.Part()), Job: uint64(d.cell.Job()), Device: d.device.name, Domain: d.device.domain,
-				Process: d.process, Rank: d.rank, Failure: d.failure, Booking: d.booking,
+				Process: d.process, Rank: d.rank, Failure: d.failure, Booking: d.booking, Stream: d.stream,
 			}
 			c := cmp.Or(d.outcome, new(command))
 			if c.request != "" {

@@ -170,7 +170,7 @@ func (c *compiler) passes(line int, s forLoop) ([]value, error) {
 		}
 		// The language leaves open the width of a plain int or uint, and nobody means -i or i - 1 to wrap.
 		if s.typ.size == nil && (s.typ.name == "int" || s.typ.name == "uint") {
-			values[i] = value{integer: values[i].integer}
+			values[i] = value{integer: values[i].integer, exact: true}
 		}
 	}
 	return values, c.spend(line, len(values)*(width/64))
@@ -185,7 +185,7 @@ func (c *compiler) valuesIn(line int, over *expr) ([]value, error) {
 			if err != nil {
 				return nil, err
 			}
-			values = append(values, v)
+			values = append(values, v.unwrapped())
 		}
 	case over.kind == exprRange && over.args[0] != nil && over.args[2] != nil:
 		indices, err := c.span(over, 0)

@@ -44,7 +44,7 @@ func (c *compiler) integer(e *expr) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	f := v.asFloat()
+	f := v.unwrapped().asFloat()
 	if f != math.Trunc(f) || math.Abs(f) > math.MaxInt32 {
 		return 0, errorAt(e.line, "expected a 32-bit integer, found %v", f)
 	}
@@ -96,6 +96,7 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 			if err := e.cast.checkAngle(v); err != nil {
 				return value{}, err
 			}
+			v.whole = nil // Qiskit casts a sum that has wrapped.
 			return convert(v, kind, width)
 		})
 	}
@@ -167,7 +168,9 @@ func (c *compiler) combine(e *expr, realMaths bool) (formula, error) {
 		if realMaths && (e.text == "/" || e.text == "**") {
 			a = floatValue(a.asFloat())
 		} else if isArithmetic(e.text) {
-			a, b = a.promoted(realMaths), b.promoted(realMaths)
+			if a, b = a.promoted(realMaths), b.promoted(realMaths); e.text != "<<" {
+				return arithmetic(e.text, a, b)
+			}
 		}
 		return binaryOperation(e.text, a, b)
 	})

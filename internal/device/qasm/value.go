@@ -20,6 +20,8 @@ type value struct {
 	signed bool
 	// exact says that it has no width, and neither has the result of arithmetic with it.
 	exact bool
+	// whole is what the arithmetic that gave it comes to without wrapping, or nil if that does not count.
+	whole *big.Int
 }
 
 var (
@@ -47,9 +49,32 @@ func boolValue(b bool) value {
 // single bit, to an int. And in real maths an integer is on its way to becoming a float.
 func (v value) promoted(realMaths bool) value {
 	if v.width == 1 && !v.signed || realMaths && !v.isFloat() {
-		return value{integer: v.integer, exact: true}
+		return value{integer: v.integer, exact: true, whole: v.whole}
 	}
 	return v
+}
+
+// unwrapped returns a value for a use in which its width means nothing: as a float, a wider integer, a qubit's index or the end of a range.
+func (v value) unwrapped() value {
+	if v.whole == nil {
+		return v
+	}
+	return value{integer: v.whole, exact: true}
+}
+
+// arithmetic is binaryOperation for + - * / % and **. Its result remembers what it would be if nothing had wrapped.
+func arithmetic(operator string, a, b value) (value, error) {
+	result, err := binaryOperation(operator, a, b)
+	if err != nil || result.isFloat() || result.width == 0 && a.whole == nil && b.whole == nil {
+		return result, err
+	}
+	// The language promotes only what is narrower than a machine's int, so a hash of 32 bits overflows. But nobody means 0 - 1 to.
+	const machineBits = 32
+	whole, err := binaryOperation(operator, a.unwrapped().promoted(true), b.unwrapped().promoted(true))
+	if err == nil && (result.width < machineBits || !result.signed && whole.integer.Sign() < 0) {
+		result.whole = whole.integer
+	}
+	return result, nil
 }
 
 func isArithmetic(operator string) bool {
@@ -70,7 +95,7 @@ func (v value) isTrue() bool { return v.asFloat() != 0 }
 
 // with returns n wrapped into the integer type of v.
 func (v value) with(n *big.Int) (value, error) {
-	v.integer = n
+	v.integer, v.whole = n, nil
 	if v.width == 0 {
 		if n.BitLen() > MaxBits {
 			return value{}, errTooLarge
@@ -97,6 +122,9 @@ const (
 
 // convert casts v to a type of the given kind and width.
 func convert(v value, kind typeKind, width int) (value, error) {
+	if kind == typeFloat || kind != typeBool && width > v.width {
+		v = v.unwrapped()
+	}
 	switch kind {
 	case typeBool:
 		return boolValue(v.isTrue()), nil
@@ -167,8 +195,10 @@ func unaryOperation(operator string, v value) (value, error) {
 		return boolValue(!v.isTrue()), nil
 	case operator == "-" && v.isFloat():
 		return floatValue(-v.float), nil
+	case operator == "-" && v.width > 0 && !v.signed: // The language promotes it first.
+		return arithmetic("-", intValue(0), v.promoted(true))
 	case operator == "-":
-		return v.with(new(big.Int).Neg(v.integer))
+		return arithmetic("-", intValue(0), v)
 	case v.isFloat():
 		return value{}, errors.New("~ needs an integer")
 	}
@@ -198,12 +228,17 @@ var comparisons = map[string]func(order int) bool{
 
 func binaryOperation(operator string, a, b value) (value, error) {
 	floats := a.isFloat() || b.isFloat()
+	if floats && operator != "&&" && operator != "||" {
+		a, b = a.unwrapped(), b.unwrapped()
+	}
 	holds, compares := comparisons[operator]
 	switch {
 	case operator == "&&":
 		return boolValue(a.isTrue() && b.isTrue()), nil
 	case operator == "||":
 		return boolValue(a.isTrue() || b.isTrue()), nil
+	case compares && (math.IsNaN(a.float) || math.IsNaN(b.float)):
+		return boolValue(operator == "!="), nil
 	case compares && floats:
 		return boolValue(holds(cmp.Compare(a.asFloat(), b.asFloat()))), nil
 	case compares:
@@ -249,7 +284,7 @@ func integerOperation(operator string, a, b value) (value, error) {
 		return value{}, errDivisionByZero
 	}
 	result := value{width: max(a.width, b.width), signed: a.signed || b.signed}
-	// A literal that is wider than the other operand cannot adapt to it.
+	// A literal that is wider than the other operand cannot adapt to it, nor can an unsigned integer to a signed type that is no wider.
 	if a.exact || b.exact || result.width > 0 && (result.tooNarrowFor(a) || result.tooNarrowFor(b)) {
 		result = value{exact: true}
 	}
@@ -257,8 +292,8 @@ func integerOperation(operator string, a, b value) (value, error) {
 }
 
 func (v value) tooNarrowFor(operand value) bool {
-	bits := operand.integer.BitLen()
-	if v.signed && operand.width == 0 && operand.integer.Sign() > 0 {
+	bits := max(operand.integer.BitLen(), operand.width)
+	if v.signed && !operand.signed && (operand.width > 0 || operand.integer.Sign() > 0) {
 		bits++
 	}
 	return bits > v.width

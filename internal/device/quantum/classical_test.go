@@ -36,6 +36,51 @@ func TestArithmeticOnBitsDoesNotWrap(t *testing.T) {
 	})
 }
 
+// Each circuit turns a qubit by pi in all, and so flips it.
+func TestAnIntegerDoesNotWrapOnItsWayToAFloat(t *testing.T) {
+	checkCertain(t, map[string]string{
+		"for uint[4] i in [1:1] { angle a = -i * pi / 3; rx(a) q[0]; rx(4 * pi / 3) q[0]; }": "001",
+		"uint[4] k = 1; float a = (k - 2) * pi / 3; rx(a) q[0]; rx(4 * pi / 3) q[0];":        "001",
+		"uint[2] k = 2; angle a = 2 * k * pi / 4; rx(a) q[0];":                               "001",
+		"uint[2] k = 3; float f = k * k; rx(f * pi / 9) q[0];":                               "001",
+		"uint[2] k = 3; float f = (k + 1) / 2; rx(f * pi / 2) q[0];":                         "001",
+		"int[4] k = 4; float f = k ** 2; rx(f * pi / 16) q[0];":                              "001",
+		"int[4] k = -8; float f = -k; rx(f * pi / 16) q[0]; rx(pi / 2) q[0];":                "001",
+		"def turn(float f, qubit a) { rx(f * pi / 4) a; } uint[2] k = 3; turn(k + 1, q[0]);": "001",
+		"def next(uint[2] k) -> float { return k + 1; } rx(next(3) * pi / 4) q[0];":          "001",
+		"x q[0]; c = measure q; float f = 0; f += c - 2; if (f != -1) x q[0];":               "001",
+		"x q[0]; c = measure q; if (c - 2 > 0.5) x q[0];":                                    "001",
+	})
+}
+
+func TestAnIntegerDoesNotWrapInARangeOrAQubitsIndex(t *testing.T) {
+	checkCertain(t, map[string]string{
+		"for uint[2] i in [0:2] { for uint[2] j in [0:i-1] { x q[j]; } }": "010",
+		"for uint[2] i in [1:1] { for int j in [-i:i] { x q[j + 1]; } }":  "111",
+		"for uint[2] i in [0:0] { for int j in {i - 1} { x q[j]; } }":     "100",
+		"uint[2] k = 2; x q[k * 2 / 2];":                                  "100",
+		"uint[2] k = 0; x q[k - 1];":                                      "100",
+	})
+}
+
+func TestSignsAndWidthsMix(t *testing.T) {
+	checkCertain(t, map[string]string{
+		"uint[4] k = 1; int j = -k; if (j == -1 && -k < 0) x q[0];":                          "001",
+		"uint[4] k = 1; uint[4] j = -k; if (j == 15 && (-k & 3) == 3) x q[0];":               "001",
+		"uint[8] k = 200; int[8] j = 1; if (k * j == 200) x q[0];":                           "001",
+		"uint[8] k = 200; int[4] j = -1; if (k + j == 199) x q[0];":                          "001",
+		"uint[2] k = 3; for int i in [1:1] { if (k + i == 4) x q[0]; }":                      "001",
+		"float f = sqrt(-1); if (f != f && !(f < 0) && !(f == f)) x q[0];":                   "001",
+		"uint[4] k = 12; uint[8] s = k + k; int j = k - 13; if (s == 24 && j == -1) x q[0];": "001",
+		"uint k = 1; float f = k - 2; if (f == -1) x q[0];":                                  "001",
+		"uint[32] k = 2 ** 31; if (k * 3 / 2.0 ** 32 == 0.5) x q[0];":                        "001",
+		"uint[2] k = 3; uint[2] j = (k + 1) / 2; if (j == 0) x q[0];":                        "001",
+		// Qiskit writes such casts, and means the sum to wrap.
+		"uint[2] k = 3; if (float[64](k + 1) == 0.0 && uint[8](k + k) == 2) x q[0];": "001",
+		"uint[2] k = 3; uint[2] j = k + 1; float f = j; if (f == 0) x q[0];":         "001",
+	})
+}
+
 func TestADurationsNameHasAScope(t *testing.T) {
 	checkCertain(t, map[string]string{
 		"def wait(qubit a) { duration t = 10ns; delay[t] a; } int t = 0; t = 1; if (t == 1) x q[0];":  "001",

@@ -976,10 +976,12 @@ type Reply struct {
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Part  uint32                 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
 	// Counts from 1 in its part. A reply may be pushed more than once.
-	Number        uint64   `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Epoch         uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Tag           int64    `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
-	Payload       *Payload `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	Number  uint64   `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Epoch   uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Tag     int64    `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	Payload *Payload `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Only on a stream: at least so many of the part's replies just before this one were to other addresses.
+	OthersBefore  uint64 `protobuf:"varint,7,opt,name=others_before,json=othersBefore,proto3" json:"others_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,13 @@ func (x *Reply) GetPayload() *Payload {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *Reply) GetOthersBefore() uint64 {
+	if x != nil {
+		return x.OthersBefore
+	}
+	return 0
 }
 
 type RepliesRequest struct {
@@ -3916,14 +3925,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"Q\n" +
 	"\fSendResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
-	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\x9c\x01\n" +
+	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\xc1\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\"*\n" +
+	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12#\n" +
+	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"*\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"}\n" +
 	"\x0fRepliesResponse\x12+\n" +

@@ -5,11 +5,11 @@ or, with no loss at all, if another part's push overtook it. Its retry returned 
 
 **Cause.** A call took the first push for its address, and nothing in a push said whether it was the first.
 
-**Fix.** A copy remembers the questions that its cells are given. It marks a reply `doubtful` unless it is the asked part's first, and that part has written to no other part in an earlier epoch since
-the question. A call takes no doubtful push, and reads the log at once. Among the replies of one epoch, the log's reader prefers the asked part's, so the two agree. No record or rule changes.
+**Fix.** A copy remembers the questions that its cells are given. It marks a reply `doubtful` unless it is the asked part's first, and in a job of several parts, is of
+the question's epoch. A call takes no doubtful push, and reads the log at once. Among the replies of one epoch, the log's reader prefers the asked part's, so the two agree. No record or rule changes.
 
 **Tests.** `TestOnlyAReplyThatMustBeTheFirstIsSure`, `TestACallTakesNoLaterReplyForOneThatWasLost`, `TestACallTakesOnlyAPushThatMustBeTheFirst`.
 
-**Cost.** A reply from another part, or from one that has written to another part since an earlier epoch, now waits for its epoch to be verified. So does one whose question came before both copies began.
+**Cost.** A reply from another part, or a later epoch's from one of several, now waits for its epoch to be verified. So does one whose question came before both copies began.
 
-**Not covered.** Workers of earlier releases mark nothing. An address that reaches another part only by way of a service or a device goes unnoticed, which matters if both parts then reply to it. That is [still open](an-address-passed-on-by-a-service.md).
+**Not covered.** Workers of earlier releases mark nothing. The first rule, which watched only messages between parts, [was too narrow](an-address-passed-on-by-a-service.md).

@@ -9,7 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // It answers each of two callers with the other's value.
@@ -37,7 +36,7 @@ def main(args):
 `
 
 func TestACallAndItsRetryAgreeThoughAServicePassedTheAddressOn(t *testing.T) {
-	knownbug.Fails(t, `the call returns "second", and its retry "first"`)
+	t.Parallel()
 	c := startCluster(t)
 	ada, caller, door := c.client(c.token, c.endpoints[0]).As("ada"), access.Caller{User: "ada"}, c.gateways[0].door
 	must(ada.Submit(t.Context(), &reprisev1.SubmitRequest{Spec: &reprisev1.JobSpec{Serves: "swap", Allow: []string{"*"}}, Source: swappingService}))
@@ -45,21 +44,19 @@ func TestACallAndItsRetryAgreeThoughAServicePassedTheAddressOn(t *testing.T) {
 
 	// While no log can be read, only pushes answer. Any one may be missed, so there are several questions.
 	all := shareOfLoad(caller, openLogs)
-	for seq := uint64(1); seq <= 10; seq++ {
-		request := &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job.Id, Part: 1, Seq: seq, WantReply: true}}, WaitMs: 3000}
+	for seq := uint64(1); seq <= 4; seq++ {
+		request := &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job.Id, Part: 1, Seq: seq, WantReply: true}}, WaitMs: 1000}
 		eventually(t, "every log to be taken", func() bool { return door.hold(caller, openLogs, all) == nil })
 		first, err := ada.API().Send(t.Context(), connect.NewRequest(request))
-		if door.release(caller, openLogs, all); connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-			continue
-		} else if err != nil {
+		door.release(caller, openLogs, all)
+		if err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
 			t.Fatal(err)
+		} else if err == nil && first.Msg.Replies[0].Payload.GetJson() != `"first"` {
+			t.Fatalf("the call returns %v", first.Msg.Replies[0])
 		}
 		request.WaitMs = 60_000
-		retry := must(client.CallSlow(t.Context(), ada, time.Minute, client.API.Send, request))
-		if got, again := first.Msg.Replies[0].Payload.GetJson(), retry.Replies[0].Payload.GetJson(); got != again {
-			t.Errorf("the call returns %s, and its retry %s", got, again)
+		if retry := must(client.CallSlow(t.Context(), ada, time.Minute, client.API.Send, request)).Replies[0]; retry.Payload.GetJson() != `"first"` {
+			t.Fatalf("its retry returns %v", retry)
 		}
-		return
 	}
-	t.Log("no call took a push, so each would read the log as its retry does")
 }

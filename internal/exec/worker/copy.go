@@ -64,6 +64,7 @@ type shardCopy struct {
 	replies          *replies.Sender
 	undelivered      undelivered
 	questions        questions
+	addressees       addressees
 	running, leaving bool
 
 	commands commandSender
@@ -243,7 +244,7 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 	c.closeCells()
 	c.inheritReplies()
-	c.questions = questions{}
+	c.questions, c.addressees = questions{}, addressees{}
 	c.replies = replies.NewSender(c.env, false) // The last one's may rest on entries that are lost.
 	c.governor.bytes = state.Size()
 	defer c.governor.pool.Release(&c.governor)
@@ -284,7 +285,7 @@ func (c *shardCopy) destination(from model.CellID) *sent {
 }
 
 func (c *shardCopy) Output(out *meshpb.Output) {
-	if c.sends(out) {
+	if c.addressees.note(out); c.sends(out) {
 		to := c.destination(model.CellID(out.Cell))
 		to.outputs = append(to.outputs, out)
 		c.commands.note(out, c.env.Uptime())

@@ -20,7 +20,6 @@ type parkedCrossing struct {
 
 // Crossing implements shard.Sink.
 func (c *shardCopy) Crossing(in *model.Input, last bool) {
-	c.questions.crossed(in)
 	next := parkedCrossing{c.outbox.add(in), last}
 	if c.subscriber.AddCrossing(in); in.Epoch <= c.subscriber.News.Settled {
 		return

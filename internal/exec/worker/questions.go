@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"container/list"
-
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -15,24 +13,12 @@ const maxQuestions = 1 << 14
 type questions struct {
 	// epoch is the open one.
 	epoch model.Epoch
-	cells map[model.CellID]*asked
-	count int
+	// open holds the epoch of each that has no reply.
+	open map[correspondents]model.Epoch
 }
 
-// asked are one cell's questions.
-type asked struct {
-	// open has those without a reply, by address.
-	open map[uint64]*question
-	// unshared lists, in order, those since which the cell has written to no other part.
-	unshared list.List
-}
-
-type question struct {
-	epoch model.Epoch
-	// shared is 0, or the epoch in which another part may have learnt its address.
-	shared model.Epoch
-	place  *list.Element
-}
+// correspondents are a cell, and an address that it may reply to.
+type correspondents struct{ cell, address uint64 }
 
 // note takes an input. The replies of epochs through verified may never be sent, and so never be marked.
 func (qs *questions) note(in *model.Input, verified model.Epoch) {
@@ -42,43 +28,20 @@ func (qs *questions) note(in *model.Input, verified model.Epoch) {
 	} else if _, err := item.Read(in.Body); err != nil || !model.IsOwnAddress(item.Reservation) {
 		return
 	}
-	if qs.count++; qs.cells == nil || qs.count > maxQuestions {
-		qs.cells, qs.count = map[model.CellID]*asked{}, 1
+	if qs.open == nil || len(qs.open) >= maxQuestions {
+		qs.open = map[correspondents]model.Epoch{}
 	}
-	a := qs.cells[in.Cell]
-	if a == nil {
-		a = &asked{open: map[uint64]*question{}}
-		qs.cells[in.Cell] = a
-	}
-	q := &question{epoch: qs.epoch}
-	a.open[item.Reservation], q.place = q, a.unshared.PushBack(q)
+	qs.open[correspondents{uint64(in.Cell), item.Reservation}] = qs.epoch
 }
 
-// crossed takes a crossing that a cell has sent.
-func (qs *questions) crossed(in *model.Input) {
-	from := model.CellID(in.Source)
-	if a := qs.cells[from]; a != nil && in.Cell.Job() == from.Job() {
-		for first := a.unshared.Front(); first != nil && first.Value.(*question).epoch <= in.Epoch; first = a.unshared.Front() {
-			a.unshared.Remove(first).(*question).shared = in.Epoch
-		}
-	}
-}
-
-// mark takes outputs in their cells' order. Within an epoch, the part that was asked comes first.
+// mark takes outputs in their cells' order. Within an epoch, the part that was asked comes first. After
+// the question's, another part may have learnt the address: from a message, a service, a device or a client.
 func (qs *questions) mark(outputs []*meshpb.Output) {
 	for _, out := range outputs {
-		if !model.IsOwnAddress(out.Address) {
-			continue
-		}
-		out.Doubtful = true
-		if a := qs.cells[model.CellID(out.Cell)]; a != nil && a.open[out.Address] != nil {
-			q := a.open[out.Address]
-			out.Doubtful = q.shared != 0 && q.shared < model.Epoch(out.Epoch)
-			a.unshared.Remove(q.place)
-			delete(a.open, out.Address)
-			if qs.count--; len(a.open) == 0 {
-				delete(qs.cells, model.CellID(out.Cell))
-			}
+		if pair := (correspondents{out.Cell, out.Address}); model.IsOwnAddress(out.Address) {
+			askedIn, open := qs.open[pair]
+			out.Doubtful = !open || out.Siblings && askedIn < model.Epoch(out.Epoch)
+			delete(qs.open, pair)
 		}
 	}
 }

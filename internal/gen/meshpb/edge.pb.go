@@ -639,7 +639,9 @@ type Listening struct {
 	Missed []uint64 `protobuf:"fixed64,3,rep,packed,name=missed,proto3" json:"missed,omitempty"`
 	Stamp  int64    `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// From a replica of the control lane: the journal nodes whose relays it has not heard for 3 s.
-	Silent        []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	Silent []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	// The relay in between, if it answers a Detour.
+	Via           uint32 `protobuf:"varint,6,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,155 @@ func (x *Listening) GetSilent() []uint32 {
 	return nil
 }
 
+func (x *Listening) GetVia() uint32 {
+	if x != nil {
+		return x.Via
+	}
+	return 0
+}
+
+// Between a listener and a relay that it does not reach, by way of another relay.
+type Detour struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Relay uint32                 `protobuf:"varint,1,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The listener. The relay in between fills this in.
+	Node uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Port uint32 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Detour_Listen
+	//	*Detour_Taken
+	//	*Detour_Listening
+	//	*Detour_Outputs
+	Kind          isDetour_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Detour) GetRelay() uint32 {
+	if x != nil {
+		return x.Relay
+	}
+	return 0
+}
+
+func (x *Detour) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Detour) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Detour) GetKind() isDetour_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Detour) GetListen() *Listen {
+	if x != nil {
+		if x, ok := x.Kind.(*Detour_Listen); ok {
+			return x.Listen
+		}
+	}
+	return nil
+}
+
+func (x *Detour) GetTaken() *OutputsTaken {
+	if x != nil {
+		if x, ok := x.Kind.(*Detour_Taken); ok {
+			return x.Taken
+		}
+	}
+	return nil
+}
+
+func (x *Detour) GetListening() *Listening {
+	if x != nil {
+		if x, ok := x.Kind.(*Detour_Listening); ok {
+			return x.Listening
+		}
+	}
+	return nil
+}
+
+func (x *Detour) GetOutputs() *Outputs {
+	if x != nil {
+		if x, ok := x.Kind.(*Detour_Outputs); ok {
+			return x.Outputs
+		}
+	}
+	return nil
+}
+
+type isDetour_Kind interface {
+	isDetour_Kind()
+}
+
+type Detour_Listen struct {
+	// To the relay.
+	Listen *Listen `protobuf:"bytes,4,opt,name=listen,proto3,oneof"`
+}
+
+type Detour_Taken struct {
+	Taken *OutputsTaken `protobuf:"bytes,5,opt,name=taken,proto3,oneof"`
+}
+
+type Detour_Listening struct {
+	// To the listener.
+	Listening *Listening `protobuf:"bytes,6,opt,name=listening,proto3,oneof"`
+}
+
+type Detour_Outputs struct {
+	Outputs *Outputs `protobuf:"bytes,7,opt,name=outputs,proto3,oneof"`
+}
+
+func (*Detour_Listen) isDetour_Kind() {}
+
+func (*Detour_Taken) isDetour_Kind() {}
+
+func (*Detour_Listening) isDetour_Kind() {}
+
+func (*Detour_Outputs) isDetour_Kind() {}
+
 // From a copy to the relay beside its lane's leader: each reply of the shard through that epoch has reached
 // its listener, or its loss will be told. The answer to one with no epoch has the latest that any copy has named.
 type Delivered struct {
@@ -716,14 +867,16 @@ type Delivered struct {
 	// 0 only asks.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In the answer: a copy has named an epoch within the last second, so more may follow.
-	Ongoing       bool `protobuf:"varint,2,opt,name=ongoing,proto3" json:"ongoing,omitempty"`
+	Ongoing bool `protobuf:"varint,2,opt,name=ongoing,proto3" json:"ongoing,omitempty"`
+	// From a relay that speaks for a copy, which may be gone: that copy's port. More may follow, and epoch may be 0.
+	Port          uint32 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +888,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +901,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delivered) GetEpoch() uint64 {
@@ -765,6 +918,13 @@ func (x *Delivered) GetOngoing() bool {
 	return false
 }
 
+func (x *Delivered) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
 // From a worker to a relay, and from there to listeners.
 // Those with replies are numbered, and kept until they are confirmed. One with a number and no outputs
 // is a probe: it names the latest, and is answered with OutputsTaken.
@@ -778,7 +938,7 @@ type Outputs struct {
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +950,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +963,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outputs) GetOutputs() []*Output {
@@ -840,14 +1000,18 @@ type Batch struct {
 	// Those losses were of replies that were sent at least so many nanoseconds ago.
 	LossAge int64 `protobuf:"varint,10,opt,name=loss_age,json=lossAge,proto3" json:"loss_age,omitempty"`
 	// Unless 0, they were of no later epoch than this.
-	LossEpoch     uint64 `protobuf:"varint,11,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
+	LossEpoch uint64 `protobuf:"varint,11,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
+	// In a copy's probe, unless 0: once the batches through number are delivered, so is each
+	// reply of the shard through this epoch. The relay is then to tell the one beside that leader.
+	Covers        uint64 `protobuf:"varint,20,opt,name=covers,proto3" json:"covers,omitempty"`
+	Leader        uint32 `protobuf:"varint,21,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1023,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1036,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Batch) GetStream() uint64 {
@@ -952,6 +1116,20 @@ func (x *Batch) GetLossEpoch() uint64 {
 	return 0
 }
 
+func (x *Batch) GetCovers() uint64 {
+	if x != nil {
+		return x.Covers
+	}
+	return 0
+}
+
+func (x *Batch) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
 // The stream's batches through taken have come. If that is less than the number probed, the rest must be sent again.
 type OutputsTaken struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -969,7 +1147,7 @@ type OutputsTaken struct {
 
 func (x *OutputsTaken) Reset() {
 	*x = OutputsTaken{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1159,7 @@ func (x *OutputsTaken) String() string {
 func (*OutputsTaken) ProtoMessage() {}
 
 func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1172,7 @@ func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputsTaken.ProtoReflect.Descriptor instead.
 func (*OutputsTaken) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutputsTaken) GetStream() uint64 {
@@ -1051,14 +1229,18 @@ type Output struct {
 	Tag     int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
 	Payload *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
 	// A reply to a message's own address may not be the first. The log says which is.
-	Doubtful      bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// The job of a reply has other parts, which may reply too.
+	Siblings bool `protobuf:"varint,20,opt,name=siblings,proto3" json:"siblings,omitempty"`
+	// As in reprise.v1.Reply.
+	OthersBefore  uint64 `protobuf:"varint,21,opt,name=others_before,json=othersBefore,proto3" json:"others_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1252,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1265,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Output) GetAddress() uint64 {
@@ -1142,6 +1324,20 @@ func (x *Output) GetDoubtful() bool {
 	return false
 }
 
+func (x *Output) GetSiblings() bool {
+	if x != nil {
+		return x.Siblings
+	}
+	return false
+}
+
+func (x *Output) GetOthersBefore() uint64 {
+	if x != nil {
+		return x.OthersBefore
+	}
+	return 0
+}
+
 // To the grid host of every control replica, four times a second. It is the agent's heartbeat too.
 type WatchSchedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1153,7 +1349,7 @@ type WatchSchedule struct {
 
 func (x *WatchSchedule) Reset() {
 	*x = WatchSchedule{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1361,7 @@ func (x *WatchSchedule) String() string {
 func (*WatchSchedule) ProtoMessage() {}
 
 func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1374,7 @@ func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSchedule.ProtoReflect.Descriptor instead.
 func (*WatchSchedule) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchSchedule) GetEpoch() uint64 {
@@ -1205,7 +1401,7 @@ type ScheduleUpdate struct {
 
 func (x *ScheduleUpdate) Reset() {
 	*x = ScheduleUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1413,7 @@ func (x *ScheduleUpdate) String() string {
 func (*ScheduleUpdate) ProtoMessage() {}
 
 func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1426,7 @@ func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleUpdate.ProtoReflect.Descriptor instead.
 func (*ScheduleUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScheduleUpdate) GetEpoch() uint64 {
@@ -1278,7 +1474,7 @@ type GridQuery struct {
 
 func (x *GridQuery) Reset() {
 	*x = GridQuery{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1486,7 @@ func (x *GridQuery) String() string {
 func (*GridQuery) ProtoMessage() {}
 
 func (x *GridQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1499,7 @@ func (x *GridQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuery.ProtoReflect.Descriptor instead.
 func (*GridQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GridQuery) GetQuery() *journalpb.Query {
@@ -1322,7 +1518,7 @@ type GridAnswer struct {
 
 func (x *GridAnswer) Reset() {
 	*x = GridAnswer{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1530,7 @@ func (x *GridAnswer) String() string {
 func (*GridAnswer) ProtoMessage() {}
 
 func (x *GridAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1543,7 @@ func (x *GridAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAnswer.ProtoReflect.Descriptor instead.
 func (*GridAnswer) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GridAnswer) GetAnswer() *journalpb.Answer {
@@ -1370,7 +1566,7 @@ type WatchGrid struct {
 
 func (x *WatchGrid) Reset() {
 	*x = WatchGrid{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1578,7 @@ func (x *WatchGrid) String() string {
 func (*WatchGrid) ProtoMessage() {}
 
 func (x *WatchGrid) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1591,7 @@ func (x *WatchGrid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGrid.ProtoReflect.Descriptor instead.
 func (*WatchGrid) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchGrid) GetEpoch() uint64 {
@@ -1429,7 +1625,7 @@ type GridUpdate struct {
 
 func (x *GridUpdate) Reset() {
 	*x = GridUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1637,7 @@ func (x *GridUpdate) String() string {
 func (*GridUpdate) ProtoMessage() {}
 
 func (x *GridUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1650,7 @@ func (x *GridUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridUpdate.ProtoReflect.Descriptor instead.
 func (*GridUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GridUpdate) GetSince() uint64 {
@@ -1501,7 +1697,7 @@ type GetLaneStatus struct {
 
 func (x *GetLaneStatus) Reset() {
 	*x = GetLaneStatus{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1709,7 @@ func (x *GetLaneStatus) String() string {
 func (*GetLaneStatus) ProtoMessage() {}
 
 func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1722,7 @@ func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLaneStatus.ProtoReflect.Descriptor instead.
 func (*GetLaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
 }
 
 // To the control lane. Its leader answers with a Sealed, and other replicas with a Leader.
@@ -1538,7 +1734,7 @@ type TakeCheckpoint struct {
 
 func (x *TakeCheckpoint) Reset() {
 	*x = TakeCheckpoint{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1746,7 @@ func (x *TakeCheckpoint) String() string {
 func (*TakeCheckpoint) ProtoMessage() {}
 
 func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1759,7 @@ func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeCheckpoint.ProtoReflect.Descriptor instead.
 func (*TakeCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
 }
 
 // To the control lane, answered like TakeCheckpoint.
@@ -1575,7 +1771,7 @@ type GetSealed struct {
 
 func (x *GetSealed) Reset() {
 	*x = GetSealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1783,7 @@ func (x *GetSealed) String() string {
 func (*GetSealed) ProtoMessage() {}
 
 func (x *GetSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1796,7 @@ func (x *GetSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSealed.ProtoReflect.Descriptor instead.
 func (*GetSealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
 }
 
 type Sealed struct {
@@ -1619,7 +1815,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1827,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1840,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sealed) GetEpoch() uint64 {
@@ -1700,7 +1896,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1908,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1921,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WrongClock) GetNode() uint32 {
@@ -1754,7 +1950,7 @@ type GetTime struct {
 
 func (x *GetTime) Reset() {
 	*x = GetTime{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1962,7 @@ func (x *GetTime) String() string {
 func (*GetTime) ProtoMessage() {}
 
 func (x *GetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1975,7 @@ func (x *GetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTime.ProtoReflect.Descriptor instead.
 func (*GetTime) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTime) GetIncarnation() uint64 {
@@ -1807,7 +2003,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +2015,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2028,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Time) GetQuestion() *GetTime {
@@ -1860,7 +2056,7 @@ type SetTopology struct {
 
 func (x *SetTopology) Reset() {
 	*x = SetTopology{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2068,7 @@ func (x *SetTopology) String() string {
 func (*SetTopology) ProtoMessage() {}
 
 func (x *SetTopology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2081,7 @@ func (x *SetTopology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTopology.ProtoReflect.Descriptor instead.
 func (*SetTopology) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{28}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetTopology) GetTopology() *journalpb.Topology {
@@ -1905,7 +2101,7 @@ type ControlDevice struct {
 
 func (x *ControlDevice) Reset() {
 	*x = ControlDevice{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2113,7 @@ func (x *ControlDevice) String() string {
 func (*ControlDevice) ProtoMessage() {}
 
 func (x *ControlDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2126,7 @@ func (x *ControlDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDevice.ProtoReflect.Descriptor instead.
 func (*ControlDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{29}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ControlDevice) GetRequest() *reprisev1.ControlDeviceRequest {
@@ -1951,7 +2147,7 @@ type DeviceControlled struct {
 
 func (x *DeviceControlled) Reset() {
 	*x = DeviceControlled{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2159,7 @@ func (x *DeviceControlled) String() string {
 func (*DeviceControlled) ProtoMessage() {}
 
 func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2172,7 @@ func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceControlled.ProtoReflect.Descriptor instead.
 func (*DeviceControlled) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{30}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeviceControlled) GetError() string {
@@ -2042,19 +2238,30 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\vGetTopology\"<\n" +
 	"\x06Listen\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"\x9f\x01\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"\xb1\x01\n" +
 	"\tListening\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12.\n" +
 	"\x05probe\x18\x02 \x01(\v2\x18.reprise.mesh.v1.OutputsR\x05probe\x12\x16\n" +
 	"\x06missed\x18\x03 \x03(\x06R\x06missed\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x16\n" +
-	"\x06silent\x18\x05 \x03(\rR\x06silent\";\n" +
+	"\x06silent\x18\x05 \x03(\rR\x06silent\x12\x10\n" +
+	"\x03via\x18\x06 \x01(\rR\x03via\"\xaa\x02\n" +
+	"\x06Detour\x12\x14\n" +
+	"\x05relay\x18\x01 \x01(\rR\x05relay\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
+	"\x04port\x18\x03 \x01(\rR\x04port\x121\n" +
+	"\x06listen\x18\x04 \x01(\v2\x17.reprise.mesh.v1.ListenH\x00R\x06listen\x125\n" +
+	"\x05taken\x18\x05 \x01(\v2\x1d.reprise.mesh.v1.OutputsTakenH\x00R\x05taken\x12:\n" +
+	"\tlistening\x18\x06 \x01(\v2\x1a.reprise.mesh.v1.ListeningH\x00R\tlistening\x124\n" +
+	"\aoutputs\x18\a \x01(\v2\x18.reprise.mesh.v1.OutputsH\x00R\aoutputsB\x06\n" +
+	"\x04kind\"O\n" +
 	"\tDelivered\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aongoing\x18\x02 \x01(\bR\aongoing\"p\n" +
+	"\aongoing\x18\x02 \x01(\bR\aongoing\x12\x12\n" +
+	"\x04port\x18\x03 \x01(\rR\x04port\"p\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
-	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\x8b\x02\n" +
+	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2068,7 +2275,9 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\bloss_age\x18\n" +
 	" \x01(\x03R\alossAge\x12\x1d\n" +
 	"\n" +
-	"loss_epoch\x18\v \x01(\x04R\tlossEpoch\"\xa1\x01\n" +
+	"loss_epoch\x18\v \x01(\x04R\tlossEpoch\x12\x16\n" +
+	"\x06covers\x18\x14 \x01(\x04R\x06covers\x12\x16\n" +
+	"\x06leader\x18\x15 \x01(\rR\x06leader\"\xa1\x01\n" +
 	"\fOutputsTaken\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
@@ -2076,7 +2285,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12\x1d\n" +
 	"\n" +
-	"in_transit\x18\x06 \x01(\x04R\tinTransit\"\xe3\x01\n" +
+	"in_transit\x18\x06 \x01(\x04R\tinTransit\"\xa4\x02\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2085,7 +2294,9 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12\x1a\n" +
-	"\bdoubtful\x18\b \x01(\bR\bdoubtful\"%\n" +
+	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x1a\n" +
+	"\bsiblings\x18\x14 \x01(\bR\bsiblings\x12#\n" +
+	"\rothers_before\x18\x15 \x01(\x04R\fothersBefore\"%\n" +
 	"\rWatchSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa0\x01\n" +
 	"\x0eScheduleUpdate\x12\x14\n" +
@@ -2151,7 +2362,7 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
@@ -2164,57 +2375,62 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*GetTopology)(nil),                    // 8: reprise.mesh.v1.GetTopology
 	(*Listen)(nil),                         // 9: reprise.mesh.v1.Listen
 	(*Listening)(nil),                      // 10: reprise.mesh.v1.Listening
-	(*Delivered)(nil),                      // 11: reprise.mesh.v1.Delivered
-	(*Outputs)(nil),                        // 12: reprise.mesh.v1.Outputs
-	(*Batch)(nil),                          // 13: reprise.mesh.v1.Batch
-	(*OutputsTaken)(nil),                   // 14: reprise.mesh.v1.OutputsTaken
-	(*Output)(nil),                         // 15: reprise.mesh.v1.Output
-	(*WatchSchedule)(nil),                  // 16: reprise.mesh.v1.WatchSchedule
-	(*ScheduleUpdate)(nil),                 // 17: reprise.mesh.v1.ScheduleUpdate
-	(*GridQuery)(nil),                      // 18: reprise.mesh.v1.GridQuery
-	(*GridAnswer)(nil),                     // 19: reprise.mesh.v1.GridAnswer
-	(*WatchGrid)(nil),                      // 20: reprise.mesh.v1.WatchGrid
-	(*GridUpdate)(nil),                     // 21: reprise.mesh.v1.GridUpdate
-	(*GetLaneStatus)(nil),                  // 22: reprise.mesh.v1.GetLaneStatus
-	(*TakeCheckpoint)(nil),                 // 23: reprise.mesh.v1.TakeCheckpoint
-	(*GetSealed)(nil),                      // 24: reprise.mesh.v1.GetSealed
-	(*Sealed)(nil),                         // 25: reprise.mesh.v1.Sealed
-	(*WrongClock)(nil),                     // 26: reprise.mesh.v1.WrongClock
-	(*GetTime)(nil),                        // 27: reprise.mesh.v1.GetTime
-	(*Time)(nil),                           // 28: reprise.mesh.v1.Time
-	(*SetTopology)(nil),                    // 29: reprise.mesh.v1.SetTopology
-	(*ControlDevice)(nil),                  // 30: reprise.mesh.v1.ControlDevice
-	(*DeviceControlled)(nil),               // 31: reprise.mesh.v1.DeviceControlled
-	(*reprisev1.Payload)(nil),              // 32: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 33: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 34: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 35: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 36: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 37: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 38: reprise.v1.ControlDeviceRequest
-	(*reprisev1.DeviceTarget)(nil),         // 39: reprise.v1.DeviceTarget
+	(*Detour)(nil),                         // 11: reprise.mesh.v1.Detour
+	(*Delivered)(nil),                      // 12: reprise.mesh.v1.Delivered
+	(*Outputs)(nil),                        // 13: reprise.mesh.v1.Outputs
+	(*Batch)(nil),                          // 14: reprise.mesh.v1.Batch
+	(*OutputsTaken)(nil),                   // 15: reprise.mesh.v1.OutputsTaken
+	(*Output)(nil),                         // 16: reprise.mesh.v1.Output
+	(*WatchSchedule)(nil),                  // 17: reprise.mesh.v1.WatchSchedule
+	(*ScheduleUpdate)(nil),                 // 18: reprise.mesh.v1.ScheduleUpdate
+	(*GridQuery)(nil),                      // 19: reprise.mesh.v1.GridQuery
+	(*GridAnswer)(nil),                     // 20: reprise.mesh.v1.GridAnswer
+	(*WatchGrid)(nil),                      // 21: reprise.mesh.v1.WatchGrid
+	(*GridUpdate)(nil),                     // 22: reprise.mesh.v1.GridUpdate
+	(*GetLaneStatus)(nil),                  // 23: reprise.mesh.v1.GetLaneStatus
+	(*TakeCheckpoint)(nil),                 // 24: reprise.mesh.v1.TakeCheckpoint
+	(*GetSealed)(nil),                      // 25: reprise.mesh.v1.GetSealed
+	(*Sealed)(nil),                         // 26: reprise.mesh.v1.Sealed
+	(*WrongClock)(nil),                     // 27: reprise.mesh.v1.WrongClock
+	(*GetTime)(nil),                        // 28: reprise.mesh.v1.GetTime
+	(*Time)(nil),                           // 29: reprise.mesh.v1.Time
+	(*SetTopology)(nil),                    // 30: reprise.mesh.v1.SetTopology
+	(*ControlDevice)(nil),                  // 31: reprise.mesh.v1.ControlDevice
+	(*DeviceControlled)(nil),               // 32: reprise.mesh.v1.DeviceControlled
+	(*reprisev1.Payload)(nil),              // 33: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 34: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 35: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 36: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 37: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 38: reprise.journal.v1.Topology
+	(*reprisev1.ControlDeviceRequest)(nil), // 39: reprise.v1.ControlDeviceRequest
+	(*reprisev1.DeviceTarget)(nil),         // 40: reprise.v1.DeviceTarget
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
-	12, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
-	15, // 2: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	13, // 3: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
-	32, // 4: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	33, // 5: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	34, // 6: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	35, // 7: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	36, // 8: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	37, // 9: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	26, // 10: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
-	27, // 11: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
-	37, // 12: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	38, // 13: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	39, // 14: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
+	9,  // 2: reprise.mesh.v1.Detour.listen:type_name -> reprise.mesh.v1.Listen
+	15, // 3: reprise.mesh.v1.Detour.taken:type_name -> reprise.mesh.v1.OutputsTaken
+	10, // 4: reprise.mesh.v1.Detour.listening:type_name -> reprise.mesh.v1.Listening
+	13, // 5: reprise.mesh.v1.Detour.outputs:type_name -> reprise.mesh.v1.Outputs
+	16, // 6: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
+	14, // 7: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
+	33, // 8: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	34, // 9: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	35, // 10: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	36, // 11: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	37, // 12: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	38, // 13: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	27, // 14: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
+	28, // 15: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	38, // 16: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	39, // 17: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	40, // 18: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }
@@ -2222,13 +2438,19 @@ func file_reprise_mesh_v1_edge_proto_init() {
 	if File_reprise_mesh_v1_edge_proto != nil {
 		return
 	}
+	file_reprise_mesh_v1_edge_proto_msgTypes[10].OneofWrappers = []any{
+		(*Detour_Listen)(nil),
+		(*Detour_Taken)(nil),
+		(*Detour_Listening)(nil),
+		(*Detour_Outputs)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -280,5 +280,8 @@ func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
 
 func replyOf(out *meshpb.Output) *reprisev1.Reply {
 	cell := model.CellID(out.Cell)
-	return &reprisev1.Reply{Job: uint64(cell.Job()), Part: uint32(cell.Part()), Number: out.Number, Epoch: out.Epoch, Tag: out.Tag, Payload: out.Payload}
+	return &reprisev1.Reply{
+		Job: uint64(cell.Job()), Part: uint32(cell.Part()), Number: out.Number, Epoch: out.Epoch, Tag: out.Tag, Payload: out.Payload,
+		OthersBefore: out.OthersBefore,
+	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -23,13 +24,18 @@ const (
 	batchBytes = 4 << 20
 )
 
-type jobCall = gather.Call[*reprisev1.JobCall, *reprisev1.JobCallResult]
+type jobCall = gather.Call[batchedCall, *reprisev1.JobCallResult]
+
+type batchedCall struct {
+	*reprisev1.JobCall
+	history *history
+}
 
 // batching is an endpoint's API for such calls.
 type batching struct {
 	API
 	batches  reprisev1connect.BatchServiceClient
-	gatherer gather.Gatherer[*reprisev1.JobCall, *reprisev1.JobCallResult]
+	gatherer gather.Gatherer[batchedCall, *reprisev1.JobCallResult]
 	// heard is called at each response.
 	heard func()
 }
@@ -67,7 +73,7 @@ func (b *batching) Cancel(ctx context.Context, r *connect.Request[reprisev1.Canc
 // call returns neither a job nor an error if the call is to be made alone.
 func (b *batching) call(ctx context.Context, header http.Header, call *reprisev1.JobCall) (*reprisev1.Job, error) {
 	call.Authorization, call.User, call.NewSince = header.Get("Authorization"), header.Get(UserHeader), header.Get(newSinceHeader)
-	result, err := b.gatherer.Ask(ctx, call)
+	result, err := b.gatherer.Ask(ctx, batchedCall{call, historyOf(ctx)})
 	if err != nil || result.GetCode() == 0 {
 		return result.GetJob(), err
 	}
@@ -93,6 +99,12 @@ func (b *batching) send(ctx context.Context, calls []*jobCall) {
 		return
 	}
 	request.Header().Set("Authorization", sent[0].Question.Authorization)
+	earliest := uint64(math.MaxUint64)
+	for _, call := range sent {
+		if recovery, known := call.Question.history.known(); known && recovery < earliest {
+			ctx, earliest = call.Question.history.bind(ctx), recovery
+		}
+	}
 	stream, err := b.batches.ChangeJobs(ctx, request)
 	if err != nil {
 		return
@@ -111,7 +123,7 @@ func (b *batching) send(ctx context.Context, calls []*jobCall) {
 func batchOf(calls []*jobCall) (_ *connect.Request[reprisev1.ChangeJobsRequest], sent []*jobCall) {
 	batch, sources, room := new(reprisev1.ChangeJobsRequest), map[string]uint32{}, batchBytes
 	for _, c := range calls {
-		call, submit := c.Question, c.Question.GetSubmit()
+		call, submit := c.Question.JobCall, c.Question.GetSubmit()
 		number, size := sources[submit.GetSource()], proto.Size(call)
 		if number != 0 {
 			size -= len(submit.GetSource())

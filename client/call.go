@@ -177,6 +177,9 @@ func (r *retries) after(endpoint int, err error) (time.Duration, error) {
 	if _, unsendable := errors.AsType[invalidText](err); unsendable {
 		return 0, connect.NewError(connect.CodeInvalidArgument, errors.New("the request holds text that is not UTF-8"))
 	}
+	if errors.Is(err, ErrRecovered) {
+		return 0, recovered() // without the name of a node, which is not at fault
+	}
 	n := len(r.client.apis())
 	// One node may have missed a change of the authority.
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {

@@ -61,6 +61,8 @@ type cluster struct {
 	reached atomic.Bool
 	now     atomic.Pointer[reading]
 	growth  atomic.Pointer[string]
+	// history is the latest that a response has shown.
+	history atomic.Pointer[history]
 }
 
 // New returns a client. It connects on first use.
@@ -80,6 +82,7 @@ func New(config Config) (*Client, error) {
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, c}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
 	shared.now.Store(new(reading))
+	shared.history.Store(new(history))
 	shared.growth.Store(&config.Growth)
 	shared.preferred.Store(rand.Int32N(int32(len(config.Endpoints))))
 	return c, nil
@@ -189,7 +192,7 @@ func (a authorizer) RoundTrip(r *http.Request) (*http.Response, error) {
 		r = r.Clone(r.Context())
 		a.caller.identify(r.Header)
 	}
-	response, err := a.next.RoundTrip(a.showGrowth(r))
+	response, err := a.roundTripInHistory(a.next, a.showGrowth(r))
 	if err == nil {
 		a.reached.Store(true)
 		a.readNow(response.Header.Get(nowHeader))

@@ -40,12 +40,14 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 	if err != nil {
 		return nil, err
 	}
+	c.history.Load().saw(response.Job)
 	return response.Job, nil
 }
 
 // Job returns a job's present state.
 func (c *Client) Job(ctx context.Context, job uint64) (*reprisev1.Job, error) {
 	response, err := Call(ctx, c, API.GetJob, &reprisev1.GetJobRequest{Job: job})
+	c.history.Load().saw(response.GetJob())
 	return response.GetJob(), err
 }
 
@@ -55,27 +57,47 @@ func (c *Client) JobWithPace(ctx context.Context, job uint64) (*reprisev1.Job, e
 	return response.GetJob(), err
 }
 
-// Wait returns the job once its state is final.
+// Wait returns the job once its state is final. If a recovery may have given its id to another job meanwhile,
+// the error is ErrRecovered. The same holds for Follow, Cancel and Finish.
 func (c *Client) Wait(ctx context.Context, job uint64) (*reprisev1.Job, error) {
-	req := &reprisev1.GetJobRequest{Job: job, WaitMs: uint32(waitPoll.Milliseconds())}
-	for {
-		response, err := CallSlow(ctx, c, waitPoll, API.GetJob, req)
-		if err != nil || Final(response.Job.GetState()) {
-			return response.GetJob(), err
+	return c.Follow(ctx, job, func(*reprisev1.Job) {})
+}
+
+// Follow is Wait, and reports the job every few seconds until then.
+func (c *Client) Follow(ctx context.Context, id uint64, report func(*reprisev1.Job)) (*reprisev1.Job, error) {
+	held, req := c.hold(id), &reprisev1.GetJobRequest{Job: id, WaitMs: uint32(waitPoll.Milliseconds())}
+	if _, known := held.in.known(); !known {
+		// An answer that waits may never come, and then nothing would say which job was meant.
+		if _, err := c.Job(ctx, id); err != nil {
+			return nil, err
 		}
+	}
+	for {
+		job, err := held.do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
+			response, err := CallSlow(ctx, c, waitPoll, API.GetJob, req)
+			return response.GetJob(), err
+		})
+		if err != nil || Final(job.GetState()) {
+			return job, err
+		}
+		report(job)
 	}
 }
 
 // Cancel asks for the job to be stopped. Its state is final only once it has.
 func (c *Client) Cancel(ctx context.Context, job uint64) (*reprisev1.Job, error) {
-	response, err := callControl(ctx, c, minHedge, API.Cancel, &reprisev1.CancelRequest{Job: job})
-	return response.GetJob(), err
+	return c.hold(job).do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
+		response, err := callControl(ctx, c, minHedge, API.Cancel, &reprisev1.CancelRequest{Job: job})
+		return response.GetJob(), err
+	})
 }
 
 // Finish makes the job refuse new inputs, drain, and receive "finish".
 func (c *Client) Finish(ctx context.Context, job uint64) (*reprisev1.Job, error) {
-	response, err := callControl(ctx, c, minHedge, API.Finish, &reprisev1.FinishRequest{Job: job})
-	return response.GetJob(), err
+	return c.hold(job).do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
+		response, err := callControl(ctx, c, minHedge, API.Finish, &reprisev1.FinishRequest{Job: job})
+		return response.GetJob(), err
+	})
 }
 
 // Final reports whether a job in this state will never change again.

@@ -3,9 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -72,6 +75,10 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 					s.replies.heard(listener, response.Address)
 					announce()
 					for _, reply := range response.Replies {
+						if s.replies.contradicts(reply) {
+							return connect.NewError(connect.CodeDataLoss, fmt.Errorf(
+								"job %d has given two replies the number %d, as after a recovery; its log has the one that counts", reply.Job, reply.Number))
+						}
 						raise(&s.epoch, reply.Epoch)
 						s.replies.pass(reply, false)
 					}
@@ -145,6 +152,14 @@ func (b *inbox) fresh(reply *reprisev1.Reply, fromLog bool) (fresh bool) {
 	}
 	b.seen[reply.Job][reply.Part], fresh = seen.with(reply)
 	return fresh
+}
+
+// contradicts reports whether a part's latest reply had this one's number and another epoch. Nodes of earlier releases tell of no recovery.
+func (b *inbox) contradicts(reply *reprisev1.Reply) bool {
+	b.state.Lock()
+	defer b.state.Unlock()
+	seen := b.seen[reply.Job][reply.Part]
+	return len(seen) > 0 && seen[len(seen)-1].last == reply.Number && seen[len(seen)-1].lastEpoch != reply.Epoch
 }
 
 // seenReplies holds the numbers of a part's replies that have come, in order.

@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A recovery has lost epoch 9000, so the job gives that reply's number to another.
 func TestASessionDropsNoNewReplyAfterHistoryWentBack(t *testing.T) {
-	knownbug.Fails(t, `the new reply is dropped as a repeat`)
 	const lost, renumbered, last = 9000, 8500, 8600
 	n := &node{replies: func(ctx context.Context, send func(*reprisev1.RepliesResponse) error) error {
 		_ = send(&reprisev1.RepliesResponse{Address: 77, Replies: []*reprisev1.Reply{

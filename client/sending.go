@@ -57,7 +57,7 @@ func (s *Session) request(wait time.Duration) {
 		case <-s.returned:
 		}
 	}
-	now, err := s.client.recent(s.ctx)
+	now, err := s.reading()
 	epoch := uint64(1)
 	if !s.resumed {
 		epoch = max(now.passed(), s.epoch.Load(), 1)
@@ -71,6 +71,19 @@ func (s *Session) request(wait time.Duration) {
 	defer s.mu.Unlock()
 	s.requests--
 	s.recruit()
+}
+
+// reading returns the cluster's time. It first learns the session's history, or a retry could reach another job with the same id.
+func (s *Session) reading() (*reading, error) {
+	if own := historyOf(s.ctx); own.recovery.Load() == nil {
+		if time.Since(s.client.now.Load().taken) > rereadAfter {
+			_, err := Call(s.ctx, s.client, API.WhoAmI, &reprisev1.WhoAmIRequest{})
+			return s.client.now.Load(), err
+		} else if recovery, known := s.client.history.Load().known(); known {
+			own.recovery.CompareAndSwap(nil, &recovery)
+		}
+	}
+	return s.client.recent(s.ctx)
 }
 
 // take gives the epoch to those messages that are sent for the first time.
@@ -210,6 +223,9 @@ func (s *Session) settle(runs []*run, err error) {
 	var settled [][]queuedMessage
 	released := 0
 	s.mu.Lock()
+	if errors.Is(err, ErrRecovered) {
+		s.close(err)
+	}
 	for _, r := range runs {
 		stream := r.stream
 		at := slices.Index(stream.underWay, r)

@@ -121,6 +121,7 @@ type queuedMessage struct {
 // OpenSession starts a session. With onReply it listens on two nodes, returns
 // once they listen, and calls onReply once for each reply, never concurrently.
 // Replies that both nodes missed are read from the jobs' logs; if that fails, the session ends.
+// It also ends, with ErrRecovered, once it finds that the cluster has been recovered.
 // The context bounds only the opening.
 func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)) (*Session, error) {
 	return c.openSession(ctx, rand.Text(), false, onReply)
@@ -138,7 +139,7 @@ func (s *Session) Name() string { return s.name }
 func (c *Client) openSession(ctx context.Context, name string, resumed bool, onReply func(*reprisev1.Reply)) (*Session, error) {
 	s := &Session{client: c, name: name, resumed: resumed, streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
 	s.room.L, s.returned = &s.mu, make(chan struct{}, 1)
-	s.ctx, s.close = context.WithCancelCause(context.WithoutCancel(ctx))
+	s.ctx, s.close = context.WithCancelCause(inOneHistory(context.WithoutCancel(ctx)))
 	if onReply != nil {
 		if err := s.listen(ctx, onReply); err != nil {
 			s.Close()
@@ -221,7 +222,7 @@ func (s *Session) Forget(job uint64) {
 	}
 }
 
-// Done is closed when the session is closed, or can no longer listen for replies.
+// Done is closed when the session is closed, can no longer listen for replies, or has met a recovery.
 func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
 
 // Err says why Done is closed, and is nil before.

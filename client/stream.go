@@ -16,7 +16,7 @@ import (
 type StreamMethod[Req, Res any] func(API, context.Context, *connect.Request[Req]) (*connect.ServerStreamForClient[Res], error)
 
 // Stream calls yield with each response until the stream ends or yield fails.
-// When it breaks, it is opened at the next node with a fresh result of resume.
+// When it breaks, it is opened at the next node with a fresh result of resume, unless the cluster has been recovered: see ErrRecovered.
 func Stream[Req, Res any](ctx context.Context, c *Client, method StreamMethod[Req, Res], resume func() *Req, yield func(*Res) error) error {
 	return subscription[Req, Res]{method: method, pick: c.rotation(), resume: resume, yield: yield}.run(ctx, c)
 }
@@ -63,6 +63,7 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 		wasOpen     bool
 	)
 	retries := retries{client: c}
+	ctx = inOneHistory(ctx)
 	for {
 		apis := c.apis()
 		endpoint := s.pick() % len(apis)

@@ -1,12 +1,20 @@
-# A session that lives through a recovery
+# A Go client that lived through a recovery
 
-**This is open.**
+**How it showed.** `--accept-loss` can take back epochs whose replies a session has had, and jobs that it knows. The session dropped new replies as repeats. `Logs` and `WatchJobs`
+resumed from epochs of another history. A message or a cancel reached the job that had got the id since, and a wait returned that job's result.
 
-**How it shows.** Found by reading, and shown against a stand-in for the cluster. `--accept-loss` can take back epochs whose replies a Go session has had. The job then gives their numbers to new replies, which the session drops in silence as repeats.
-It also drops those of epochs that a stream had vouched for. Open new sessions after a recovery.
+**Cause.** Nothing told the client that history had gone back. To compare epochs is not enough: a cut-off node's are low too, and the cluster's soon catch up.
 
-**Cause.** A session knows a reply by its part and number, and nothing tells it that history has gone back.
+**Fix.** A session or a stream belongs to the recovery that its first response names in `Reprise-Recovery`, and ends with `ErrRecovered` at a later one. A response comes too late
+to stop a message, so requests carry the number too, and a node that knows a later one refuses them.
 
-**What would fix it.** A session could end when the header `Reprise-Recovery` rises, as [Python's do](python-through-a-recovery.md). To compare epochs is not enough: a cut-off node's are low too, and the cluster's soon catch up.
+`Wait`, `Cancel` and `Finish`, and so the commands that use them, go by the last recovery that the client has heard of. After a refusal they go on if the job was submitted
+no later than one that the client saw before the recovery. To end them always would fail the waits for jobs that lost nothing.
 
-**Test.** `TestASessionDropsNoNewReplyAfterHistoryWentBack`, which is expected to fail.
+Nodes of earlier releases name no recovery. There a session ends only if a part's latest number comes again with another epoch.
+
+**Tests.** `TestAClientTakesNoJobForAnotherThatHadItsIDBeforeARecovery`, `TestNoStreamIsResumedAfterARecovery`, `TestASessionDropsNoNewReplyAfterHistoryWentBack`.
+
+**Cost.** Sessions and streams end even if nothing of theirs was lost. A client's first wait, and an idle client's first message in a session, take one more round trip.
+
+**Not covered.** An id is only a number. A call that begins after the client has heard of the recovery means the job that has it now, and so does a plain `Call`.

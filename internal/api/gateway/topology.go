@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -24,7 +25,8 @@ import (
 const EndpointsHeader = "Reprise-Endpoints"
 
 // RecoveryHeader, once the cluster has recovered from a lost majority, holds a number that rises with each recovery.
-// Epochs and the numbers of replies that a client saw before then may be given out again.
+// Epochs and the numbers of replies that a client saw before then may be given out again, and so may jobs' ids.
+// A request that has it, with the number that its sender knows or 0, is refused after a later recovery.
 const RecoveryHeader = "Reprise-Recovery"
 
 // ChangeTopology takes the next step of a change, and says what is still awaited.
@@ -61,13 +63,34 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 func (g *Gateway) advertise(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		topology := g.uplink.Topology()
-		if term := identity.LastRecovery(topology); term > 0 {
-			w.Header().Set(RecoveryHeader, fmt.Sprint(term))
+		recovery := identity.LastRecovery(topology)
+		if g.recovery != nil {
+			recovery = max(recovery, g.recovery())
+		}
+		if recovery > 0 {
+			w.Header().Set(RecoveryHeader, fmt.Sprint(recovery))
 		}
 		if topology.Version > 1 {
 			w.Header().Set(EndpointsHeader, fmt.Sprint(topology.Version, " ", strings.Join(reshape.Endpoints(topology), " ")))
 		}
 		g.stampNow(w.Header())
+		if err := sameHistory(r.Header.Get(RecoveryHeader), recovery); err != nil {
+			refuseHTTP(w, r, err)
+			return
+		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func sameHistory(header string, recovery uint64) error {
+	if header == "" {
+		return nil
+	}
+	known, err := strconv.ParseUint(header, 10, 64)
+	if err != nil {
+		return invalid("%s must be 0, or the number that a response gave", RecoveryHeader)
+	} else if known < recovery {
+		return refuse(connect.CodeDataLoss, "the cluster was recovered, and may have lost its latest inputs; a job's id may now be another's")
+	}
+	return nil
 }

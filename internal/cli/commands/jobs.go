@@ -15,9 +15,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/format"
 )
 
-// waitPoll is how often a wait looks at what its job is waiting for.
-const waitPoll = 2 * time.Second
-
 func newStatusCommand() *cobra.Command {
 	var wait bool
 	command := connected(&cobra.Command{
@@ -140,21 +137,19 @@ func newShareCommand() *cobra.Command {
 
 // await returns the job once it has ended, and says meanwhile what holds it up.
 func (r remote) await(ctx context.Context, id uint64) (*reprisev1.Job, error) {
-	request, told := &reprisev1.GetJobRequest{Job: id, WaitMs: uint32(waitPoll.Milliseconds())}, ""
-	for {
-		response, err := client.CallSlow(ctx, r.api, waitPoll, client.API.GetJob, request)
-		if err != nil {
-			return nil, fmt.Errorf("%w; job %d is not affected, and `reprise status %d --wait` waits again", err, id, id)
-		}
-		job := response.Job
-		if client.Final(job.State) {
-			return job, nil
-		}
+	told := ""
+	job, err := r.api.Follow(ctx, id, func(job *reprisev1.Job) {
 		if job.WaitingFor != told && job.WaitingFor != "" {
 			r.note("Job %d is waiting for %s", id, format.Text(job.WaitingFor))
 		}
 		told = job.WaitingFor
+	})
+	if errors.Is(err, client.ErrRecovered) {
+		return nil, fmt.Errorf("%w; `reprise jobs` shows whether the job that was number %d is left", err, id)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; job %d is not affected, and `reprise status %d --wait` waits again", err, id, id)
 	}
+	return job, nil
 }
 
 // showOutcome prints a job, and fails if it has ended without success.

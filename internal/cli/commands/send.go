@@ -97,7 +97,9 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 	case <-time.After(o.timeout):
 		err = fmt.Errorf("no reply came within %v", o.timeout)
 	case <-session.Done():
-		err = session.Err()
+		if err = session.Err(); errors.Is(err, client.ErrRecovered) {
+			return fmt.Errorf("no reply came, and the message may be lost: %w", err)
+		}
 	case <-ctx.Done():
 		err = ctx.Err()
 	}

@@ -28,6 +28,9 @@ func (r *Record) NoteRecoveries(topology *journalpb.Topology) {
 	r.change(func(next *journalpb.Identity) { next.Recovery = &last })
 }
 
+// LatestRecovery returns the term of the last recovery that this node or a peer knows of, or 0.
+func (r *Record) LatestRecovery() uint64 { return r.introduction.Load().GetRecovery() }
+
 // hearOfRecovery returns an error if one of the two has run on through a recovery that the other knows of.
 func (r *Record) hearOfRecovery(from model.NodeID, said *journalpb.Identity) error {
 	switch own := r.known.Recovery; {

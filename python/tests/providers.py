@@ -82,11 +82,18 @@ def backends():
                 ctypes.PyDLL(None).flock(runs.fileno(), fcntl.LOCK_EX)
             return BasicSimulator().run(circuit, **options)
 
+    class Watched(Own):
+        """The same, with a status as equipment has."""
+
+        def status(self):
+            return SimpleNamespace(operational=True)
+
     # A provider may have used its libraries, and so started their threads, before it serves.
     AerSimulator().run(transpile(QuantumCircuit(1).measure_all(inplace=False), AerSimulator())).result()
     pairs = [[0, 1], [1, 2], [2, 3], [3, 4]]
     line = Line(5, ["rz", "sx", "x", "ecr"], coupling_map=pairs, control_flow=True, seed=1)
-    return {"aer": Counted(), "line": line, "basic": BasicSimulator(), "own": Own(backend_version="1")}
+    own = {"own": Own(backend_version="1"), "watched": Watched(backend_version="1")}
+    return {"aer": Counted(), "line": line, "basic": BasicSimulator(), **own}
 
 
 if kind == "dial":

@@ -209,10 +209,13 @@ def test_an_endless_circuit_fails_only_itself(client, lab):
         assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
 
 
-@pytest.mark.known_bug("TimeoutError: session .* is still busy")
-def test_a_simulator_of_the_providers_own_holds_up_no_other_device(client, lab):
+@pytest.mark.parametrize(
+    "device",
+    ["lab/own", pytest.param("lab/watched", marks=pytest.mark.known_bug("TimeoutError: session .* is still busy"))],
+)
+def test_a_simulator_of_the_providers_own_holds_up_no_other_device(client, lab, device):
     before = len(lab.runs())
-    with client.session("lab/own") as own, client.session("lab/basic") as other, (lab.folder / "runs").open() as runs:
+    with client.session(device) as own, client.session("lab/basic") as other, (lab.folder / "runs").open() as runs:
         fcntl.flock(runs, fcntl.LOCK_EX)
         own.submit([FLIP], shots=1)
         eventually(lambda: len(lab.runs()) > before)

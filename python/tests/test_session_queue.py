@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from cluster import eventually
+from cluster import events, eventually
 from programs import BELL, DICE
 
 import reprise
@@ -72,12 +72,29 @@ def test_a_batch_that_is_cancelled_while_the_device_is_down_never_starts(client,
     assert len(list(session.job.commands())) == 1
 
 
-@pytest.mark.known_bug("TimeoutError: session .* is still busy")
 def test_a_cancelled_batch_ends_while_the_device_is_down(client, admin):
     with failed(client, admin, "beta/q1"):
         batch = client.session("beta/q1").submit([BELL])
         batch.cancel()
         assert batch.result(3)[0].error == "cancelled"
+
+
+def test_a_booking_outlives_a_batch_that_is_cancelled_while_its_device_is_down(client, admin):
+    booking = client.book("beta/q1", 600, expire=2)
+    assert booking.run(BELL, timeout=60).ok
+    with failed(client, admin, "beta/q1"):
+        eventually(lambda: events(booking.job, "detached"))
+        first, second = booking.submit([BELL]), booking.submit([BELL])
+        second.cancel()
+        assert second.result(30)[0].error == "cancelled" and not first.done()
+        first.cancel()
+        assert first.result(30)[0].error == "cancelled"
+        with pytest.raises(TimeoutError):
+            booking.job.wait(3)
+    assert booking.run(BELL, timeout=60).ok
+    booking.close()
+    booking.job.wait(60)
+    assert len(list(booking.job.commands())) == 2
 
 
 def test_what_is_taken_while_the_device_is_down_runs(client, admin, impatient):

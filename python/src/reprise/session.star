@@ -70,30 +70,63 @@ def reclaim(state, args):
         window = book(device, seconds)
     return window if window.ok else None
 
-def hold(state, args):
-    """Makes sure of a window, and returns why there is none, or None."""
+def book_window(state, args):
+    """Is a process of its own, since a booking waits for as long as its device is down. None says that no more is to be booked."""
+
+    # The grid keeps a revoked window's place, and gives what is left of it to the next booking.
+    window = reclaim(state, args) if state["revoked"] else None
+    if window != None or (state["lost"] and not args["renew"]):
+        return window
+    return book(state["stay"] or args["device"], args["seconds"], at = args["at"])
+
+def hold(state, args, request):
+    """Makes sure of a window, and returns why there is none, or None. If the request is cancelled, the booking goes on."""
     if state["window"] and args["renew"] and state["end"] <= now():
         let_go(state, args, "window_ended")
     if state["window"]:
         return None
-
-    # The grid keeps a revoked window's place, and gives what is left of it to the next booking.
-    window = state["revoked"] and reclaim(state, args)
-    state["revoked"] = None
-    if not window:
-        if state["lost"] and not args["renew"]:
+    if not state["booker"]:
+        if state["lost"] and not state["revoked"] and not args["renew"]:
             return state["lost"]
-        window = book(state["stay"] or args["device"], args["seconds"], at = args["at"])
-    return adopt(state, window)
+        state["booker"] = spawn(book_window, dict(state, backlog = None), args, domain = args["domain"], name = "booking", watch = True)
+        state["revoked"] = None
+    holds, cancelled = [], False
+    while state["booker"] and not cancelled:
+        m = recv()
+        if m.kind == "exit":
+            take_booking(state, m)
+        elif m.kind == "message" and m.value == {"hold": True}:
+            holds.append(m)
+        elif m.kind == "message" and m.value == {"cancel": True}:
+            cancel_queued(state, m.tag)
+            cancelled = m.tag == request.tag
+        else:
+            state["backlog"].append(m)
+    for m in holds:
+        if state["window"]:
+            answer_hold(state, m, None)
+        else:
+            state["backlog"].insert(0, m)
+    if cancelled:
+        return "cancelled"
+    return None if state["window"] else state["lost"]
+
+def take_booking(state, m):
+    """Takes the end of a booking's process. One that nobody waits for any more was for time beyond a booking."""
+    if m.sender == state["booker"]:
+        state.update(booker = None, active = now())
+        if m.value != None:
+            adopt(state, m.value)
+    elif m.value != None and m.value.ok:
+        release(m.value)
 
 def adopt(state, window):
     if not window.ok:
         state["lost"] = window.error
         log("refused", error = window.error)
-        return window.error
+        return
     state.update(window = window, start = window.start, end = window.end, used = False)
     log("booked", **describe(window))
-    return None
 
 def answer_hold(state, request, error):
     body = {"error": error} if error else {"window": dict(describe(state["window"]), start = state["start"], end = state["end"])}
@@ -114,7 +147,7 @@ def note_open(state):
         state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog):
-    return {"window": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
+    return {"window": None, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
 
 def tasks_of(request):
     """A task has "done" of its command's shots, and asks for at "most" so many at once."""
@@ -249,7 +282,7 @@ def cancel_queued(state, tag):
             state["backlog"].append(m)
 
 def cancelled_meanwhile(state, request):
-    """Takes the messages that came while the session was booking, and says whether one cancels this request."""
+    """Takes the messages that are waiting, and says whether one cancels this request."""
     send(me(), "caught up")
     cancelled = False
     while True:
@@ -320,7 +353,7 @@ def run_round(state, args, request, tasks):
 def run_tasks(state, args, request, tasks):
     """Returns the tasks for which there was no window, and why."""
     while tasks:
-        error = hold(state, args)
+        error = hold(state, args, request)
         if error:
             state["stay"] = None
             return tasks, error
@@ -329,7 +362,7 @@ def run_tasks(state, args, request, tasks):
 
 def run_batch(state, args, request):
     tasks, error = run_tasks(state, args, request, tasks_of(request))
-    if tasks and "then" in request.value:
+    if tasks and error != "cancelled" and "then" in request.value:
         after, renewing = new_state(state["backlog"]), dict(args, renew = True, at = None, seconds = request.value["then"])
         tasks, error = run_tasks(after, renewing, request, tasks)
         if after["window"] or after["revoked"]:
@@ -342,6 +375,8 @@ def next_message(state, args):
     """Waits for a message, and applies the rules for a silent client. None says that it has expired."""
     if state["backlog"]:
         return state["backlog"].pop(0)
+    if state["booker"] and not args["renew"]:
+        return recv()
     if state["window"] or state["revoked"]:
         # Waiting for a window to open is not idleness, and a booking is kept to its end.
         until = max(state["active"], state["start"]) + args["idle"] if args["renew"] else state["end"]
@@ -363,6 +398,8 @@ def serve(args, window, door):
             m = recv()
         if m.kind == "finish":
             return "finished"
+        if m.kind == "exit":
+            take_booking(state, m)
         if m.kind == "fault" and state["window"] and state["window"].id in m.value.revoked:
             let_go(state, args, "revoked")
         if m.kind != "message":
@@ -374,7 +411,7 @@ def serve(args, window, door):
         elif "commands" in m.value:
             run_batch(state, args, m)
         else:
-            answer_hold(state, m, hold(state, args))
+            answer_hold(state, m, hold(state, args, m))
         state["active"] = now()
 
 def book_together(args):

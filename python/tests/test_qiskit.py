@@ -244,3 +244,10 @@ def test_errors_are_qiskits_and_the_packages_too(backend, cluster, client, tmp_p
 def test_a_device_whose_agent_is_gone_can_still_be_transpiled_for(cluster, client):
     with cluster.killed("agent-2"), pytest.warns(UserWarning, match="beta/q0 cannot be described"):
         assert "ccx" in get_backend("beta/q0", client=client).target
+
+
+def test_a_gate_that_is_given_by_its_matrix_is_refused_with_advice(client):
+    circuit = QuantumCircuit(1)
+    circuit.unitary([[0, 1], [1, 0]], 0)
+    with pytest.raises(QiskitError, match="transpile it first"):
+        get_backend(client=client).run(circuit.measure_all(inplace=False))

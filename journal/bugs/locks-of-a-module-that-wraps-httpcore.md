@@ -1,10 +1,9 @@
-# The Python client can replace another module's `Lock` (open)
+# The Python client replaced another module's `Lock`
 
-**How it shows.** A module wraps the constructor of one of httpcore's pools or connections before `reprise` is imported. If it has a global named `Lock` or `ThreadLock`, that becomes
-`threading.Lock`. That class of httpcore keeps its own lock, which an interrupt can leave held. No library is known to do this.
-
-**Cause.** The client finds httpcore's private modules through the globals of those constructors.
-
-**State.** Open. Import `reprise` first.
-
-**Test.** `test_the_locks_of_a_module_that_wraps_httpcore_are_left_alone`, expected to fail.
+- **Showed.** A module wrapped one of httpcore's constructors before `reprise` was imported. Its global `Lock` became `threading.Lock`.
+- **Cause.** Ctrl-C can leave [httpcore's locks](python-interrupted-wait.md) held, so the package replaced them, through the globals of those constructors.
+- **Fix.** Nothing is patched. httpx is given a transport over `http.client` whose pool has no lock, and a cookie jar that takes none.
+- **Test.** `test_the_locks_of_a_module_that_wraps_httpcore_are_left_alone`. `test_an_interrupt_leaves_no_lock_of_the_connections_held` interrupts
+  every line of that transport, of `http.client` and of the jar, and then calls from two threads.
+- **Rejected.** To discard httpcore's pool after an interrupt is too late, since its own clean-up takes the lock again. urllib3's pool is a `queue.Queue`, whose conditions are written in Python too.
+- **Cost.** `HTTPS_PROXY` must name an `http://` proxy, and any other is refused by name. A load balancer's cookies are not returned.

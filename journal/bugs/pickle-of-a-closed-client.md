@@ -1,9 +1,7 @@
-# A pickle is of no use where its client has been closed (open)
+# A pickle was of no use where its client had been closed
 
-**How it shows.** A Python program pickles a job, closes its client, and loads the pickle while the first job or client is still referred to. Every call raises `RuntimeError`. In another process the same pickle works.
-
-**Cause.** All pickles of one object give one object in each process, so that a pool's tasks share connections. At home that object is the original, closed or not.
-
-**State.** Open. Find the job by its id with a new client.
-
-**Test.** `test_a_pickle_outlives_its_client_in_the_same_process`, expected to fail.
+- **Showed.** A program pickled a job, closed its client, and loaded the pickle. Every call raised `RuntimeError`. In another process the same pickle worked.
+- **Cause.** All pickles of one object give one object in each process, so that a pool's tasks share connections. At home that was the original, closed or not.
+- **Fix.** An object whose client is closed no longer stands for its pickles. The next one makes a new object, as it would elsewhere.
+- **Test.** `test_a_pickle_outlives_its_client_in_the_same_process`.
+- **Limits.** A pickle that is loaded while its client is open is the original, and ends with it.

@@ -6,5 +6,4 @@
 - **Fix.** Responses carry `Reprise-Recovery`. Once that rises, older connections and sessions raise `data_loss`. A job's `send` raises it
   once, and then numbers its messages afresh.
 - **Test.** `python/tests/test_recovery.py`.
-- **Cost and limits.** They are told even if the recovery lost nothing of theirs. Other calls on a `Job`, and a read of its records that is
-  under way, go on untold.
+- **Cost and limits.** They are told even if the recovery lost nothing of theirs. For a job's other calls, see [the handle of a lost job](python-handle-of-a-lost-job.md).

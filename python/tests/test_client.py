@@ -206,3 +206,15 @@ def test_a_broken_export_of_telemetry_starts_over(client, proxied, proxy):
     proxy.cut_after_bytes = 1_000_000
     assert job.telemetry().equals(whole)
     assert (proxy.lost, whole.num_rows) == (1, 300000)
+
+
+def test_a_result_that_a_faulty_worker_touched_is_not_returned_as_sound(client, monkeypatch):
+    job = client.submit(source="def main(args): return 7")
+    assert job.wait(60).mismatch is None
+    call = client._transport.call
+    marked = {"mismatch": {"fault": "3", "epoch": "9"}}
+    monkeypatch.setattr(client._transport, "call", lambda *request: {"job": call(*request)["job"] | marked})
+    with pytest.raises(reprise.JobFailed, match=r"fault 3.* may be wrong") as failed:
+        client.job(job.id).result(60)
+    monkeypatch.undo()
+    assert (failed.value.status.mismatch, failed.value.status.result) == (3, 7)

@@ -123,7 +123,6 @@ def test_backends_and_their_jobs_can_be_pickled(client, monkeypatch):
         assert elsewhere(job).result(60)[0].data.meas.num_shots == 9
 
 
-@pytest.mark.known_bug("the client has been closed")
 def test_a_pickle_outlives_its_client_in_the_same_process(cluster, user):
     with reprise.connect(cluster.config, user=user) as client:
         job = client.submit(source="def main(args): return 7")

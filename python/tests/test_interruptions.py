@@ -71,20 +71,22 @@ def test_a_result_is_whole_wherever_its_first_wait_was_interrupted(client, admin
 
 
 def test_an_interrupt_leaves_no_lock_of_the_connections_held(cluster):
-    def locks(code):
-        return Path(code.co_filename).match("httpcore/_synchronization.py") and code.co_name != "__init__"
+    def carries_requests(code):
+        files = "httpcore/_synchronization.py", "http/cookiejar.py", "http/client.py", "reprise/_http.py"
+        return any(map(Path(code.co_filename).match, files)) and code.co_name != "__init__"
 
     def interrupt_everywhere():
-        for line in count(1):
-            with reprise.connect(cluster.config) as client:
-                if not interrupted_at(line, client.devices, locks):
-                    return lines.append(line)
-                client.devices()
+        with ThreadPoolExecutor(1) as other_thread:
+            for line in count(1):
+                with reprise.connect(cluster.config) as client:
+                    if not interrupted_at(line, client.devices, carries_requests):
+                        return lines.append(line)
+                    assert other_thread.submit(client.devices).result(60) and client.devices()
 
     lines, thread = [], threading.Thread(target=interrupt_everywhere, daemon=True)
     thread.start()
-    thread.join(60)
-    assert lines and lines[0] > 1
+    thread.join(600)
+    assert lines and lines[0] > 100
 
 
 @pytest.mark.parametrize("first", [1, -1], ids=["answered late", "never answered"])
@@ -102,7 +104,9 @@ def test_threads_get_the_answers_to_their_own_questions(client):
         assert list(pool.map(lambda n: connection.ask(n, timeout=60), range(200))) == list(range(200))
 
 
-def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(cluster, client):
+def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(cluster, client, monkeypatch):
+    # As after a change of workers, a push does not say whose the replies before it were.
+    monkeypatch.setattr("reprise._channel._previous", lambda push: int(push["number"]) - 1)
     job = client.submit(source=ECHO)
     with cluster.paused("worker-1", "worker-2"):
         with job.connect() as first:
@@ -118,12 +122,21 @@ def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(cluster
     assert second.receive(60).value == "mine"
 
 
-@pytest.mark.known_bug("TimeoutError: the job has not replied yet")
 def test_a_reply_that_follows_anothers_comes_while_nothing_is_verified(cluster, client):
     job = client.submit(source=ECHO)
     with cluster.paused("worker-1", "worker-2"), job.connect() as first, job.connect() as second:
         first.ask("number 1", timeout=60)
         assert second.ask("number 2", timeout=1) == "number 2"
+
+
+def test_a_question_that_follows_a_timeout_is_answered_while_nothing_is_verified(cluster, client):
+    with client.submit(source=LATE).connect() as connection:
+        with cluster.paused("worker-1", "worker-2"):
+            with pytest.raises(TimeoutError):
+                connection.ask(1, timeout=0.05)
+            assert [connection.ask(n, timeout=30) for n in (10, 100)] == [20, 200]
+        connection.send(1000)
+        assert [connection.receive(60).value for _ in range(2)] == [2, 2000]
 
 
 def test_a_send_that_cannot_be_encoded_spoils_no_other(client):
@@ -146,7 +159,6 @@ def test_a_question_that_the_job_rejects_is_an_error(client):
         assert connection.ask(1, timeout=60) == 1
 
 
-@pytest.mark.known_bug("_thread")
 def test_the_locks_of_a_module_that_wraps_httpcore_are_left_alone():
     script = """
 import functools, httpcore

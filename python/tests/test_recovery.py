@@ -1,12 +1,15 @@
 """A client that lives through a recovery in which history goes back."""
 
+import pickle
 import shutil
+from operator import methodcaller
 
 import pytest
-from cluster import NODES, Cluster
+from cluster import NODES, Cluster, eventually
 from programs import BELL, ECHO
 
 import reprise
+from reprise import Job
 
 
 @pytest.fixture
@@ -48,3 +51,65 @@ def test_a_client_is_told_that_history_went_back(grid, tmp_path):
     assert client.attach(session.id).run(BELL, timeout=60).ok
     job.finish()
     assert job.result(60) == 4
+
+
+def test_a_handle_never_takes_another_job_for_its_own(grid, tmp_path):
+    def doubles(client, n):
+        return client.submit(
+            source="def main(args):\n    emit('n', args['n'])\n    recv()\n    return 2 * args['n']", args={"n": n}
+        )
+
+    def unaware(handle):
+        """A copy of a handle, whose client has heard of nothing since."""
+        with pytest.MonkeyPatch.context() as elsewhere:
+            elsewhere.setattr("reprise._pickling._known", {})
+            return pickle.loads(handle)
+
+    client, data = reprise.connect(grid.config), grid.folder / "data"
+    with grid.killed("journal-2"):
+        kept = doubles(client, 1)
+        eventually(lambda: list(kept.records("telemetry")))
+    with grid.killed(*NODES):
+        shutil.copytree(data / "journal-1", tmp_path / "image")
+    lost = [doubles(client, 2) for _ in range(12)][-1]
+    pickles = {"kept": pickle.dumps(kept), "lost": pickle.dumps(lost), "connection": pickle.dumps(lost.connect())}
+    reading = kept.records(follow=True)
+    next(reading)
+
+    grid._kill(NODES)
+    for node in NODES[:3]:
+        shutil.rmtree(data / node)
+    shutil.copytree(tmp_path / "image", data / "journal-1")
+    grid.start(*NODES, accept_loss=True)
+    with pytest.raises(reprise.ApiError, match="has lost job"):
+        unaware(pickles["lost"]).status()
+    while (usurper := doubles(grid.operator, 3)).id < lost.id:
+        pass
+    assert usurper.id == lost.id
+
+    calls = [
+        *map(methodcaller, ["status", "cancel", "finish", "connect", "telemetry", "replay", "why", "inspect"]),
+        methodcaller("result", 20),
+        methodcaller("send", 0),
+        methodcaller("share", "bob"),
+        methodcaller("export", tmp_path / "evidence"),
+        methodcaller("rerun", source="def main(args): pass"),
+        methodcaller("continue_with", source="def main(args): pass"),
+        lambda job: list(job.records()),
+        lambda job: list(job.commands()),
+        lambda job: unaware(pickles["connection"]).ask(0, timeout=20),
+        lambda job: Job(job._transport, kept._line.status).diff(job),
+    ]
+    for call in calls:
+        handle = unaware(pickles["lost"])
+        for job in handle, handle, lost:
+            with pytest.raises(reprise.ApiError) as told:
+                call(job)
+            assert told.value.code == "data_loss", call
+    assert usurper.status().state == "running" and not list(usurper.records("delivery"))
+    with pytest.raises(reprise.ApiError, match="recovered"):
+        list(reading)
+
+    assert [record.fields["ints"] for record in unaware(pickles["kept"]).records("telemetry")] == [[1]]
+    unaware(pickles["kept"]).finish()
+    assert kept.result(60) == 2

@@ -5,6 +5,7 @@ import re
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
+import numpy
 import pytest
 from cluster import NODES
 from programs import BELL
@@ -134,3 +135,8 @@ def test_configuration_saved_on_windows_behaves_like_a_clean_one(cluster, tmp_pa
         assert session.run(BELL, timeout=60).ok
         assert session.job.status().owner == "zoë"
     assert "alpha/q0" in cluster.cli("devices", "--config", saved)
+
+
+def test_an_input_keeps_no_half_of_a_complex_number(client):
+    with client.session() as session, pytest.raises(TypeError, match="real number"):
+        session.run("input float t; qubit q; rx(t) q;", {"t": numpy.complex128(1 + 2j)})

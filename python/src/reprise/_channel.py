@@ -3,7 +3,7 @@
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from ._fork import PerProcess
@@ -81,6 +81,7 @@ class Channel(PerProcess):
 
     Replies are pushed, which is quick but can lose some. A part numbers all its replies, so a pushed
     one is taken only if it is the next. Gaps and silences are filled from the job's log.
+    While ``only_own`` says so, a gap is passed over if the push says that it was all for others.
 
     KeyboardInterrupt can come at any line, so a reply is first stored, and only then counted as taken.
     """
@@ -91,18 +92,21 @@ class Channel(PerProcess):
         job: int,
         part: int,
         status: Callable[[Deadline], Status],
+        recovery: int,
         *,
         since_epoch: int = 0,
+        only_own: Callable[[], bool],
         may_rest: bool = False,
         peek: Callable[[Json], None] | None = None,
     ) -> None:
         """One that ``may_rest`` can lose its stream while it is not in use. ``peek`` sees pushes out of order."""
         self._transport, self._job, self._part = transport, job, part
         self._status, self._may_rest, self._peek = status, may_rest, peek
+        self._only_own = only_own
         self._sender = Sender(transport, job, since_epoch)
         self._log = LogReader(transport, job, ["sent"])
         self._log.through_epoch = max(since_epoch - 1, 0)
-        self._last_number, self.recovery = 0, transport.recovery
+        self._last_number, self.recovery = 0, recovery
         self._looks = _Looks()
         super().__init__()
 
@@ -148,6 +152,7 @@ class Channel(PerProcess):
 
     def tell(self, value: object, key: int, tag: int = 0) -> None:
         """Saves a message that wants no reply of its own."""
+        self._check_history()
         self._sender.send([value], self._part, key, tag, want_reply=False)
         self._looks.soon()
 
@@ -162,6 +167,15 @@ class Channel(PerProcess):
 
     def is_own(self, reply: Json) -> bool:
         return reply["address"] in self._addresses
+
+    def ahead(self, address: str) -> Iterator[Json]:
+        """Yields the next replies to an address that wait behind a gap, as far as none of them can be missing."""
+        self._check_history()
+        last = self._last_number
+        for reply in self._pushes.untaken.copy():
+            if reply["address"] == address and _previous(reply) <= last < int(reply["number"]):
+                last = int(reply["number"])
+                yield reply
 
     def wait(self, find: Callable[[], T | None], keep: Keep, deadline: Deadline, posted: Posted | None) -> T | None:
         """Gives replies to ``keep`` until ``find`` returns something, or the deadline has passed.
@@ -204,9 +218,12 @@ class Channel(PerProcess):
 
     def _take_pushed(self, keep: Keep, fill_gaps: bool) -> None:
         untaken = self._pushes.untaken
-        for _ in range(len(untaken)):
+        pushed = len(untaken)
+        # To a push, an earlier address of this channel is another's too.
+        skips = pushed and len(self._addresses) == 1 and self._only_own()
+        for _ in range(pushed):
             reply = untaken[0]
-            if int(reply["number"]) > self._last_number + 1:
+            if (_previous(reply) if skips else int(reply["number"]) - 1) > self._last_number:
                 through = max(int(reply["epoch"]), int(untaken[-1]["epoch"]))
                 if not fill_gaps or not self._await_log(keep, through):
                     return
@@ -216,6 +233,7 @@ class Channel(PerProcess):
 
     def _look(self, keep: Keep, deadline: Deadline) -> Status | None:
         status = self._status(deadline)
+        self._check_history()
         found_own = self._read_log(keep, self._log.blocks(deadline=deadline))
         if status.state.final and self._await_log(keep, status.end_epoch):
             return status
@@ -257,6 +275,11 @@ class Channel(PerProcess):
     def _check_history(self) -> None:
         """After a recovery, the job may give the numbers of replies that were lost to new ones."""
         self._transport.check_history(self.recovery, f"connect or attach to job {self._job} again")
+
+
+def _previous(push: Json) -> int:
+    """No reply to its address lies between this number and its own."""
+    return int(push["number"]) - int(push.get("othersBefore", 0)) - 1
 
 
 def _rest_others(newest: Listener) -> None:

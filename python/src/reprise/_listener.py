@@ -14,6 +14,7 @@ from queue import Empty, SimpleQueue
 
 import httpx
 
+from ._http import break_off
 from ._transport import RETRYABLE, Attempts, Transport, read_frames
 from ._wire import Json
 from .errors import RepriseError, Unavailable
@@ -67,9 +68,7 @@ class Listener:
         """Breaks the stream, so that it moves to the next node."""
         # In a forked child, the socket is still the parent's.
         if (stream := self._socket) and os.getpid() == self._pid:
-            with suppress(OSError):
-                # SSLSocket's own shutdown would discard the TLS state under the reading thread.
-                socket.socket.shutdown(stream, socket.SHUT_RDWR)
+            break_off(stream)
 
     def close(self) -> None:
         self._closed = True
@@ -104,10 +103,10 @@ class Listener:
 
     def _read(self, response: httpx.Response, attempts: Attempts) -> None:
         # The node has answered, so the short patience that applied until now can end.
-        response.request.extensions["timeout"]["read"] = _SILENCE_S
+        response.extensions["socket"].settimeout(_SILENCE_S)
         try:
             for message in read_frames(response):
-                self._socket = response.extensions["network_stream"].get_extra_info("socket")
+                self._socket = response.extensions["socket"]
                 self._address = message.get("address", self._address)
                 self._opened.ring()
                 if self._closed:

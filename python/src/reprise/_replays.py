@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
+from ._line import JobLine
 from ._shapes import fill
 from ._text import read_program
 from ._transport import Transport
@@ -20,7 +21,7 @@ from .past import Comparison, Explanation, Inspection, RecordedCommand, Rerun
 REPLAY_QUEUE_S = 60.0
 
 
-def result_of(transport: Transport, method: str, request: Json, field: str) -> Json:
+def result_of(transport: Transport | JobLine, method: str, request: Json, field: str) -> Json:
     """Reads a stream of progress that ends with a result."""
     result: Json | None = None
     for response in transport.stream(method, lambda: request, REPLAY_QUEUE_S, resumes=False):
@@ -40,7 +41,7 @@ def rerun_of(rerun: Json) -> Rerun:
 class Replays:
     """The part of :class:`Job` that asks about its past."""
 
-    _transport: Transport
+    _line: JobLine
     id: int
 
     def commands(self) -> Iterator[RecordedCommand]:
@@ -52,7 +53,7 @@ class Replays:
             seen.clear()  # After a failover the list starts again.
             return {"job": self.id}
 
-        for response in self._transport.stream("ListCommands", request, REPLAY_QUEUE_S, resumes=False):
+        for response in self._line.stream("ListCommands", request, REPLAY_QUEUE_S, resumes=False):
             for command in (fill(RecordedCommand, each) for each in response.get("commands", ())):
                 seen[command.part] += 1
                 if seen[command.part] > yielded[command.part]:
@@ -67,7 +68,7 @@ class Replays:
         source: str | None = None,
     ) -> Rerun:
         """Runs another program against the job's recorded results, touching no device. ``args`` replace the job's."""
-        return rerun_of(result_of(self._transport, "Rerun", self._rerun_request(path, args, source), "rerun"))
+        return rerun_of(result_of(self._line, "Rerun", self._rerun_request(path, args, source), "rerun"))
 
     def _continue(
         self,
@@ -77,7 +78,7 @@ class Replays:
         request_id: str | None,
     ) -> Json:
         request = {"requestId": request_id or secrets.token_hex(16), "rerun": self._rerun_request(path, args, source)}
-        job: Json = result_of(self._transport, "Continue", request, "continuation")["job"]
+        job: Json = result_of(self._line, "Continue", request, "continuation")["job"]
         return job
 
     def _rerun_request(
@@ -102,7 +103,7 @@ class Replays:
         """Follows the job's end, or the last record that matches, back to the input that caused it."""
         place = {"job": self.id, "epoch": epoch, "index": index, "part": part, "process": process}
         request = place | {"what": what, "name": name, "tag": tag, "reservation": reservation}
-        return fill(Explanation, result_of(self._transport, "Why", request, "explanation"))
+        return fill(Explanation, result_of(self._line, "Why", request, "explanation"))
 
     def inspect(
         self,
@@ -117,13 +118,16 @@ class Replays:
         """Shows the processes, variables and mailboxes at the end of an epoch, or by default at the job's end."""
         place = {"job": self.id, "epoch": epoch, "index": index, "part": part, "process": process}
         request = place | {"fromProcess": from_process, "limit": limit}
-        return fill(Inspection, result_of(self._transport, "Inspect", request, "inspection"))
+        return fill(Inspection, result_of(self._line, "Inspect", request, "inspection"))
 
     def diff(self, other: "Replays | int", *, kinds: Sequence[str] = (), limit: int = 0) -> Comparison:
         """Finds where this job and another first did something different."""
         other_id = other.id if isinstance(other, Replays) else other
         request = {"job": self.id, "otherJob": other_id, "kinds": list(kinds), "limit": limit}
-        return fill(Comparison, result_of(self._transport, "Diff", request, "comparison"))
+        comparison = result_of(self._line, "Diff", request, "comparison")
+        if isinstance(other, Replays):
+            other._line.confirm()
+        return fill(Comparison, comparison)
 
     def export(self, path: str | os.PathLike[str], *, overwrite: bool = False) -> Path:
         """Writes the job's signed evidence or, to a file named ``*.parquet``, its telemetry. No half file is left."""
@@ -136,7 +140,7 @@ class Replays:
         with tempfile.TemporaryDirectory(dir=target.parent) as folder:
             draft = Path(folder, target.name)
             with draft.open("wb") as file:
-                for piece in self._transport.stream(method, lambda: {"job": self.id}, REPLAY_QUEUE_S, resumes=False):
+                for piece in self._line.stream(method, lambda: {"job": self.id}, REPLAY_QUEUE_S, resumes=False):
                     file.seek(int(piece.get("offset", 0)))  # After a failover the offsets start again.
                     file.write(base64.b64decode(piece.get("data", "")))
                 file.truncate()

@@ -14,9 +14,9 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 
-import httpcore
 import httpx
 
+from . import _http
 from ._fork import PerProcess
 from ._pickling import Portable, Recipe
 from ._wire import Deadline, Json, parse_json
@@ -48,13 +48,11 @@ class NoRoom(Transient):
     """A submission has to wait until the workers have room. The cluster is well, so that has no limit."""
 
 
-RETRYABLE = (Transient, httpx.TransportError)
+class Recovered(ApiError):
+    """The cluster's history may have gone back since the caller last knew it."""
 
-# httpcore wraps its locks in Python, where KeyboardInterrupt can leave one held and every later call waiting for it.
-# The bare ones do the same and have no such moment.
-for _user_of_locks in httpcore.ConnectionPool, httpcore.HTTPConnection, httpcore.HTTP11Connection:
-    _names = _user_of_locks.__init__.__globals__
-    _names.update(dict.fromkeys(_names.keys() & {"Lock", "ThreadLock"}, threading.Lock))
+
+RETRYABLE = (Transient, httpx.TransportError)
 
 
 class Transport(PerProcess, Portable):
@@ -89,6 +87,10 @@ class Transport(PerProcess, Portable):
         config = replace(self._config, endpoints=self.endpoints, growth=self._growth)
         return Transport, (config, self._user, self.retry_for_s, self.recovery)
 
+    @property
+    def _spent(self) -> bool:
+        return self.closed
+
     def _arrived(self) -> None:
         self._shared = True
 
@@ -97,9 +99,7 @@ class Transport(PerProcess, Portable):
         # Python 3.11's cached_property has one lock for the class, which a child may inherit held.
         with self._opening:
             if self._pool is None:
-                # Each open stream holds a connection, so the pool has no limit of its own.
-                limits = httpx.Limits(max_keepalive_connections=32)
-                self._pool = httpx.Client(verify=self._tls, headers=self._headers, limits=limits)
+                self._pool = _http.client(self._tls, self._headers)
             return self._pool
 
     def close(self) -> None:
@@ -108,7 +108,7 @@ class Transport(PerProcess, Portable):
 
     @property
     def closed(self) -> bool:
-        return self._http.is_closed
+        return self._pool is not None and self._pool.is_closed
 
     def call(
         self,
@@ -124,22 +124,19 @@ class Transport(PerProcess, Portable):
         It raises TimeoutError in place of trying again after the ``deadline``, and ApiError after a later ``recovery``.
         """
         body, attempts = _encode(request), Attempts(self, takes_s, deadline)
+        headers = {"Content-Type": "application/json", **(headers or {})}
         while True:
             try:
-                with self._post(
-                    method, {"Content-Type": "application/json", **(headers or {})}, body, attempts
-                ) as response:
+                with self._post(method, headers, body, attempts, recovery) as response:
                     answer: Json = json.loads(response.read())
                     return answer
             except RETRYABLE as error:
-                if recovery is not None:
-                    self.check_history(recovery, "the job's records show which messages it has")
                 attempts.failed(error)
 
     def check_history(self, recovery: int, advice: str) -> None:
         """Raises ApiError if what was learnt since that recovery may no longer hold."""
-        if recovery != self.recovery:
-            raise ApiError("data_loss", f"the cluster was recovered, and may have lost its latest inputs; {advice}")
+        if recovery < self.recovery:
+            raise Recovered("data_loss", f"the cluster was recovered, and may have lost its latest inputs; {advice}")
 
     def recently(self) -> tuple[int, str]:
         """Returns a recent epoch and time, by which the cluster can tell new requests from late retries."""
@@ -154,6 +151,7 @@ class Transport(PerProcess, Portable):
         takes_s: float,
         resumes: bool = True,
         deadline: Deadline | None = None,
+        recovery: int | None = None,
     ) -> Iterator[Json]:
         """Yields a stream's responses. Whenever it breaks, ``request`` says where to go on.
 
@@ -166,7 +164,7 @@ class Transport(PerProcess, Portable):
             if resumes and asked != before:
                 restarts = 0
             try:
-                with self.open_stream(method, asked, attempts) as response:
+                with self.open_stream(method, asked, attempts, recovery) as response:
                     pool = self._http
                     for message in read_frames(response):
                         began = True
@@ -182,19 +180,23 @@ class Transport(PerProcess, Portable):
                 attempts.failed(error)
 
     @contextmanager
-    def open_stream(self, method: str, request: Json, attempts: "Attempts") -> Iterator[httpx.Response]:
+    def open_stream(
+        self, method: str, request: Json, attempts: "Attempts", recovery: int | None = None
+    ) -> Iterator[httpx.Response]:
         body = _encode(request)
         headers = {"Content-Type": "application/connect+json"}
-        with self._post(method, headers, _FRAME_HEADER.pack(0, len(body)) + body, attempts) as got:
+        with self._post(method, headers, _FRAME_HEADER.pack(0, len(body)) + body, attempts, recovery) as got:
             yield got
 
     @contextmanager
     def _post(
-        self, method: str, headers: dict[str, str], body: bytes, attempts: "Attempts"
+        self, method: str, headers: Mapping[str, str], body: bytes, attempts: "Attempts", recovery: int | None
     ) -> Iterator[httpx.Response]:
         url = f"{attempts.endpoint.rstrip('/')}/reprise.v1.RepriseService/{method}"
         if self._growth:
             headers = {**headers, "Reprise-Growth": self._growth}
+        if recovery is not None:  # A node that knows of a later one then does nothing.
+            headers = {**headers, "Reprise-Recovery": str(recovery)}
         with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
             self.reached = True
             epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
@@ -202,6 +204,8 @@ class Transport(PerProcess, Portable):
             self.recovery = max(self.recovery, int(response.headers.get("Reprise-Recovery", 0)))
             self._learn(response.headers.get("Reprise-Endpoints", "0"))
             self._growth = response.headers.get("Reprise-Growth", self._growth)
+            if recovery is not None:
+                self.check_history(recovery, "the job's records, read anew, show what it has")
             if response.status_code != httpx.codes.OK:
                 transient = NoRoom if "Reprise-No-Room" in response.headers else Transient
                 raise _refusal(_error_of(response), response.headers.get("Retry-After-Ms"), transient)

@@ -40,11 +40,16 @@ class JobEnded(RepriseError):
 
     def __str__(self) -> str:
         cause = self.status.error or self.status.reason
+        if self.status.mismatch is not None:
+            doubt = (
+                f"a faulty worker touched it (fault {self.status.mismatch}), so its results may be wrong; run it again"
+            )
+            cause = f"{cause}; {doubt}" if cause else doubt
         return f"job {self.status.id} has ended ({self.status.state})" + (f": {cause}" if cause else "")
 
 
 class JobFailed(JobEnded):
-    """The job was refused, or ended in any state but succeeded."""
+    """The job was refused, or ended in any state but succeeded, or its status has a ``mismatch``."""
 
 
 class DeviceError(RepriseError):

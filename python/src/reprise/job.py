@@ -5,11 +5,12 @@ import os
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
+from ._line import JobLine
 from ._pickling import Portable, Recipe
 from ._replays import REPLAY_QUEUE_S, Replays
 from ._sender import Sender
 from ._transport import Transport
-from ._wire import Deadline, Json, Seconds
+from ._wire import Deadline, Seconds
 from .errors import JobFailed, RepriseError
 from .messages import Connection
 from .records import DERIVING_S, LogReader, Record, records_of
@@ -25,70 +26,73 @@ _POLL_S = 2.0
 class Job(Replays, Portable):
     """A job in the cluster. It runs on without this object, and ``Client.job(id)`` finds it again."""
 
-    def __init__(self, transport: Transport, status: Status) -> None:
+    def __init__(self, transport: Transport, status: Status, recovery: int | None = None) -> None:
         self._transport = transport
-        self._status = status
+        self._line = JobLine(transport, status, transport.recovery if recovery is None else recovery)
         self._sender = Sender(transport, status.id)
         self.id = status.id
 
     def _recipe(self) -> Recipe:
-        return Job, (self._transport, self._status)
+        return Job, (self._transport, self._line.status, self._line.recovery)
 
     def __repr__(self) -> str:
-        return f"<Job {self.id} {self._status.name!r}>"
+        return f"<Job {self.id} {self._line.status.name!r}>"
 
     def status(self) -> Status:
         """Reads the job's present state."""
-        return self._update("GetJob")
+        return self._line.update("GetJob", {})
 
     def _status_by(self, deadline: Deadline) -> Status:
-        return self._update("GetJob", deadline=deadline)
+        return self._line.update("GetJob", {}, deadline=deadline)
 
     def wait(self, timeout: Seconds | None = None) -> Status:
         """Waits for a final state. A TimeoutError leaves the job running."""
         deadline = Deadline(timeout)
-        while not self._status.state.final:
+        self._line.confirm(deadline)
+        status = self._line.status
+        while not status.state.final:
             wait_s = deadline.remaining(_POLL_S)
-            status = self._update("GetJob", {"waitMs": round(wait_s * 1000)}, wait_s, deadline)
+            status = self._line.update("GetJob", {"waitMs": round(wait_s * 1000)}, wait_s, deadline)
             if deadline.passed and not status.state.final:
                 waiting = f", and waits for {status.waiting_for}" if status.waiting_for else ""
                 raise TimeoutError(f"job {self.id} is still {status.state}{waiting}")
-        return self._status
+        return status
 
     def result(self, timeout: Seconds | None = None) -> Any:
-        """Waits, and returns what ``main`` returned. Raises JobFailed unless the job succeeded."""
+        """Waits, and returns what ``main`` returned. Raises JobFailed unless the job succeeded without a mismatch."""
         status = self.wait(timeout)
-        if status.state != State.SUCCEEDED:
+        if status.state != State.SUCCEEDED or status.mismatch is not None:
             raise JobFailed(status)
         return status.result
 
     def cancel(self) -> Status:
         """Stops the job. It reads ``cancelling`` until every part has stopped, and may yet succeed."""
-        return self._update("Cancel")
+        return self._line.update("Cancel", {})
 
     def finish(self) -> Status:
         """Lets the job drain, and then sends its processes ``finish``."""
-        return self._update("Finish")
+        return self._line.update("Finish", {})
 
     def share(self, *researchers: str) -> Status:
         """Lets others read, message, cancel and replay the job."""
-        return self._update("Share", {"with": researchers})
+        return self._line.update("Share", {"with": researchers})
 
     def send(self, value: object, *, part: int = 0, key: int = 0, tag: int = 0) -> None:
         """Sends a message that wants no reply, and returns once it is saved."""
+        self._line.confirm()
         self._sender.send([value], part, key, tag, want_reply=False)
 
     def connect(self, part: int = 0) -> Connection:
         """Opens a two-way connection to one part."""
         # Nothing sent from now on is answered earlier, so an old job's log need not be read.
         since = int(self._transport.call("GetCluster", {}).get("verifiedEpoch", 0))
-        connection = Connection(self._transport, self.id, part, self._status_by, since)
+        connection = Connection(self._transport, self.id, part, self._status_by, since, self._line.confirm())
         connection._channel.listen()
         return connection
 
     def records(self, *kinds: str, follow: bool = False) -> Iterator[Record]:
         """Yields the job's records so far, of these kinds or all. With ``follow``, goes on until it ends."""
-        for block in LogReader(self._transport, self.id, kinds).blocks(follow=follow):
+        for block in LogReader(self._line, self.id, kinds).blocks(follow=follow):
             yield from records_of(block)
 
     def telemetry(self, *names: str) -> "pyarrow.Table":
@@ -96,14 +100,14 @@ class Job(Replays, Portable):
         import pyarrow.parquet
 
         file, request = bytearray(), {"job": self.id, "names": names}
-        for piece in self._transport.stream("ExportTelemetry", lambda: request, DERIVING_S, resumes=False):
+        for piece in self._line.stream("ExportTelemetry", lambda: request, DERIVING_S, resumes=False):
             # After a failover the offsets start again.
             file[int(piece.get("offset", 0)) :] = base64.b64decode(piece.get("data", ""))
         return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(file)).read()
 
     def replay(self) -> Replay:
         """Runs the job again from the journal, without devices, and compares it with the live run."""
-        *_, verdict = {}, *self._transport.stream("ReplayJob", lambda: {"job": self.id}, REPLAY_QUEUE_S, resumes=False)
+        *_, verdict = {}, *self._line.stream("ReplayJob", lambda: {"job": self.id}, REPLAY_QUEUE_S, resumes=False)
         if not verdict.get("done"):
             raise RepriseError(f"the replay of job {self.id} ended without a verdict; try it again")
         return Replay._parse(verdict)
@@ -121,10 +125,3 @@ class Job(Replays, Portable):
         if status.state == State.REFUSED:
             raise JobFailed(status)
         return Job(self._transport, status)
-
-    def _update(
-        self, method: str, request: Json | None = None, takes_s: float = 0, deadline: Deadline | None = None
-    ) -> Status:
-        response = self._transport.call(method, {"job": self.id} | (request or {}), takes_s, None, deadline)
-        self._status = status = Status._parse(response["job"])
-        return status

@@ -30,20 +30,21 @@ class Connection(PerProcess, Portable):
     """
 
     def __init__(
-        self, transport: Transport, job: int, part: int, status: Callable[[Deadline], Status], since: int
+        self, transport: Transport, job: int, part: int, status: Callable[[Deadline], Status], since: int, recovery: int
     ) -> None:
-        self._place = transport, job, part, status
-        self._channel = Channel(transport, job, part, status, since_epoch=since)
+        self._transport, self._place = transport, (job, part, status)
+        self._channel = Channel(transport, job, part, status, recovery, since_epoch=since, only_own=lambda: True)
         super().__init__()
 
     def _recipe(self) -> Recipe:
-        return Connection, (*self._place, self._channel.read_through)
+        return Connection, (self._transport, *self._place, self._channel.read_through, self._channel.recovery)
 
     def _enter_process(self) -> None:
         self._asking = threading.RLock()
         self._unanswered = False
         self._sorting = threading.Lock()
         self._last_kept = 0
+        self._taken_ahead: set[int] = set()
         self._ready: OrderedDict[int, tuple[str, Reply]] = OrderedDict()
 
     def __enter__(self) -> Self:
@@ -99,6 +100,10 @@ class Connection(PerProcess, Portable):
                         self._last_kept = max(self._last_kept, number)  # An interrupted _keep may not have.
                         del self._ready[number]
                         return reply
+                for pushed in self._channel.ahead(question.address) if question else ():
+                    if (number := int(pushed["number"])) > self._last_kept and number not in self._taken_ahead:
+                        self._taken_ahead.add(number)
+                        return _reply_of(pushed, int(pushed["epoch"]))
             return None
 
         if reply := self._channel.wait(take, self._keep, deadline, question):
@@ -108,6 +113,11 @@ class Connection(PerProcess, Portable):
     def _keep(self, reply: Json, epoch: int) -> None:
         with self._sorting:
             if self._channel.is_own(reply) and (number := int(reply["number"])) > self._last_kept:
-                value = decode_payload(reply.get("payload"))
-                self._ready[number] = reply["address"], Reply(value, int(reply.get("tag", 0)), epoch)
+                if number not in self._taken_ahead:
+                    self._ready[number] = reply["address"], _reply_of(reply, epoch)
                 self._last_kept = number
+                self._taken_ahead.discard(number)
+
+
+def _reply_of(sent: Json, epoch: int) -> Reply:
+    return Reply(decode_payload(sent.get("payload")), int(sent.get("tag", 0)), epoch)

@@ -7,6 +7,7 @@ from datetime import datetime
 from functools import cache
 from typing import Any
 
+from ._line import JobLine
 from ._transport import Transport
 from ._wire import Deadline, Json, decode_payload
 
@@ -41,7 +42,7 @@ class Record:
 class LogReader:
     """Reads a job's blocks once each and in order, however often the stream breaks."""
 
-    def __init__(self, transport: Transport, job: int, kinds: Sequence[str]) -> None:
+    def __init__(self, transport: Transport | JobLine, job: int, kinds: Sequence[str]) -> None:
         self._transport = transport
         self._query = {"job": job, "kinds": list(kinds)}
         self.through_epoch = 0

@@ -10,7 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from functools import partial
-from numbers import Integral
+from numbers import Complex, Integral
 from typing import Any, Self
 
 from ._channel import Channel, Posted
@@ -88,7 +88,7 @@ class _Answers:
     """The replies to one request. Adding the latest again changes nothing, wherever its first try was interrupted."""
 
     def __init__(self, total: int | None = None) -> None:
-        self.total = total
+        self.total, self.pid = total, os.getpid()
         self.outcomes: dict[int, Outcome] = {}
         self.hold: Json | None = None
         self.posted: Posted | None = None
@@ -137,6 +137,11 @@ def _note_receipt(receipts: _Receipts, reply: Json) -> None:
     if (of_batch := receipts.get(-int(reply.get("tag", 0)))) is not None:
         receipt = decode_payload(reply["payload"])
         of_batch[receipt["first"]] = receipt
+
+
+def _only_own(requests: dict[int, _Answers], reattached: bool) -> bool:
+    """Says whether a session wants no replies but those to this process. A forked child may await its parent's."""
+    return not reattached and all(answers.pid == os.getpid() for answers in requests.copy().values())
 
 
 def _whole(value: Any, parts: Iterable[Json], shots: list[Any]) -> Any:
@@ -213,7 +218,15 @@ class Session(Portable):
     unfinished commands.
     """
 
-    def __init__(self, transport: Transport, job: Job, args: Json, key: int | None, reattached: bool = False) -> None:
+    def __init__(
+        self,
+        transport: Transport,
+        job: Job,
+        args: Json,
+        key: int | None,
+        reattached: bool = False,
+        recovery: int | None = None,
+    ) -> None:
         """Without a ``key`` it stands for all of the devices that the job has booked together."""
         devices = range(len(args.get("together", [args])))
         if key is not None and key not in devices:
@@ -225,21 +238,34 @@ class Session(Portable):
         self._twin: Session | None = None
         self._open: dict[int, _Answers] = {}
         self._receipts: _Receipts = {}
-        peek = partial(_note_receipt, self._receipts)
-        self._channel = Channel(transport, job.id, 0, job._status_by, may_rest=True, peek=peek)
+        peek, only_own = partial(_note_receipt, self._receipts), partial(_only_own, self._open, reattached)
+        recovery = job._line.recovery if recovery is None else recovery
+        self._channel = Channel(
+            transport, job.id, 0, job._status_by, recovery, only_own=only_own, may_rest=True, peek=peek
+        )
         self._closed = False
         self._entered_in = os.getpid()
         self.job = job
         self.id = job.id
 
     def _recipe(self) -> Recipe:
-        return Session, (self._transport, self.job, self._args, self._position, self._reattached)
+        return Session, (
+            self._transport,
+            self.job,
+            self._args,
+            self._position,
+            self._reattached,
+            self._channel.recovery,
+        )
+
+    def _reattach(self, key: int | None) -> "Session":
+        return Session(self._transport, self.job, self._args, key, True, self._channel.recovery)
 
     def _reader(self) -> "Session":
         """This session, as one that can be asked for any batch."""
         if self._reattached:
             return self
-        self._twin = self._twin or Session(self._transport, self.job, self._args, self._position, reattached=True)
+        self._twin = self._twin or self._reattach(self._position)
         return self._twin
 
     def __repr__(self) -> str:
@@ -364,7 +390,7 @@ class Session(Portable):
         """Reads from the job's log every batch that has an outcome so far, oldest first."""
         reader = self
         if not self._reattached or "together" in self._args:  # The log does not say whose a batch is.
-            reader = Session(self._transport, self.job, self._args, None, reattached=True)
+            reader = self._reattach(None)
         replies = (record.fields for record in self.job.records("sent") if "payload" in record.fields)
         tags = dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"])
         return [_found_batch(reader, tag) for tag in tags]
@@ -445,6 +471,8 @@ def _input(name: str, value: Any) -> float:
     """Inputs travel as floats. Neither "0110" nor a number that would be rounded may pass for one."""
     if isinstance(value, str | bytes | bytearray):
         raise _NotANumber(f"input {name} is {value!r}; give a number, such as 0b0110 for bits")
+    if isinstance(value, Complex) and value.imag:  # NumPy's would lose that part.
+        raise _NotANumber(f"input {name} is {value!r}; give a real number")
     if isinstance(value, Integral) and (abs(int(value)) >> 1023 or int(float(value)) != int(value)):
         raise ValueError(f"input {name} is a whole number that a float cannot hold exactly; write it in the circuit")
     return float(value)

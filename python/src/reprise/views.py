@@ -46,6 +46,8 @@ class Status:
     start_epoch: int
     end_epoch: int
     program_hash: str
+    mismatch: int | None = None
+    """A fault in which a worker sent something to or for this job that no log shows. Its result may then be wrong."""
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
@@ -64,6 +66,7 @@ class Status:
             start_epoch=int(job.get("startEpoch", 0)),
             end_epoch=int(job.get("endEpoch", 0)),
             program_hash=base64.b64decode(job.get("programHash", "")).hex(),
+            mismatch=int(job["mismatch"].get("fault", 0)) if "mismatch" in job else None,
         )
 
 

@@ -247,7 +247,7 @@ def test_a_device_whose_agent_is_gone_can_still_be_transpiled_for(cluster, clien
 
 
 def test_a_gate_that_is_given_by_its_matrix_is_refused_with_advice(client):
-    circuit = QuantumCircuit(1)
-    circuit.unitary([[0, 1], [1, 0]], 0)
+    circuit = QuantumCircuit(2)
+    circuit.unitary([[0, 1, 0, 0], [0, 0, 1, 0], [0, 0, 0, 1], [1, 0, 0, 0]], [0, 1])
     with pytest.raises(QiskitError, match="transpile it first"):
         get_backend(client=client).run(circuit.measure_all(inplace=False))

@@ -107,6 +107,8 @@ class Channel(PerProcess):
         self._log = LogReader(transport, job, ["sent"])
         self._log.through_epoch = max(since_epoch - 1, 0)
         self._last_number, self.recovery = 0, recovery
+        self.last_epoch = 0
+        """That of the latest reply which has been handed over."""
         self._looks = _Looks()
         super().__init__()
 
@@ -145,14 +147,14 @@ class Channel(PerProcess):
     def send(self, values: Iterable[object], key: int, tag: int) -> Posted:
         """Saves messages that want replies."""
         address, since = self.listen(), self._sender.earliest_epoch()
-        self._check_history()
+        self.check_history()
         self._sender.send(values, self._part, key, tag, want_reply=True)
         self._looks.soon()
         return Posted(self._transport, self._job, address, tag, since)
 
     def tell(self, value: object, key: int, tag: int = 0) -> None:
         """Saves a message that wants no reply of its own."""
-        self._check_history()
+        self.check_history()
         self._sender.send([value], self._part, key, tag, want_reply=False)
         self._looks.soon()
 
@@ -170,7 +172,7 @@ class Channel(PerProcess):
 
     def ahead(self, address: str) -> Iterator[Json]:
         """Yields the next replies to an address that wait behind a gap, as far as none of them can be missing."""
-        self._check_history()
+        self.check_history()
         last = self._last_number
         for reply in self._pushes.untaken.copy():
             if reply["address"] == address and _previous(reply) <= last < int(reply["number"]):
@@ -206,7 +208,7 @@ class Channel(PerProcess):
 
     def _advance(self, keep: Keep, deadline: Deadline) -> Status | None:
         """Reads for one turn. Returns the job's status if it has ended, and every reply has been handed over."""
-        self._check_history()
+        self.check_history()
         if self._listener and self._may_rest:
             self._open_listener()
         if self._pushes.untaken:
@@ -233,7 +235,7 @@ class Channel(PerProcess):
 
     def _look(self, keep: Keep, deadline: Deadline) -> Status | None:
         status = self._status(deadline)
-        self._check_history()
+        self.check_history()
         found_own = self._read_log(keep, self._log.blocks(deadline=deadline))
         if status.state.final and self._await_log(keep, status.end_epoch):
             return status
@@ -261,18 +263,19 @@ class Channel(PerProcess):
         return found_own
 
     def _accept(self, keep: Keep, reply: Json, epoch: int) -> bool:
-        self._check_history()
+        self.check_history()
         number = int(reply["number"])
         if number <= self._last_number:
             return False
         self._sender.seen_epoch = max(self._sender.seen_epoch, epoch)
+        self.last_epoch = epoch
         keep(reply, epoch)
         self._last_number = number
         # Replies are numbered in order, so no earlier epoch has one that is still unread.
         self._log.through_epoch = max(self._log.through_epoch, epoch - 1)
         return True
 
-    def _check_history(self) -> None:
+    def check_history(self) -> None:
         """After a recovery, the job may give the numbers of replies that were lost to new ones."""
         self._transport.check_history(self.recovery, f"connect or attach to job {self._job} again")
 

@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from functools import partial
+from itertools import chain
 from numbers import Complex, Integral
 from typing import Any, Self
 
@@ -19,6 +20,7 @@ from ._transport import Transport
 from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
 from .errors import ApiError, DeviceError, JobEnded, RepriseError, Unavailable
 from .job import Job
+from .records import LogReader, records_of
 
 Program = str | Mapping[str, Any]
 """OpenQASM text for a quantum device, or a dict for an analog one."""
@@ -388,10 +390,14 @@ class Session(Portable):
 
     def batches(self) -> list[Batch]:
         """Reads from the job's log every batch that has an outcome so far, oldest first."""
+        self._channel.check_history()
         reader = self
         if not self._reattached or "together" in self._args:  # The log does not say whose a batch is.
             reader = self._reattach(None)
-        replies = (record.fields for record in self.job.records("sent") if "payload" in record.fields)
+        # Outcomes are pushed before the log has them.
+        log = LogReader(self.job._line, self.id, ["sent"])
+        records = chain.from_iterable(map(records_of, chain(log.blocks(self._channel.last_epoch), log.blocks())))
+        replies = (record.fields for record in records if "payload" in record.fields)
         tags = dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"])
         return [_found_batch(reader, tag) for tag in tags]
 

@@ -10,7 +10,7 @@ import pytest
 from cluster import eventually, granted
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister, qasm3, transpile
 from qiskit.circuit import Clbit, Parameter
-from qiskit.circuit.library import get_standard_gate_name_mapping
+from qiskit.circuit.library import PermutationGate, get_standard_gate_name_mapping
 from qiskit.circuit.random import random_circuit
 from qiskit.exceptions import QiskitError
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2, StatevectorEstimator
@@ -246,8 +246,8 @@ def test_a_device_whose_agent_is_gone_can_still_be_transpiled_for(cluster, clien
         assert "ccx" in get_backend("beta/q0", client=client).target
 
 
-def test_a_gate_that_is_given_by_its_matrix_is_refused_with_advice(client):
-    circuit = QuantumCircuit(2)
-    circuit.unitary([[0, 1, 0, 0], [0, 0, 1, 0], [0, 0, 0, 1], [1, 0, 0, 0]], [0, 1])
+def test_a_gate_that_is_given_by_an_array_is_refused_with_advice(client):
+    circuit = QuantumCircuit(3)
+    circuit.append(PermutationGate([1, 2, 0]), [0, 1, 2])
     with pytest.raises(QiskitError, match="transpile it first"):
         get_backend(client=client).run(circuit.measure_all(inplace=False))

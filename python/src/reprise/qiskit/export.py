@@ -22,7 +22,7 @@ def command_of(circuit: QuantumCircuit) -> Command:
         raise CannotRun(f"circuit {circuit.name!r} has unbound parameters ({names}); call assign_parameters")
     try:
         text = dumps(circuit)
-    except (qasm3.QASM3ExporterError, TypeError) as error:  # The exporter takes a matrix for an angle.
+    except (qasm3.QASM3ExporterError, TypeError) as error:  # The exporter takes an array for an angle.
         raise CannotRun(f"circuit {circuit.name!r} cannot run as it is ({error}); transpile it first") from error
     label: Json = {
         "name": circuit.name,

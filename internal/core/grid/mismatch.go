@@ -16,7 +16,7 @@ type touch struct {
 	id model.JobID
 	// job is nil if it is forgotten.
 	job *job
-	// epoch is the latest of those that are certain, or 0.
+	// epoch is that of the latest.
 	epoch uint64
 	// broken says that the job cannot go on: its lane drops the right crossing as a repeat
 	// of the wrong one, or it takes a wrong command's outcome for that of its own.
@@ -49,9 +49,7 @@ func (g *Grid) touchesOf(sends []*journalpb.WrongSend) []*touch {
 			t = &touch{id: cell.Job(), job: g.job(cell.Job())}
 			touches.Set(t.id, t)
 		}
-		if !send.Unchecked {
-			t.epoch = max(t.epoch, send.Epoch)
-		}
+		t.epoch = max(t.epoch, send.Epoch)
 		return t
 	}
 	for _, send := range sends {
@@ -60,7 +58,7 @@ func (g *Grid) touchesOf(sends []*journalpb.WrongSend) []*touch {
 		if crossing && to != model.Grid {
 			note(to, send)
 		}
-		if send.Unchecked || t.job == nil {
+		if t.job == nil {
 			continue
 		}
 		t.broken = t.broken || send.Kind != journalpb.WrongSend_KIND_REPLY
@@ -74,13 +72,13 @@ func (g *Grid) touchesOf(sends []*journalpb.WrongSend) []*touch {
 func (t *touch) ends() bool { return t.broken && t.job.live() && !t.job.stopped }
 
 func (t *touch) isNews() bool {
-	return t.job == nil || t.epoch == 0 || t.epoch > t.job.info.Mismatch.GetEpoch() || t.ends()
+	return t.job == nil || t.epoch > t.job.info.Mismatch.GetEpoch() || t.ends()
 }
 
 // logMismatch spares the jobs' groups, since none of them is at fault.
 func (g *Grid) logMismatch(id uint64, d *journalpb.Divergence, touches []*touch) {
 	what := "a faulty worker sent replies, commands or messages that the log does not show"
-	if !slices.ContainsFunc(touches, func(t *touch) bool { return t.epoch != 0 }) {
+	if slices.ContainsFunc(d.Sends, (*journalpb.WrongSend).GetUnchecked) {
 		what = "a faulty worker may have sent some of these jobs' messages, which can no longer be checked"
 	}
 	f := g.newFault(id, reprisev1.Reason_REASON_DIVERGENCE, fmt.Sprintf("%s, epochs %d to %d", what, d.FromEpoch, d.ThroughEpoch))
@@ -90,9 +88,8 @@ func (g *Grid) logMismatch(id uint64, d *journalpb.Divergence, touches []*touch)
 		if f.info.Affected = append(f.info.Affected, affected); t.job == nil {
 			continue
 		}
-		if g.enterScope(f, t.job); t.epoch != 0 {
-			t.job.info.Mismatch = &reprisev1.Mismatch{Fault: id, Epoch: max(t.epoch, t.job.info.Mismatch.GetEpoch())}
-		}
+		g.enterScope(f, t.job)
+		t.job.info.Mismatch = &reprisev1.Mismatch{Fault: id, Epoch: max(t.epoch, t.job.info.Mismatch.GetEpoch())}
 		if t.ends() {
 			affected.Action = reprisev1.Action_ACTION_TERMINATE
 			hits = append(hits, &hit{job: t.job, id: t.id, action: affected.Action})

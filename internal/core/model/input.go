@@ -46,6 +46,10 @@ const (
 	// KindPiece ends each entry of an epoch whose decisions take several. The next begins with
 	// the decisions for its Cell, which is 0 in the last. No other input for a machine lies between them.
 	KindPiece
+	// KindReceipts holds journalpb.Receipts.
+	KindReceipts
+	// KindAudits holds journalpb.Audits.
+	KindAudits
 
 	kindLimit
 )

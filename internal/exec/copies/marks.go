@@ -20,6 +20,14 @@ func SendMark(cell model.CellID, sent record.Packed) uint64 {
 	return xxhash.Sum64(both[:])
 }
 
+// Dated is a SendMark that also tells epochs apart.
+func Dated(mark uint64, epoch model.Epoch) uint64 { return mark + uint64(epoch) }
+
+// DigestMark is a block's share in the sum by which a copy's epoch is held against the journal's.
+func DigestMark(d model.CellDigest) uint64 {
+	return binary.LittleEndian.Uint64(d.Digest[:]) * (2*uint64(d.Cell) + 1)
+}
+
 // Marker finds the SendMark of what a copy has sent. It keeps a buffer between calls.
 type Marker struct{ block []byte }
 

@@ -22,13 +22,15 @@ const (
 type testimony struct {
 	// marks has all of the epochs from first on. Nothing is known before the first marker.
 	marks map[model.Epoch][]uint64
+	// sums are those of the same epochs' digests.
+	sums  map[model.Epoch]uint64
 	first model.Epoch
 	count int
 }
 
 func (t *testimony) advance(marker model.Seal) {
 	if t.marks == nil {
-		t.marks, t.first = map[model.Epoch][]uint64{}, marker.Epoch
+		t.marks, t.sums, t.first = map[model.Epoch][]uint64{}, map[model.Epoch]uint64{}, marker.Epoch
 	}
 	if marker.Epoch%forgetEvery != 0 {
 		return
@@ -36,6 +38,7 @@ func (t *testimony) advance(marker model.Seal) {
 	for ; t.first < marker.Epoch && (t.first+testifyEpochs < marker.Chained || t.count > testifyMarks); t.first++ {
 		t.count -= len(t.marks[t.first])
 		delete(t.marks, t.first)
+		delete(t.sums, t.first)
 	}
 }
 
@@ -43,6 +46,7 @@ func (t *testimony) note(d model.CellDigest, records []byte) {
 	if t.marks == nil || d.Epoch < t.first {
 		return
 	}
+	t.sums[d.Epoch] += copies.DigestMark(d)
 	marks := t.marks[d.Epoch]
 	before := len(marks)
 	for packed := range record.All(records) {
@@ -55,17 +59,25 @@ func (t *testimony) note(d model.CellDigest, records []byte) {
 	}
 }
 
+// answer returns nil if the copy's own digests are not the journal's, since another copy must then be asked.
 func (t *testimony) answer(m *meshpb.Audit, complete model.Epoch) *meshpb.Audited {
-	asked := map[uint64]bool{}
+	remembers := func(epoch model.Epoch) bool { return t.marks != nil && t.first <= epoch && epoch <= complete }
+	known := map[model.Epoch]bool{}
 	for _, epoch := range m.Epochs {
-		asked[epoch] = true
+		known[model.Epoch(epoch)] = !m.Unproven && remembers(model.Epoch(epoch))
 	}
-	for epoch := range asked {
-		slices.Sort(t.marks[model.Epoch(epoch)])
+	for _, agreed := range m.Agreed {
+		epoch := model.Epoch(agreed.Epoch)
+		if known[epoch] = remembers(epoch); known[epoch] && t.sums[epoch] != agreed.Sum {
+			return nil
+		}
+	}
+	for epoch := range known {
+		slices.Sort(t.marks[epoch])
 	}
 	answer := &meshpb.Audited{Id: m.Id}
 	for i, mark := range m.Marks {
-		if epoch := model.Epoch(m.Epochs[i]); t.marks == nil || epoch < t.first || epoch > complete {
+		if epoch := model.Epoch(m.Epochs[i]); !known[epoch] {
 			answer.Unknown = append(answer.Unknown, uint32(i))
 		} else if _, sent := slices.BinarySearch(t.marks[epoch], mark); !sent {
 			answer.Denied = append(answer.Denied, uint32(i))
@@ -75,7 +87,12 @@ func (t *testimony) answer(m *meshpb.Audit, complete model.Epoch) *meshpb.Audite
 }
 
 func (c *shardCopy) testify(m *meshpb.Audit) {
-	if m.Session == c.subscriber.Session() && c.subscriber.Restored() && len(m.Marks) == len(m.Epochs) {
-		c.env.Send(actor.Addr{Node: model.NodeID(m.Node), Port: actor.Port(m.Port)}, c.twinning.testimony.answer(m, c.complete()))
+	if m.Session != c.subscriber.Session() || !c.subscriber.Restored() || len(m.Marks) != len(m.Epochs) {
+		return
+	}
+	if answer := c.twinning.testimony.answer(m, c.complete()); answer != nil {
+		c.env.Send(actor.Addr{Node: model.NodeID(m.Node), Port: actor.Port(m.Port)}, answer)
+	} else {
+		c.env.Log().Error("this copy's records differ from the journal's; the worker may have bad memory", "lane", c.lane, "shard", c.subscriber.Shard())
 	}
 }

@@ -121,7 +121,7 @@ func (t *twinning) siftCrossings(sent []crossing, now time.Duration) []crossing 
 			return false
 		}
 		wait(c.Source)
-		mark := t.marker.Crossing(&c.Input)
+		mark := copies.Dated(t.marker.Crossing(&c.Input), c.Epoch)
 		t.claim(mark)
 		t.ends = append(t.ends, awaiting[crossing]{c, mark, c.Epoch, now})
 		return true
@@ -138,7 +138,7 @@ func (t *twinning) siftOutputs(sent []*meshpb.Output, now time.Duration) []*mesh
 		if out.Reservation == 0 || model.Epoch(out.Epoch) <= t.compared {
 			return false
 		}
-		if mark := t.marker.Output(out); t.claim(mark) {
+		if mark := copies.Dated(t.marker.Output(out), model.Epoch(out.Epoch)); t.claim(mark) {
 			t.commands = append(t.commands, awaiting[*meshpb.Output]{out, mark, model.Epoch(out.Epoch), now})
 		}
 		return true

@@ -1014,7 +1014,10 @@ type LaneState struct {
 	Lasting    []*CheckpointRef `protobuf:"bytes,30,rep,name=lasting,proto3" json:"lasting,omitempty"`
 	CellAgents *CellAgents      `protobuf:"bytes,40,opt,name=cell_agents,json=cellAgents,proto3" json:"cell_agents,omitempty"`
 	// If the latest marker's decisions go on in a later entry, the first cell that still lacks its own.
-	Undecided     uint64 `protobuf:"varint,41,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	Undecided uint64 `protobuf:"varint,41,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// The latest entry with receipts, and how far audits have come.
+	ReceiptsIndex uint64  `protobuf:"varint,42,opt,name=receipts_index,json=receiptsIndex,proto3" json:"receipts_index,omitempty"`
+	Audits        *Audits `protobuf:"bytes,43,opt,name=audits,proto3" json:"audits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1206,144 @@ func (x *LaneState) GetUndecided() uint64 {
 	return 0
 }
 
+func (x *LaneState) GetReceiptsIndex() uint64 {
+	if x != nil {
+		return x.ReceiptsIndex
+	}
+	return 0
+}
+
+func (x *LaneState) GetAudits() *Audits {
+	if x != nil {
+		return x.Audits
+	}
+	return nil
+}
+
+// The body of a receipts input: replies and commands that may take effect on one copy's word. The lists have one place for each.
+type Receipts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []uint64               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	Epochs        []uint64               `protobuf:"varint,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Marks         []uint64               `protobuf:"fixed64,3,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	Commands      []bool                 `protobuf:"varint,4,rep,packed,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipts) Reset() {
+	*x = Receipts{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipts) ProtoMessage() {}
+
+func (x *Receipts) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
+func (*Receipts) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Receipts) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Receipts) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Receipts) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *Receipts) GetCommands() []bool {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+// The body of an audits input: what a later leader need not ask about again. Whatever was found is saved in the control lane.
+type Audits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receipts of the entries before this one.
+	BeforeIndex uint64 `protobuf:"varint,1,opt,name=before_index,json=beforeIndex,proto3" json:"before_index,omitempty"`
+	// The stamps of the unbalanced divergences that end with these epochs.
+	Inquests      []uint64 `protobuf:"varint,2,rep,packed,name=inquests,proto3" json:"inquests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audits) Reset() {
+	*x = Audits{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audits) ProtoMessage() {}
+
+func (x *Audits) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audits.ProtoReflect.Descriptor instead.
+func (*Audits) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Audits) GetBeforeIndex() uint64 {
+	if x != nil {
+		return x.BeforeIndex
+	}
+	return 0
+}
+
+func (x *Audits) GetInquests() []uint64 {
+	if x != nil {
+		return x.Inquests
+	}
+	return nil
+}
+
 // The agents that have been named to a lane's latest cells, in the order in which those started.
 type CellAgents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1217,7 +1358,7 @@ type CellAgents struct {
 
 func (x *CellAgents) Reset() {
 	*x = CellAgents{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1370,7 @@ func (x *CellAgents) String() string {
 func (*CellAgents) ProtoMessage() {}
 
 func (x *CellAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1383,7 @@ func (x *CellAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
 func (*CellAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CellAgents) GetSteps() []int64 {
@@ -1284,7 +1425,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1437,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1450,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1437,7 +1578,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
 	"\aindexes\x18\x06 \x03(\x04R\aindexes\x122\n" +
-	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\x8f\a\n" +
+	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\xea\a\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -1462,7 +1603,17 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\alasting\x18\x1e \x03(\v2!.reprise.journal.v1.CheckpointRefR\alasting\x12?\n" +
 	"\vcell_agents\x18( \x01(\v2\x1e.reprise.journal.v1.CellAgentsR\n" +
 	"cellAgents\x12\x1c\n" +
-	"\tundecided\x18) \x01(\x04R\tundecided\"R\n" +
+	"\tundecided\x18) \x01(\x04R\tundecided\x12%\n" +
+	"\x0ereceipts_index\x18* \x01(\x04R\rreceiptsIndex\x122\n" +
+	"\x06audits\x18+ \x01(\v2\x1a.reprise.journal.v1.AuditsR\x06audits\"j\n" +
+	"\bReceipts\x12\x14\n" +
+	"\x05cells\x18\x01 \x03(\x04R\x05cells\x12\x16\n" +
+	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12\x14\n" +
+	"\x05marks\x18\x03 \x03(\x06R\x05marks\x12\x1a\n" +
+	"\bcommands\x18\x04 \x03(\bR\bcommands\"G\n" +
+	"\x06Audits\x12!\n" +
+	"\fbefore_index\x18\x01 \x01(\x04R\vbeforeIndex\x12\x1a\n" +
+	"\binquests\x18\x02 \x03(\x04R\binquests\"R\n" +
 	"\n" +
 	"CellAgents\x12\x14\n" +
 	"\x05steps\x18\x01 \x03(\x12R\x05steps\x12\x16\n" +
@@ -1488,7 +1639,7 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
 	(*Revocation)(nil),      // 1: reprise.journal.v1.Revocation
@@ -1504,9 +1655,11 @@ var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*ShardCheckpoint)(nil), // 11: reprise.journal.v1.ShardCheckpoint
 	(*CheckpointRef)(nil),   // 12: reprise.journal.v1.CheckpointRef
 	(*LaneState)(nil),       // 13: reprise.journal.v1.LaneState
-	(*CellAgents)(nil),      // 14: reprise.journal.v1.CellAgents
-	(*Stream)(nil),          // 15: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 16: reprise.journal.v1.Divergence
+	(*Receipts)(nil),        // 14: reprise.journal.v1.Receipts
+	(*Audits)(nil),          // 15: reprise.journal.v1.Audits
+	(*CellAgents)(nil),      // 16: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 17: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 18: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
 	2,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
@@ -1517,19 +1670,20 @@ var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
 	9,  // 5: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
 	10, // 6: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
 	9,  // 7: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	15, // 8: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	17, // 8: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
 	12, // 9: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
 	12, // 10: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	16, // 11: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	18, // 11: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
 	0,  // 12: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
 	6,  // 13: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
 	12, // 14: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	14, // 15: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 15: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	15, // 16: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1544,7 +1698,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

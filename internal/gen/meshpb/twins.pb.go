@@ -7,6 +7,7 @@
 package meshpb
 
 import (
+	journalpb "github.com/reprise-grid/reprise/internal/gen/journalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -21,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// From a copy to its lane's leader: it is waiting to send these. It asks again for as long as it waits.
+// From a copy to its lane's leader: it is waiting to send these, whose marks are dated. It asks again for as long as it waits.
 type Claims struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -181,6 +182,114 @@ func (x *Seconded) GetTwinTardy() bool {
 	return false
 }
 
+// From a replica to its lane's leader: it holds some messages of outputs until these are committed.
+type SaveReceipts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They name the messages.
+	Ids           []uint64            `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Receipts      *journalpb.Receipts `protobuf:"bytes,2,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveReceipts) Reset() {
+	*x = SaveReceipts{}
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveReceipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveReceipts) ProtoMessage() {}
+
+func (x *SaveReceipts) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveReceipts.ProtoReflect.Descriptor instead.
+func (*SaveReceipts) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SaveReceipts) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *SaveReceipts) GetReceipts() *journalpb.Receipts {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// The answer to SaveReceipts.
+type ReceiptsSaved struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The lane has no room for them.
+	Refused       bool `protobuf:"varint,2,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptsSaved) Reset() {
+	*x = ReceiptsSaved{}
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptsSaved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptsSaved) ProtoMessage() {}
+
+func (x *ReceiptsSaved) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptsSaved.ProtoReflect.Descriptor instead.
+func (*ReceiptsSaved) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReceiptsSaved) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ReceiptsSaved) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 // Did the agreed copies send these? It goes from a replica to the leader of the shard's lane, and from there to a copy that has been compared.
 type Audit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -192,16 +301,19 @@ type Audit struct {
 	// Counts the attempts, so that each copy gets its turn.
 	Attempt uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The leader adds where the answer goes, and which run of the copy may give it.
-	Node          uint32 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
-	Port          uint32 `protobuf:"varint,7,opt,name=port,proto3" json:"port,omitempty"`
-	Session       uint64 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	Node    uint32 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
+	Port    uint32 `protobuf:"varint,7,opt,name=port,proto3" json:"port,omitempty"`
+	Session uint64 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	// This leader has not compared the copy in those epochs. So it may speak only of those in agreed, and only if it has the same sums.
+	Unproven      bool        `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Agreed        []*EpochSum `protobuf:"bytes,10,rep,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +325,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +338,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{2}
+	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Audit) GetId() uint64 {
@@ -285,6 +397,73 @@ func (x *Audit) GetSession() uint64 {
 	return 0
 }
 
+func (x *Audit) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
+}
+
+func (x *Audit) GetAgreed() []*EpochSum {
+	if x != nil {
+		return x.Agreed
+	}
+	return nil
+}
+
+// The sum of a shard's journaled digests in one epoch, as of copies.DigestMark.
+type EpochSum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochSum) Reset() {
+	*x = EpochSum{}
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochSum) ProtoMessage() {}
+
+func (x *EpochSum) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochSum.ProtoReflect.Descriptor instead.
+func (*EpochSum) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EpochSum) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochSum) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // The answer to Audit. It gives places in its lists.
 type Audited struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +477,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +489,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +502,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{3}
+	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Audited) GetId() uint64 {
@@ -347,7 +526,7 @@ func (x *Audited) GetUnknown() []uint32 {
 	return nil
 }
 
-// From the control lane's leader to every replica: these epochs are unbalanced, so audit their stamps.
+// From the control lane's leader to every replica: these epochs are unbalanced, so each leader is to audit their stamps.
 type Inquest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromEpoch     uint64                 `protobuf:"varint,1,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
@@ -358,7 +537,7 @@ type Inquest struct {
 
 func (x *Inquest) Reset() {
 	*x = Inquest{}
-	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +549,7 @@ func (x *Inquest) String() string {
 func (*Inquest) ProtoMessage() {}
 
 func (x *Inquest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_twins_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +562,7 @@ func (x *Inquest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquest.ProtoReflect.Descriptor instead.
 func (*Inquest) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{4}
+	return file_reprise_mesh_v1_twins_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inquest) GetFromEpoch() uint64 {
@@ -404,7 +583,7 @@ var File_reprise_mesh_v1_twins_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_twins_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/mesh/v1/twins.proto\x12\x0freprise.mesh.v1\"j\n" +
+	"\x1breprise/mesh/v1/twins.proto\x12\x0freprise.mesh.v1\x1a\x1dreprise/journal/v1/lane.proto\"j\n" +
 	"\x06Claims\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -417,7 +596,13 @@ const file_reprise_mesh_v1_twins_proto_rawDesc = "" +
 	"\btwin_lag\x18\x04 \x01(\x03R\atwinLag\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12\x1d\n" +
 	"\n" +
-	"twin_tardy\x18\x06 \x01(\bR\ttwinTardy\"\xb7\x01\n" +
+	"twin_tardy\x18\x06 \x01(\bR\ttwinTardy\"Z\n" +
+	"\fSaveReceipts\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x128\n" +
+	"\breceipts\x18\x02 \x01(\v2\x1c.reprise.journal.v1.ReceiptsR\breceipts\";\n" +
+	"\rReceiptsSaved\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\"\x86\x02\n" +
 	"\x05Audit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -426,7 +611,13 @@ const file_reprise_mesh_v1_twins_proto_rawDesc = "" +
 	"\aattempt\x18\x05 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\rR\x04node\x12\x12\n" +
 	"\x04port\x18\a \x01(\rR\x04port\x12\x18\n" +
-	"\asession\x18\b \x01(\x04R\asession\"K\n" +
+	"\asession\x18\b \x01(\x04R\asession\x12\x1a\n" +
+	"\bunproven\x18\t \x01(\bR\bunproven\x121\n" +
+	"\x06agreed\x18\n" +
+	" \x03(\v2\x19.reprise.mesh.v1.EpochSumR\x06agreed\"2\n" +
+	"\bEpochSum\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"K\n" +
 	"\aAudited\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06denied\x18\x02 \x03(\rR\x06denied\x12\x18\n" +
@@ -448,20 +639,26 @@ func file_reprise_mesh_v1_twins_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_twins_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_twins_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_mesh_v1_twins_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_reprise_mesh_v1_twins_proto_goTypes = []any{
-	(*Claims)(nil),   // 0: reprise.mesh.v1.Claims
-	(*Seconded)(nil), // 1: reprise.mesh.v1.Seconded
-	(*Audit)(nil),    // 2: reprise.mesh.v1.Audit
-	(*Audited)(nil),  // 3: reprise.mesh.v1.Audited
-	(*Inquest)(nil),  // 4: reprise.mesh.v1.Inquest
+	(*Claims)(nil),             // 0: reprise.mesh.v1.Claims
+	(*Seconded)(nil),           // 1: reprise.mesh.v1.Seconded
+	(*SaveReceipts)(nil),       // 2: reprise.mesh.v1.SaveReceipts
+	(*ReceiptsSaved)(nil),      // 3: reprise.mesh.v1.ReceiptsSaved
+	(*Audit)(nil),              // 4: reprise.mesh.v1.Audit
+	(*EpochSum)(nil),           // 5: reprise.mesh.v1.EpochSum
+	(*Audited)(nil),            // 6: reprise.mesh.v1.Audited
+	(*Inquest)(nil),            // 7: reprise.mesh.v1.Inquest
+	(*journalpb.Receipts)(nil), // 8: reprise.journal.v1.Receipts
 }
 var file_reprise_mesh_v1_twins_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	8, // 0: reprise.mesh.v1.SaveReceipts.receipts:type_name -> reprise.journal.v1.Receipts
+	5, // 1: reprise.mesh.v1.Audit.agreed:type_name -> reprise.mesh.v1.EpochSum
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_twins_proto_init() }
@@ -475,7 +672,7 @@ func file_reprise_mesh_v1_twins_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_twins_proto_rawDesc), len(file_reprise_mesh_v1_twins_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

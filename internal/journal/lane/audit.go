@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
@@ -14,7 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// A replica keeps a receipt for all that takes effect through it on one copy's word, and asks the agreed copies whether they
+// A lane has a receipt for all that takes effect through it on one copy's word, and asks the agreed copies whether they
 // sent the same. It always asks about replies and commands, and about stamps once their epoch is found unbalanced.
 const (
 	auditEvery = 100 * time.Millisecond
@@ -24,23 +26,14 @@ const (
 	maxDoubts = 4
 	// These bound one question, one finding, and what waits for each shard.
 	maxAsked, maxFound, maxReceipts = 1 << 15, 1024, 1 << 17
-	// Stamps are kept for inquestEpochs after their epoch is chained, up to maxStamps. For that long, an inquest is announced.
-	inquestEpochs = 1000
-	maxStamps     = 1 << 19
-	// These bound what is read back from the log at each announcement.
-	recallBytes, recallEntries = 64 << 20, 4096
 )
 
 // checks is a replica's part in finding what a wrong copy has sent.
 type checks struct {
-	claims claims
-	marker copies.Marker
-	// stamps are those of the entries from since on. since is 0 until an entry has been applied.
-	stamps []receipt
-	since  uint64
-	// No earlier entry has a stamp of an epoch after recalled.
-	recalled model.Epoch
-	dockets  map[shardID]*docket
+	claims  claims
+	marker  copies.Marker
+	sums    sums
+	dockets map[shardID]*docket
 	// found are yet to be offered to the control lane, and finding has been.
 	found     []*journalpb.WrongSend
 	finding   *meshpb.Offer
@@ -57,8 +50,10 @@ type receipt struct {
 	mark     uint64
 	cell, to model.CellID
 	epoch    model.Epoch
-	kind     journalpb.WrongSend_Kind
-	vouched  bool
+	// index is the entry of a reply's or command's, if it is in one.
+	index   uint64
+	kind    journalpb.WrongSend_Kind
+	vouched bool
 }
 
 // docket holds the receipts of one shard's sends.
@@ -69,23 +64,19 @@ type docket struct {
 	askedAt         time.Duration
 }
 
-type (
-	auditTick struct{}
-	relayed   []*meshpb.Output
-)
-
-// TellRelayed tells the node's replica of their lane that its relay has taken one copy's outputs.
-func TellRelayed(env actor.Env, outputs []*meshpb.Output) {
-	if len(outputs) > 0 {
-		env.Send(actor.Addr{Node: env.Self().Node, Port: actor.LanePort(model.CellID(outputs[0].Cell).Lane())}, relayed(outputs))
-	}
-}
+type auditTick struct{}
 
 func (l *Lane) receiveChecks(from actor.Addr, msg any) bool {
 	journal := from.Node.Role() == model.Journal
 	switch m := msg.(type) {
-	case relayed:
-		l.keepOutputs(m)
+	case *meshpb.SaveReceipts:
+		if l.leader != nil && journal && l.checksSends() && wellFormed(m.Receipts) {
+			l.leader.saveReceipts(from, m)
+		}
+	case *meshpb.ReceiptsSaved:
+		if journal {
+			l.receiptsSaved(m)
+		}
 	case auditTick:
 		l.audit()
 	case *meshpb.Claims:
@@ -99,8 +90,8 @@ func (l *Lane) receiveChecks(from actor.Addr, msg any) bool {
 	case *meshpb.Audited:
 		l.audited(m)
 	case *meshpb.Inquest:
-		if journal {
-			l.openInquest(model.Epoch(m.FromEpoch), model.Epoch(m.ThroughEpoch))
+		if journal && l.leader != nil {
+			l.leader.openInquest(model.Epoch(m.FromEpoch), model.Epoch(m.ThroughEpoch))
 		}
 	case *meshpb.OfferReply:
 		if l.checks.finding == nil || m.Id != l.checks.finding.Id {
@@ -121,76 +112,26 @@ func (l *Lane) leadsShard(shard uint32) bool {
 
 func (l *Lane) checksSends() bool { return rules.Of(l.ledger.Seal).ChecksSends() }
 
-func (l *Lane) keepOutputs(outputs []*meshpb.Output) {
-	if !l.checksSends() {
+// keepChecks is called with each committed entry.
+func (l *Lane) keepChecks(index uint64, entry []byte) {
+	if l.ID == model.ControlLane || !l.checksSends() {
 		return
 	}
-	for _, out := range outputs {
-		r := receipt{mark: l.checks.marker.Output(out), cell: model.CellID(out.Cell), epoch: model.Epoch(out.Epoch)}
-		if out.Reservation != 0 {
-			r.kind = journalpb.WrongSend_KIND_COMMAND
-		}
-		l.enter(r)
-	}
-}
-
-// keepStamps is called with each committed entry.
-func (l *Lane) keepStamps(entry []byte) {
-	if !l.checksSends() {
-		return
-	}
-	c := &l.checks
-	if c.since == 0 {
-		c.since, c.recalled = l.ledger.Index, l.ledger.Seal.Epoch+1
-	}
-	c.noteStamps(entry)
-	for len(c.stamps) > maxStamps || len(c.stamps) > 0 && c.stamps[0].epoch+inquestEpochs < l.ledger.Seal.Chained {
-		c.stamps = c.stamps[1:]
-	}
-}
-
-// noteStamps returns the epoch of the entry's seal or marker, or 0.
-func (c *checks) noteStamps(entry []byte) (begun model.Epoch) {
+	l.checks.sums.advance(index, l.ledger.Seal.Chained)
 	for in := range model.Inputs(entry) {
-		switch in.Kind {
-		case model.KindCrossing:
-			c.stamps = append(c.stamps, receipt{
-				mark: c.marker.Crossing(in), cell: model.CellID(in.Source), to: in.Cell, epoch: in.Epoch, kind: journalpb.WrongSend_KIND_CROSSING,
-			})
-		case model.KindSeal, model.KindMarker:
-			begun = in.Epoch
-		default:
+		if l.checks.sums.note(in); l.leader != nil {
+			l.enterSaved(index, in)
 		}
-	}
-	return begun
-}
-
-// recallStamps reads back the stamps that came before this replica started, as far as those of an epoch.
-// The lane waits for the disk meanwhile, so it reads only so much at a time.
-func (l *Lane) recallStamps(from model.Epoch) {
-	c := &l.checks
-	for read := 0; read < recallBytes && c.since > 1 && c.recalled >= from; c.since-- {
-		entries, err := l.Log.Entries(l.ID, c.since-1, c.since, entryBytes)
-		if err != nil || len(entries) == 0 {
-			return // Another replica may still have it.
-		}
-		c.recalled, read = cmp.Or(c.noteStamps(entries[0].Data), c.recalled), read+max(len(entries[0].Data), recallBytes/recallEntries)
 	}
 }
 
-// announceInquests repeats itself, in case a message is lost or a replica is away.
-func (c *controlDuties) announceInquests() {
-	if !c.checksSends() || c.env.Uptime() < c.chain.inquestAt {
+// enterSaved takes an input's receipts, if it has any.
+func (l *Lane) enterSaved(index uint64, in *model.Input) {
+	if in.Kind != model.KindReceipts {
 		return
 	}
-	c.chain.inquestAt = c.env.Uptime() + askAgainAfter
-	for _, d := range c.chain.divergences {
-		if !d.Unbalanced || model.Epoch(d.ThroughEpoch)+inquestEpochs < c.chain.epoch {
-			continue
-		}
-		for lane := range c.topology.Lanes {
-			c.toReplicasOf(model.LaneID(lane), &meshpb.Inquest{FromEpoch: d.FromEpoch, ThroughEpoch: d.ThroughEpoch})
-		}
+	if r := new(journalpb.Receipts); proto.Unmarshal(in.Body, r) == nil && wellFormed(r) {
+		l.enterReceipts(r, index)
 	}
 }
 
@@ -201,18 +142,6 @@ func (l *Lane) toReplicasOf(lane model.LaneID, msg any) {
 	for _, node := range l.Topology.Lanes[lane].Replicas {
 		l.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(lane)}, msg)
 	}
-}
-
-// openInquest is for every replica, since one that has restarted may lack the receipts. The grid logs each finding once.
-func (l *Lane) openInquest(from, through model.Epoch) {
-	l.recallStamps(from)
-	l.checks.stamps = slices.DeleteFunc(l.checks.stamps, func(r receipt) bool {
-		if r.epoch < from || r.epoch > through {
-			return false
-		}
-		l.enter(r)
-		return true
-	})
 }
 
 func (l *Lane) enter(r receipt) {
@@ -292,8 +221,9 @@ func (l *Lane) audited(m *meshpb.Audited) {
 }
 
 // judge takes an answer, and returns what it shows to be wrong. It keeps what another copy may know about. It
-// keeps every stamp for each copy's turn too, since after a change of leader the wrong copy may vouch for its own.
-func (d *docket) judge(m *meshpb.Audited) (wrong []*journalpb.WrongSend) {
+// keeps every stamp for each copy's turn too, since one that nobody vouches for is taken to be wrong.
+func (d *docket) judge(m *meshpb.Audited) []*journalpb.WrongSend {
+	var wrong, unchecked []*journalpb.WrongSend
 	d.id, d.doubts = 0, d.doubts+1
 	asked := d.asked
 	d.asked = nil
@@ -302,13 +232,19 @@ func (d *docket) judge(m *meshpb.Audited) (wrong []*journalpb.WrongSend) {
 		_, unknown := slices.BinarySearch(m.Unknown, uint32(place))
 		stamp, last := r.kind == journalpb.WrongSend_KIND_CROSSING, d.doubts == maxDoubts
 		switch r.vouched = r.vouched || !denied && !unknown; {
-		case denied, last && stamp && !r.vouched:
-			wrong = append(wrong, &journalpb.WrongSend{Kind: r.kind, Cell: uint64(r.cell), Epoch: uint64(r.epoch), To: uint64(r.to), Unchecked: !denied})
+		case denied:
+			wrong = append(wrong, r.accuse(false))
+		case last && stamp && !r.vouched:
+			unchecked = append(unchecked, r.accuse(true))
 		case !last && (stamp || unknown):
 			d.asked = append(d.asked, r)
 		}
 	}
-	return wrong
+	return append(wrong, unchecked...)
+}
+
+func (r *receipt) accuse(unchecked bool) *journalpb.WrongSend {
+	return &journalpb.WrongSend{Kind: r.kind, Cell: uint64(r.cell), Epoch: uint64(r.epoch), To: uint64(r.to), Unchecked: unchecked}
 }
 
 func (l *Lane) offerFinding() {
@@ -316,7 +252,11 @@ func (l *Lane) offerFinding() {
 	switch {
 	case c.finding != nil && now >= c.offeredAt+askAgainAfter:
 	case c.finding == nil && len(c.found) > 0:
+		// A fault says either that its sends were wrong, or that they may have been.
 		n := min(len(c.found), maxFound)
+		if other := slices.IndexFunc(c.found[:n], func(s *journalpb.WrongSend) bool { return s.Unchecked != c.found[0].Unchecked }); other > 0 {
+			n = other
+		}
 		d := &journalpb.Divergence{Sends: c.found[:n], FromEpoch: c.found[0].Epoch}
 		for _, send := range d.Sends {
 			d.FromEpoch, d.ThroughEpoch = min(d.FromEpoch, send.Epoch), max(d.ThroughEpoch, send.Epoch)

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -17,8 +16,6 @@ const (
 	// A copy is tardy once it has seconded tardyAfter claims in a row over promptWithin late, and until it is prompt again.
 	// It may be too quick to be replaced, and would then cost every command that long, and every short window its commands.
 	promptWithin, tardyAfter = 50 * time.Millisecond, 3
-	// A copy that has not reported for witnessTicks is asked nothing. An idle one reports with each epoch.
-	witnessTicks = int(2 * idleEpoch / leaderTickEvery)
 )
 
 // claims are the marks of what copies wait to send. A leader only matches them, so losing them costs no more than time.
@@ -78,6 +75,9 @@ func (c *claims) second(shard int, mark uint64, by claim, now time.Duration) (ea
 	return first.claim, found
 }
 
+// seconded reports whether two workers have lately claimed a mark.
+func (c *claims) seconded(mark uint64) bool { return c.recent[mark].seconded || c.older[mark].seconded }
+
 // claimed tells each copy which of its claims another has made too.
 func (l *leader) claimed(from actor.Addr, m *meshpb.Claims) {
 	if m.Commands {
@@ -121,18 +121,6 @@ func (l *leader) standingOf(shard int, of claim) *meshpb.Seconded {
 	behind := own.At - min(own.At, max(twin, agreed.Agreed))
 	standing.Compared, standing.TwinLag = uint64(own.Compared(agreed)), int64(behind)*int64(cmp.Or(l.Epoch, DefaultEpoch))
 	return standing
-}
-
-// findWitness passes a replica's question to a copy whose digests are the agreed ones for all of its epochs.
-func (l *leader) findWitness(from actor.Addr, m *meshpb.Audit) {
-	runs := l.verifier.shards[m.Shard].Witnesses(model.Epoch(slices.Min(m.Epochs)), model.Epoch(slices.Max(m.Epochs)), witnessTicks)
-	if len(runs) == 0 {
-		return
-	}
-	run := runs[int(m.Attempt)%len(runs)]
-	l.env.Send(actor.Addr{Node: run.Node, Port: actor.ShardPort(l.ID, int(m.Shard))}, &meshpb.Audit{
-		Id: m.Id, Epochs: m.Epochs, Marks: m.Marks, Node: uint32(from.Node), Port: uint32(from.Port), Session: run.Session,
-	})
 }
 
 // settledBy returns how far a worker's word counts, that its copy has had every crossing stamped. A wrong

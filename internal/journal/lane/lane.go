@@ -228,6 +228,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.adopt(m)
 	case *meshpb.NodesLost:
 		l.raft.DeclareLost(nodeIDs(m.Nodes))
+	case *meshpb.Outputs:
+		l.holdOutputs(&meshpb.Tentative{Outputs: m})
 	case *feedRead:
 		l.feedFromDisk(m)
 	case TellLeadership:
@@ -284,6 +286,7 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 
 // Flush implements actor.Actor.
 func (l *Lane) Flush() {
+	l.offerReceipts()
 	l.lead()
 	l.raft.Flush()
 	l.syncRole()
@@ -360,7 +363,7 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		return
 	}
 	l.feedEntry(&l.feeds.committed, index, entry)
-	l.keepStamps(entry)
+	l.keepChecks(index, entry)
 	l.tellCheckpoints()
 	if l.ledger.Topology != topology {
 		l.announceTopology()
@@ -381,7 +384,7 @@ func (l *Lane) Restore(_ uint64, saved []byte) {
 		l.env.Fail(err)
 		return
 	}
-	l.ledger, l.feeds = restored, feeds{}
+	l.ledger, l.feeds, l.checks.sums = restored, feeds{}, sums{}
 	l.tellLedger()
 	l.announceTopology()
 }

@@ -60,6 +60,7 @@ type leader struct {
 	work      gridWork
 	busyUntil time.Duration
 	verifier  verifier
+	auditor   auditor
 	duties    duties
 	reserve   reserve
 	fillings  map[model.NodeID]*filling
@@ -91,6 +92,7 @@ func newLeader(lane *Lane) *leader {
 		pace: newPace(lane.ID), busyUntil: lane.env.Uptime() + busyFor, fillings: map[model.NodeID]*filling{},
 	}
 	l.verifier = newVerifier(lane.ID, max(lane.ledger.Verified, l.afterEpoch()))
+	l.auditor.inherit(lane.ledger.Audits)
 	if lane.ID == model.ControlLane {
 		l.duties = newControlDuties(l)
 	} else {
@@ -112,6 +114,7 @@ func (l *leader) receive(from actor.Addr, msg any) {
 			l.held.expire(l.env.Uptime())
 			l.verifier.expire()
 			l.pace.tick()
+			l.reviewAudits()
 			l.duties.tick()
 			actor.OnBeat(l.env, leaderTickEvery, m)
 		}

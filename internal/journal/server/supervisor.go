@@ -57,9 +57,8 @@ func (n *Node) Start(env actor.Env) actor.Actor {
 func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Outputs:
-		if from.Node.Role() == model.Worker || from.Node == s.env.Self().Node {
+		if from.Node == s.env.Self().Node || from.Node.Role() == model.Worker && !lane.TakeOutputs(s.env, s.Topology(), m) {
 			s.relay.take(s.env, m)
-			lane.TellRelayed(s.env, m.Outputs)
 		}
 	case *meshpb.OutputsTaken:
 		s.relay.confirm(s.env, from, m)

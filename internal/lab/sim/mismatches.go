@@ -59,11 +59,11 @@ func (p *past) distrusts(job model.JobID, epoch model.Epoch) bool {
 	})
 }
 
-// isBroken reports whether a job has had a wrong crossing stamped, or a wrong command reported.
+// isBroken reports whether a job has had a wrong crossing stamped, or a wrong command reported, or a stamp that nobody could check.
 func (p *past) isBroken(job model.JobID) bool {
 	return slices.ContainsFunc(p.wrongStamps(), func(in model.Input) bool { return model.CellID(in.Source).Job() == job }) ||
 		slices.ContainsFunc(p.accusations(), func(s *journalpb.WrongSend) bool {
-			return s.Kind == journalpb.WrongSend_KIND_COMMAND && model.CellID(s.Cell).Job() == job
+			return (s.Kind == journalpb.WrongSend_KIND_COMMAND || s.Unchecked) && model.CellID(s.Cell).Job() == job
 		})
 }
 

@@ -247,7 +247,7 @@ func TestRepliesAndCallsWaitForTheTwin(t *testing.T) {
 }
 
 func TestAWrongReplyIsAFaultThoughItsRelayDiesToo(t *testing.T) {
-	knownbug.Fails(t, `sent out .* but the journal gives`)
+	t.Parallel()
 	m := newMisled("    reply(m.origin, wrong)\n    sleep(3)\n")
 	m.vanish()
 	m.hearReplies()
@@ -262,7 +262,7 @@ func TestAWrongReplyIsAFaultThoughItsRelayDiesToo(t *testing.T) {
 }
 
 func TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch(t *testing.T) {
-	knownbug.Fails(t, `no fault says so`)
+	t.Parallel()
 	m := newMisled("    request('calibration', m.value)\n    sleep(2)\n")
 	m.vanish()
 	// So a copy answers that has started from a later checkpoint.

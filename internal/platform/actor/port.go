@@ -51,6 +51,9 @@ func ShardPort(lane model.LaneID, shard int) Port {
 	return shardPorts + Port(lane)*model.ShardsPerLane + Port(shard)
 }
 
+// ShardLane returns the lane of a ShardPort.
+func (p Port) ShardLane() model.LaneID { return model.LaneID((p - shardPorts) / model.ShardsPerLane) }
+
 // PacksPort is where a journal node keeps the bytes of a lane's checkpoints.
 func PacksPort(lane model.LaneID) Port { return packsPorts + Port(lane) }
 

@@ -21,12 +21,13 @@ func (r *Run) excuse(epoch model.Epoch) {
 	r.skipTo(epoch)
 }
 
-// Witnesses returns the runs that can say what was sent in some epochs, of those heard from within so many ticks. One
-// that was excused any of them may have been wrong there, and so is named only if no other is left, as after a change of leader.
+// Past returns the runs that have come through an epoch, of those heard from within so many ticks.
+// One that was excused the epoch may have been wrong there.
+func (s *Shard) Past(through model.Epoch, ticks int) []*Run {
+	return slices.DeleteFunc(s.Standing(), func(r *Run) bool { return r.age > ticks || r.Compared(s) < through })
+}
+
+// Witnesses returns those of them that have been compared in all of some epochs, and so can say what was sent there.
 func (s *Shard) Witnesses(from, through model.Epoch, ticks int) []*Run {
-	runs := slices.DeleteFunc(s.Standing(), func(r *Run) bool { return r.age > ticks || r.Compared(s) < through })
-	if proven := slices.DeleteFunc(slices.Clone(runs), func(r *Run) bool { return r.excused >= from }); len(proven) > 0 {
-		return proven
-	}
-	return runs
+	return slices.DeleteFunc(s.Past(through, ticks), func(r *Run) bool { return r.excused >= from })
 }

@@ -4,10 +4,9 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-func TestARunThatWasExcusedIsTheLastWitness(t *testing.T) {
+func TestARunThatWasExcusedIsNoWitness(t *testing.T) {
 	s := New(0)
 	for node := range model.NodeID(2) {
 		s.Run(node+1, uint64(node+1), 0).Add(0, 10, nil)
@@ -21,13 +20,12 @@ func TestARunThatWasExcusedIsTheLastWitness(t *testing.T) {
 	if got := s.Witnesses(5, 5, 1); len(got) != 2 || got[0].Node == 3 || got[1].Node == 3 {
 		t.Errorf("want the two that agreed, got %v", got)
 	}
-	if got := s.Witnesses(5, 5, 0); len(got) != 1 || got[0].Node != 3 {
-		t.Errorf("with those two silent, want the late one, got %v", got)
+	if got := s.Past(5, 0); len(got) != 1 || got[0].Node != 3 || len(s.Witnesses(5, 5, 0)) > 0 {
+		t.Errorf("with those two silent, want the late one, and not as a witness; got %v", got)
 	}
 }
 
 func TestANewLeaderAsksNoWrongCopy(t *testing.T) {
-	knownbug.Fails(t, `the wrong copy is a witness`)
 	s := New(10)
 	s.Run(1, 1, 0).Add(0, 10, nil)
 	s.Run(2, 2, 0).Add(0, 10, []model.CellDigest{{Epoch: 5, Cell: 1}})

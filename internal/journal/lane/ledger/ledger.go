@@ -41,6 +41,8 @@ type Ledger struct {
 	States [][]*journalpb.StateDigest
 	// Divergences are a data lane's own, until the control lane has them. That keeps all, as every replay of their epochs needs them.
 	Divergences []*journalpb.Divergence
+	// Audits says what a new leader must still ask the copies about.
+	Audits Audits
 
 	Inputs, Crossings, Bytes, CarriedBytes uint64
 
@@ -126,6 +128,10 @@ func (l *Ledger) apply(in *model.Input) error {
 			l.Streams.ForgetEnded(ended.Jobs)
 			return nil
 		})
+	case model.KindReceipts:
+		l.Audits.noteReceipts(l.Index)
+	case model.KindAudits:
+		return decoded(in, l.Audits.apply)
 	case model.KindPiece:
 		l.Undecided = in.Cell
 	case model.KindDecision:

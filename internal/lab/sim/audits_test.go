@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
+)
+
+const (
+	misledReply = "    reply(m.origin, wrong)\n    sleep(12)\n"
+	misledCall  = "    request('calibration', m.value)\n    sleep(12)\n"
+)
+
+// cutPower stops every machine, and starts them all again but one.
+func (m *misled) cutPower(dead model.NodeID) {
+	for _, n := range m.machines() {
+		if n.Crash(); n.ID() != dead {
+			n.Start()
+		}
+	}
+}
+
+// cutPowerAtAWrongReply does so as soon as a relay has passed one on. The bad worker stays down.
+func (m *misled) cutPowerAtAWrongReply(t *testing.T) {
+	observe, cut := m.net.Observe, false
+	m.net.Observe = func(from, to actor.Addr, msg any) {
+		observe(from, to, msg)
+		outputs, _ := msg.(*meshpb.Outputs)
+		if from.Node != to.Node || to.Port != actor.PortMain || outputs.GetBatch().GetNode() != uint32(m.bad) {
+			return
+		}
+		for _, out := range outputs.Outputs {
+			if !m.has(model.CellID(out.Cell).Job()) {
+				continue
+			}
+			if m.outputs = append(m.outputs, out); !cut {
+				cut = true
+				m.net.After(0, func() { m.cutPower(m.bad) })
+			}
+		}
+	}
+	t.Cleanup(func() {
+		if !cut {
+			t.Error("no wrong reply has left")
+		}
+	})
+}
+
+func TestAWrongReplyIsAFaultThoughThePowerIsCutAsItLeaves(t *testing.T) {
+	t.Parallel()
+	m := newMisled(misledReply)
+	m.vanish()
+	m.cutPowerAtAWrongReply(t)
+	m.mustRun(t)
+}
+
+// newUnsaved has a wrong reply come to a lane that commits no receipts.
+func newUnsaved() *misled {
+	m := newMisled(misledReply)
+	m.vanish()
+	m.drop(func(_ model.NodeID, msg any) bool {
+		switch msg.(type) {
+		case *meshpb.SaveReceipts:
+			return true
+		case *meshpb.Tentative: // so that it comes by way of a follower
+			return m.corrupted && m.net.Now() < 3*time.Second
+		}
+		return false
+	})
+	return m
+}
+
+func TestAReplyWhoseReceiptCannotBeSavedLeavesAndIsAudited(t *testing.T) {
+	t.Parallel()
+	m := newUnsaved()
+	observe := m.net.Observe
+	m.net.Observe = func(from, to actor.Addr, msg any) {
+		if outputs, ok := msg.(*meshpb.Outputs); ok && from.Node == m.bad {
+			m.outputs = append(m.outputs, outputs.Outputs...)
+		}
+		observe(from, to, msg)
+	}
+	if len(m.mustRun(t).accusations()) == 0 {
+		t.Error("no wrong reply was found")
+	}
+}
+
+func TestAWrongReplyIsAFaultThoughItsLaneCanSaveNothing(t *testing.T) {
+	knownbug.Fails(t, `sent out .* but the journal gives`)
+	m := newUnsaved()
+	m.cutPowerAtAWrongReply(t)
+	m.mustRun(t)
+}
+
+func isChunk(msg any) bool {
+	offer, _ := msg.(*meshpb.Offer)
+	for in := range model.Inputs(offer.GetInputs()) {
+		return in.Kind == model.KindChunk
+	}
+	return false
+}
+
+// After a power cut, another worker goes wrong in the same way, in epochs that are verified, where no leader compares it. It is asked first.
+func TestACopyThatIsWrongInVerifiedEpochsIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	const cutAt, othersAt = 7 * time.Second, 10 * time.Second
+	// The cells end, so that no later checkpoint gives the copy away.
+	m := newMisled("    request('calibration', m.value)\n")
+	m.linger = 12 * time.Second
+	m.vanish()
+	asked := false
+	m.tamper = append(m.tamper, func(_, to actor.Addr, msg any) bool {
+		now := m.net.Now()
+		if _, audit := msg.(*meshpb.Audit); !audit || to.Node.Role() != model.Worker {
+			return now > othersAt || !isChunk(msg)
+		}
+		asked = asked || now > cutAt && to.Node == m.bad
+		return now > othersAt || now > cutAt && to.Node == m.bad
+	})
+	m.net.After(cutAt, func() {
+		m.cutPower(0)
+		m.bad = model.NodeOf(model.Worker, 1)
+	})
+	if violations := m.run().Violations; len(violations) > 0 {
+		t.Fatal(violations)
+	}
+	accused := newPast(m.world).accusations()
+	if !asked || len(accused) == 0 || slices.ContainsFunc(accused, (*journalpb.WrongSend).GetUnchecked) {
+		t.Errorf("the bad worker was asked: %v; accused: %v", asked, accused)
+	}
+}
+
+// The copies that start after the power cut have later checkpoints, and could vouch for no right stamp.
+func TestAnInquestIsNotHeldTwice(t *testing.T) {
+	t.Parallel()
+	m := newMisled(misledCall)
+	m.linger = 14 * time.Second
+	m.vanish()
+	m.net.After(11*time.Second, func() { m.cutPower(m.bad) })
+	if accused := m.mustRun(t).accusations(); len(accused) == 0 || slices.ContainsFunc(accused, (*journalpb.WrongSend).GetUnchecked) {
+		t.Errorf("accused: %v", accused)
+	}
+}

@@ -55,7 +55,7 @@ type JobOptions struct {
 }
 
 // Watcher follows one part of a job through its replay. An epoch's inputs come first, then what
-// the cell sends in it, and then its block, once that has matched.
+// the cell sends in it, and then its block, once that has matched. It may be a cell.Follower too.
 type Watcher interface {
 	cell.Sink
 	// Input may keep the body. The markers of epochs in which the cell does nothing may be left out.

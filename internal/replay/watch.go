@@ -1,11 +1,17 @@
 package replay
 
-import "github.com/reprise-grid/reprise/internal/core/model"
+import (
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
 
 // attach adds a watcher to those who follow the part already.
 func (p *partReplay) attach(w Watcher) {
 	listener, onMatch := p.player.listener, p.onMatch
 	p.player.sent = w
+	if follower, follows := w.(cell.Follower); follows {
+		p.player.set.Follow(follower)
+	}
 	p.player.listener = func(in *model.Input) {
 		if in.Kind == model.KindMarker {
 			w.Waking(p.player.set.Wake())

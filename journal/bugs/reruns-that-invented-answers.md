@@ -21,7 +21,6 @@
 `TestAnEventfulJobRerunsAsItRan` shows it, among supervisors, clients, streamed shots, restarts of agents and changes of semantics.
 
 A changed program that got its outcomes at once ran ahead of its clients, and timed out on messages that the job had got in time. What clients and callers sent now comes as much earlier as any
-outcome has: `TestAProgramThatIsAheadGetsItsClientsMessagesInTime`. An order to finish keeps its recorded time.
+outcome has: `TestAProgramThatIsAheadGetsItsClientsMessagesInTime`.
 
-That in turn let a message overtake a process that was not ahead, and was still asleep before its `listen`. A message now waits while the next timer is one that came before it in the job too:
-`TestAMessageWaitsForAProcessThatIsNotAhead`. What is left is in `message-overtakes-a-sleeping-process.md`.
+That in turn let a message overtake a process that was not ahead: see `message-overtakes-a-sleeping-process.md`.

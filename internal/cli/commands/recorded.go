@@ -34,7 +34,7 @@ func forRecording(command *cobra.Command, onCluster func(context.Context, remote
 		verdict, err := out.verify(args[0], recording.Watch)
 		if err != nil {
 			return err
-		} else if err := recording.Check(verdict.Report); err != nil {
+		} else if err := recording.Check(verdict.Job, verdict.Report); err != nil {
 			return fmt.Errorf("%s cannot be used: %w", args[0], err)
 		}
 		return offline(out, verdict.Job, recording)

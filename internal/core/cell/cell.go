@@ -25,8 +25,9 @@ type Sink interface {
 type Env struct {
 	Programs *Programs
 	Sink     Sink
-	// Observer may be nil.
+	// Observer and Follower may be nil.
 	Observer Observer
+	Follower Follower
 	// Yield, if set, is the vm.Config.Yield of every cell. It may let others run, once they Use another Env.
 	Yield func(allocating int64)
 	// Long, if set, is their vm.Config.Long. A cell touches only itself and its Env.

@@ -118,6 +118,7 @@ func (c *Cell) commit() {
 			c.admit(e.process)
 		case effectListen:
 			c.listeners = e.pids
+			c.noteListen()
 		case effectBook:
 			c.request(c.reservations.get(e.target))
 		case effectRelease:

@@ -161,7 +161,7 @@ func (c *Cell) takeCall(from model.CellID, e *envelope) {
 		c.calls.add(c.lastCall, &incomingCall{caller: from, number: e.to, tag: e.tag, deadline: c.now + callLifetime})
 		m.origin = c.originOf(c.lastCall)
 	}
-	c.arrive(pick(c.listeners, uint64(e.key), c.mainPID()), m, e.content, asValue, c.refusal())
+	c.arrive(c.receiverOf(uint64(e.key)), m, e.content, asValue, c.refusal())
 }
 
 func (c *Cell) noteTaker(origin int64, p *process) {

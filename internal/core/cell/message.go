@@ -280,5 +280,5 @@ func (c *Cell) takeClientMessage(session uint64, item *model.Item) {
 			m.origin = int64(item.Reservation)
 		}
 	}
-	c.arrive(pick(c.listeners, item.Key, c.mainPID()), m, item.Payload, encodingOf(item.Flags), c.refusal())
+	c.arrive(c.receiverOf(item.Key), m, item.Payload, encodingOf(item.Flags), c.refusal())
 }

@@ -130,6 +130,7 @@ func (c *Cell) park(p *process) {
 		c.makeReady(p)
 	case p.at != 0:
 		c.timers.set(p, p.at)
+		c.noteWait(p)
 	}
 }
 

@@ -52,6 +52,7 @@ func (ts *timers) next() model.Time {
 func (c *Cell) fireTimers() {
 	for len(c.timers.heap) > 0 && c.timers.next() <= c.now {
 		due := c.timers.heap[0]
+		c.noteExpiry(due)
 		c.timers.cancel(due.alarm())
 		due.expire(c)
 	}

@@ -54,6 +54,9 @@ func New(programs *cell.Programs, sink Sink) *Set {
 // Observe reports the cause of every record from now on. It changes no output.
 func (s *Set) Observe(observer cell.Observer) { s.env.Observer = observer }
 
+// Follow is like Observe, for a Set of one cell that has no Governor.
+func (s *Set) Follow(follower cell.Follower) { s.env.Follower = follower }
+
 // PaceCommands has cells hand over only the commands that an agent can soon use. The caller must then poll Flights.
 func (s *Set) PaceCommands() { s.env.Paces = true }
 
@@ -198,6 +201,14 @@ func (s *Set) Cells() []model.CellID {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// Cell returns a cell of a Set without a Governor, or nil if it has no state and no input.
+func (s *Set) Cell(id model.CellID) *cell.Cell {
+	if sl := s.byID[id]; sl != nil {
+		return sl.cell
+	}
+	return nil
 }
 
 // Inspect describes a cell as it stands, or returns nil if it is not live.

@@ -74,6 +74,9 @@ func (p *part) book(books []*journalpb.Book) {
 		case !found:
 			p.stop("reservation %d asks for %s, and job %d had no such device", b.Id, cmp.Or(b.Device, domainName(b.Domain)), p.id.Job())
 		}
+		if w.standsFor != 0 {
+			p.reach(entry(p.dealt.byWindow, b.Id).pid, p.recorded.windows[w.standsFor].grantedAt-epochLength)
+		}
 		start := max(int64(p.seal.Time+epochLength), b.At)
 		w.granted = &journalpb.Granted{Id: b.Id, Device: d.name, Domain: d.domain, Agent: uint32(standIn), Start: start, End: start + b.Duration}
 		p.decisions, taken = append(p.decisions, &journalpb.Decision{Kind: &journalpb.Decision_Granted{Granted: w.granted}}), append(taken, d.name)

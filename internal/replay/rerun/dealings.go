@@ -13,8 +13,8 @@ import (
 // dealing is what one command or booking of a rerun got, for a continuation to get again.
 type dealing struct {
 	cell model.CellID
-	// process is its name in a cell.Lineage.
-	process, rank uint64
+	// process is the name of pid in a cell.Lineage.
+	pid, process, rank uint64
 	// order is higher for a later one of the process.
 	order uint64
 	// outcome is nil unless the command was answered from the record.
@@ -67,7 +67,7 @@ func (w *world) Drew(id model.CellID, pid uint64) {
 // Issued implements cell.DealingSink.
 func (w *world) Issued(id model.CellID, command, process uint64) {
 	d := &w.parts[id.Part()].dealt
-	d.commands[command] = &dealing{process: d.lineage.Name(process), order: command}
+	d.commands[command] = &dealing{pid: process, process: d.lineage.Name(process), order: command}
 }
 
 // Settled implements cell.DealingSink.
@@ -84,7 +84,7 @@ func (w *world) Settled(id model.CellID, command uint64, failure reprisev1.Reaso
 func (w *world) Booked(id model.CellID, b cell.Booking) {
 	d := &w.parts[id.Part()].dealt
 	if d.bookings[b.Call] == nil {
-		d.bookings[b.Call] = &dealing{process: d.lineage.Name(b.Process), order: b.Handle, booking: true}
+		d.bookings[b.Call] = &dealing{pid: b.Process, process: d.lineage.Name(b.Process), order: b.Handle, booking: true}
 	}
 	booking := d.bookings[b.Call]
 	booking.device, d.byWindow[b.ID] = cmp.Or(booking.device, device{b.Device, b.Domain}), booking

@@ -8,7 +8,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // In the job, the sleeper spawns first. Borrowed outcomes come at once, so in the continuation it spawns last.
@@ -114,7 +113,6 @@ def main(args):
 }
 
 func TestARerunOfAFailedJobEmitsAllThatItsOtherPartsDid(t *testing.T) {
-	knownbug.Fails(t, `the rerun emits [1-9]\d* of the job's \d+ values`)
 	const source = `
 def main(args):
     if part() == 0:
@@ -138,7 +136,6 @@ def main(args):
 }
 
 func TestAProgramThatIsAheadIsToldToFinishInTime(t *testing.T) {
-	knownbug.Fails(t, `the rerun succeeded with "timed out" \(\), and the job with "told"`)
 	const source = `
 def measure():
     w = book("quantum", 5.0)

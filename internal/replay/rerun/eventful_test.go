@@ -169,7 +169,6 @@ func startsWith(all, first []string) bool {
 	return slices.Equal(all[:min(len(all), len(first))], first)
 }
 
-// wantSameEvents allows for the job's other parts going on until they heard of its end.
 func (l lab) wantSameEvents(job *reprisev1.Job) {
 	l.t.Helper()
 	got := l.rerun(job, eventful)
@@ -181,7 +180,7 @@ func (l lab) wantSameEvents(job *reprisev1.Job) {
 		met.add(e.GetValue())
 	}
 	for who, want := range l.notesOf(job) {
-		if !startsWith(want, met[who]) || job.Spec.Parts == 1 && len(met[who]) < len(want) {
+		if !slices.Equal(want, met[who]) {
 			l.t.Errorf("%s met %v, and in the job %v", who, met[who], want)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const measureMain = `
@@ -369,6 +368,5 @@ func TestAMessageWaitsForAProcessThatIsNotAhead(t *testing.T) {
 }
 
 func TestAMessageWaitsForAProcessThatIsNotAheadWhileAnotherSleepsToo(t *testing.T) {
-	knownbug.Fails(t, `still waits for a message`)
 	rerunLateListener(newLab(t, 1, rules.Latest()), "sleep(0.7 if i == 59 else 0)")
 }

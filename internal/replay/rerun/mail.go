@@ -22,8 +22,9 @@ type recordedCall struct {
 	packed []byte
 	epoch  model.Epoch
 	// answer has no body unless one came. late says that the job had given up by then.
-	answer model.Input
-	late   bool
+	answer     model.Input
+	answeredAt model.Time
+	late       bool
 }
 
 // posting names a crossing to another part of the job.
@@ -67,13 +68,14 @@ func (m *recordedMail) noteCalls(in *model.Input, epoch model.Epoch) {
 	}
 }
 
-func (m *recordedMail) noteAnswers(in *model.Input) {
+func (m *recordedMail) noteAnswers(in *model.Input, now model.Time) {
 	for letter := range cell.Letters(in.Body) {
 		if letter.Kind != reprisev1.MessageKind_MESSAGE_KIND_ANSWER {
 			continue
 		}
 		asked := call{model.CellID(in.Source).Job(), letter.Call}
 		entry(m.calls, asked).answer = model.Input{Kind: in.Kind, Cell: in.Cell, Source: in.Source, Body: letter.Packed}
+		m.calls[asked].answeredAt = now
 		kind := answerKind{service: asked.service, tag: letter.Tag}
 		at, _ := slices.BinarySearchFunc(m.fresh[kind], asked, func(a, b call) int { return int(a.number - b.number) })
 		m.fresh[kind] = slices.Insert(m.fresh[kind], at, asked)
@@ -186,6 +188,7 @@ func (p *part) call(in *model.Input) {
 		if p.made[asked.service] = asked.number; recorded.epoch == p.taped && !p.passed[asked] {
 			p.onTape[asked] = true
 		} else if len(recorded.answer.Body) > 0 && !recorded.late {
+			p.keepUpWith(recorded.answeredAt)
 			p.arrivals = append(p.arrivals, recorded.answer)
 		}
 	}

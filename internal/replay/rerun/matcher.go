@@ -25,6 +25,8 @@ type matcher struct {
 	open map[uint64]*match
 	// latest is the recorded command that was last used in each of the rerun's reservations.
 	latest map[uint64]*command
+	// latestOf is the same for each of its processes.
+	latestOf map[uint64]*command
 }
 
 type recordedState struct {
@@ -40,7 +42,7 @@ type match struct{ asked, recorded *command }
 func newMatcher(commands []*command) matcher {
 	m := matcher{
 		states: map[*command]*recordedState{}, byRequest: map[string][]*command{}, borrowed: map[origin]*command{},
-		leftIn: map[uint64][]*command{}, open: map[uint64]*match{}, latest: map[uint64]*command{},
+		leftIn: map[uint64][]*command{}, open: map[uint64]*match{}, latest: map[uint64]*command{}, latestOf: map[uint64]*command{},
 	}
 	lastOf := map[uint64]*command{}
 	for _, c := range commands {
@@ -104,7 +106,7 @@ func (m *matcher) passes(c *command) bool {
 func (p *part) command(out *meshpb.Output) {
 	w := p.windows[out.Reservation]
 	asked := &command{
-		slot: slot{out.Reservation, out.Number}, id: uint64(out.Tag), request: out.Payload.GetJson(),
+		slot: slot{out.Reservation, out.Number}, id: uint64(out.Tag), process: p.dealt.commands[uint64(out.Tag)].pid, request: out.Payload.GetJson(),
 		device: device{w.granted.Device, w.granted.Domain},
 	}
 	same := func(c *command) bool { return c != nil && c.request == asked.request && c.device == asked.device }
@@ -140,14 +142,14 @@ func (p *part) command(out *meshpb.Output) {
 			p.stopAt(asked, c, "has no recorded outcome")
 			return
 		}
-		p.reach(c.endedAt)
+		p.reach(asked.process, c.endedAt)
 		p.answer(asked, w, slices.Concat(c.streamed, c.outcome))
 		if cut && c.failure == reprisev1.Reason_REASON_WINDOW_ENDED {
 			p.answer(asked, w, (&model.Item{Flags: model.FlagClosed}).Append(nil))
 		}
 	}
 	p.use(c)
-	p.open[asked.id], p.latest[asked.reservation] = &match{asked, c}, c
+	p.open[asked.id], p.latest[asked.reservation], p.latestOf[asked.process] = &match{asked, c}, c, c
 	p.dealt.answered(asked.id, asked.reservation, c)
 }
 
@@ -208,7 +210,9 @@ func (p *part) stopAtOpenCommand() {
 }
 
 func (p *part) stopAt(asked, recorded *command, why string) {
-	p.stop("command %d %s", asked.id, why)
+	if !p.stop("command %d %s", asked.id, why) {
+		return
+	}
 	p.result.Asked = &reprisev1.Command{
 		Part: uint32(p.id.Part()), Id: asked.id, Reservation: asked.reservation, Device: asked.device.name, Request: payload([]byte(asked.request), true),
 	}

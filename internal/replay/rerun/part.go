@@ -4,7 +4,9 @@ import (
 	"cmp"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -14,10 +16,17 @@ type part struct {
 	id       model.CellID
 	recorded *recordedPart
 	start    *journalpb.Start
+	set      *shard.Set
 	// decisions are for the next marker.
 	decisions []*journalpb.Decision
 	// idle says that it is finishing, and has nothing to do.
 	idle bool
+	// over says that it has ended, and failure is the error of its own that it ended with.
+	over    bool
+	failure string
+	// listens counts its calls of listen, and hurried has the processes whose latest outcome came early.
+	listens int
+	hurried map[uint64]bool
 	// These count the recorded unasked inputs that have arrived, and that the tape has passed.
 	unaskedGiven, unaskedPassed int
 
@@ -27,21 +36,28 @@ type part struct {
 	dealt dealings
 }
 
-func newPart(w *world, recorded *recordedPart, start *journalpb.Start) *part {
-	return &part{
+func newPart(w *world, recorded *recordedPart, start *journalpb.Start, programs *cell.Programs) *part {
+	p := &part{
 		world: w, id: recorded.id, recorded: recorded, start: start, calendar: newCalendar(recorded.granted), matcher: newMatcher(recorded.commands),
-		mail: newMail(), dealt: newDealings(),
+		hurried: map[uint64]bool{}, mail: newMail(), dealt: newDealings(), set: shard.New(programs, w),
 	}
+	p.set.SkipCheckpoints()
+	p.set.Follow(p)
+	return p
 }
 
 // takeDecisions passes on those of the recorded grid that apply to the rerun too.
 func (p *part) takeDecisions(body []byte) {
 	for _, d := range decode[journalpb.Decisions](body).Decisions {
+		if p.followsOwnEnd(d) {
+			if p.verdict != nil { // The rerun ends when its own program does.
+				p.decisions = append(p.decisions, d)
+			}
+			continue
+		}
 		switch kind := d.Kind.(type) {
 		case *journalpb.Decision_Start:
 			kind.Start = p.start
-		case *journalpb.Decision_Stop:
-			continue // the rerun ends when its own program does
 		case *journalpb.Decision_Drained:
 			p.drainsLater = false
 			continue
@@ -94,27 +110,17 @@ func (p *part) request(r *journalpb.Request) {
 	case *journalpb.Request_Idle:
 		p.idle = true
 	case *journalpb.Request_Escalate:
-		p.end(Failed, nil, kind.Escalate.Error)
+		p.failure = kind.Escalate.Error
 	case *journalpb.Request_Ended:
-		if kind.Ended.State == reprisev1.JobState_JOB_STATE_TERMINATED {
-			p.end(Terminated, nil, "a recorded fault terminates it, as it did the job")
-		} else if kind.Ended.State == reprisev1.JobState_JOB_STATE_SUCCEEDED && p.id.Part() == 0 {
-			p.end(Succeeded, kind.Ended.Result, "")
-		}
+		p.end(kind.Ended)
 	default:
 		p.book(booksOf(r))
 	}
 }
 
-func (p *part) end(state string, result *reprisev1.Payload, failure string) {
-	if !p.done() {
-		p.result.State, p.result.Result, p.result.Error = state, result, failure
-	}
-}
-
-// mislead takes back how the rerun has ended, if it has, since that came after a false answer.
-func (p *part) mislead() {
-	p.misled, p.result.State, p.result.Asked, p.result.Recorded = true, "", nil, nil
+// decide returns the input that brings the part decisions in this epoch.
+func (p *part) decide(decisions ...*journalpb.Decision) model.Input {
+	return model.Input{Kind: model.KindDecision, Cell: p.id, Epoch: p.seal.Epoch, Body: model.Marshal(&journalpb.Decisions{Decisions: decisions})}
 }
 
 // checkRecord stops a rerun whose program has been told something about a device or a service that the record does not bear out.

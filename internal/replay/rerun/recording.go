@@ -32,6 +32,7 @@ type Recording struct {
 	// Through, if set, is the last epoch that Record reads.
 	Through model.Epoch
 
+	job   *reprisev1.Job
 	parts []*recordedPart
 	bytes atomic.Int64
 }
@@ -42,10 +43,10 @@ func (r *Recording) Record(ctx context.Context, src replay.JobSource, job *repri
 	if err != nil {
 		return err
 	}
-	return r.Check(report)
+	return r.Check(job, report)
 }
 
-// Watch is for replay.JobOptions. Call Check with the replay's report before using the recording.
+// Watch is for replay.JobOptions. Call Check with the job and the replay's report before using the recording.
 func (r *Recording) Watch(id model.CellID) replay.Watcher {
 	p := newRecordedPart(r, id)
 	r.parts = append(r.parts, p)
@@ -53,8 +54,8 @@ func (r *Recording) Watch(id model.CellID) replay.Watcher {
 }
 
 // Check says why the recording must not be used, if it must not.
-func (r *Recording) Check(report *replay.Report) error {
-	switch {
+func (r *Recording) Check(job *reprisev1.Job, report *replay.Report) error {
+	switch r.job = job; {
 	case report.Divergence != nil:
 		return replay.DivergedError{Divergence: report.Divergence}
 	case r.bytes.Load() > MaxRecordingBytes:

@@ -3,7 +3,6 @@ package rerun
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -19,7 +18,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 // The states of a reprisev1.Rerun.
@@ -55,14 +53,16 @@ type Result struct {
 
 // world plays the grid, the devices and the clients for the parts of a rerun.
 type world struct {
-	set    *shard.Set
+	job    *reprisev1.Job
 	parts  []*part
 	result Result
+	// verdict is set once a part has ended the job. The result has it when the others have heard.
+	verdict *verdict
 
 	seal model.Seal
 	// taped is the recorded epoch that the present one repeats, or 0.
 	taped model.Epoch
-	// ahead is the most by which an outcome has come before its recorded time.
+	// ahead is the most by which a window, an outcome or an answer has come before its recorded time.
 	ahead model.Time
 	// sentAt holds when the job sent each of its commands, in order.
 	sentAt []model.Time
@@ -73,7 +73,11 @@ type world struct {
 	// arrivals are made by the rerun itself, and go before the tape's next input.
 	arrivals []model.Input
 	// finishAt is when the job was told to finish, until the rerun is told so too.
-	finishAt       model.Time
+	finishAt model.Time
+	// finishedAt is that time from the start, or 0. finishHeld says that the order cannot come early, for a process that is not ahead.
+	finishedAt               model.Time
+	toldToFinish, finishHeld bool
+
 	telemetryBytes int
 	// misled says that the program was given an error which the job never got, so nothing after it counts.
 	misled bool
@@ -87,21 +91,22 @@ func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	w := &world{rules: later, drainsLater: true, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
-	w.set = shard.New(new(cell.Programs), w)
-	w.set.SkipCheckpoints()
+	w := &world{job: r.job, rules: later, drainsLater: true, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
+	programs := new(cell.Programs)
 	for _, recorded := range r.parts {
 		start := proto.CloneOf(recorded.start)
 		start.Spec = cmp.Or(start.Spec, new(reprisev1.JobSpec))
 		start.Program, start.ProgramHash, start.Spec.ArgsJson = code, hash, cmp.Or(program.ArgsJSON, start.Spec.ArgsJson)
-		w.parts = append(w.parts, newPart(w, recorded, start))
+		w.parts, w.finishedAt = append(w.parts, newPart(w, recorded, start, programs)), sooner(w.finishedAt, recorded.finishedAt)
 		for _, c := range recorded.commands {
 			w.sentAt = append(w.sentAt, c.sentAt)
 		}
 	}
 	slices.Sort(w.sentAt)
 	w.result.CommandsRecorded = uint32(len(w.sentAt))
-	err = w.play(ctx, epochs)
+	if err = w.play(ctx, epochs); err == nil {
+		err = w.windUp(ctx)
+	}
 	for _, p := range w.parts {
 		for _, d := range p.dealt.lendable(w.result.State == Succeeded) {
 			d.cell, w.result.taken = p.id, append(w.result.taken, d)
@@ -123,30 +128,27 @@ func (r *Recording) compile(program Program) (code *journalpb.Program, hash []by
 	return code, hash, later, err
 }
 
-func (w *world) done() bool { return w.result.State != "" }
-
-// stop ends the rerun where the record has no answer.
-func (w *world) stop(format string, args ...any) {
-	if w.result.State != Stopped {
-		w.result.State, w.result.Result, w.result.Error = Stopped, nil, fmt.Sprintf(format, args...)
-	}
-}
-
 func (w *world) play(ctx context.Context, epochs []epoch) (err error) {
 	for len(epochs) > 0 && !w.done() && err == nil {
 		// The cluster may have paused, so an epoch is invented only for a time before the job's own next timer.
-		if due, next := w.due(), epochs[0]; due != 0 && due+epochLength <= next.seal.Time && (next.wake == 0 || due < next.wake) {
-			err = w.advance(ctx, w.emptyEpoch(due))
-		} else {
-			err, epochs = w.advance(ctx, epochs[0]), epochs[1:]
+		next := epochs[0]
+		if due := w.due(); due != 0 && due+epochLength <= next.seal.Time && (next.wake == 0 || due < next.wake) {
+			next = w.emptyEpoch(due)
+		}
+		// What comes early gets an epoch of its own, or a timeout that is due in the same one would go first.
+		if early := w.earlyDue(next.seal.Time); early != 0 && max(early, w.seal.Time+1) < next.seal.Time {
+			next = w.emptyEpoch(early)
+		}
+		if err = w.advance(ctx, next); next.seal.Epoch != 0 {
+			epochs = epochs[1:]
 		}
 	}
-	if w.drainsLater = false; !w.done() && err == nil {
+	if w.drainsLater = false; !w.done() && w.verdict == nil && err == nil {
 		w.drainIfIdle()
 		err = w.deliverHeld(ctx)
 	}
-	for extra, fuel := 0, w.set.Fuel(); !w.done() && err == nil; extra++ {
-		if due := w.due(); due != 0 && extra < maxExtraEpochs && w.set.Fuel()-fuel < maxExtraFuel {
+	for extra, fuel := 0, w.fuel(); !w.done() && w.verdict == nil && err == nil; extra++ {
+		if due := w.due(); due != 0 && extra < maxExtraEpochs && w.fuel()-fuel < maxExtraFuel {
 			err = w.advance(ctx, w.emptyEpoch(due))
 		} else if i := slices.IndexFunc(w.parts, func(p *part) bool { return len(p.open) > 0 }); i >= 0 {
 			w.parts[i].stopAtOpenCommand()
@@ -181,16 +183,17 @@ func (w *world) emptyEpoch(at model.Time) epoch {
 }
 
 // caughtUp reports whether the program has sent as many commands as the job had before the order to finish.
-func (w *world) caughtUp() bool {
-	sent, _ := slices.BinarySearch(w.sentAt, cmp.Or(w.finishAt, w.seal.Time))
+func (w *world) caughtUp() bool { return w.sentAllBefore(cmp.Or(w.finishAt, w.seal.Time)) }
+
+func (w *world) sentAllBefore(at model.Time) bool {
+	sent, _ := slices.BinarySearch(w.sentAt, at)
 	return int(w.result.CommandsMatched) >= sent
 }
 
 // due returns when the rerun next has something of its own to do, or 0.
-func (w *world) due() model.Time {
-	due := w.set.Wake()
+func (w *world) due() (due model.Time) {
 	for _, p := range w.parts {
-		due = sooner(due, p.nextUnasked())
+		due = sooner(due, p.set.Wake())
 	}
 	if w.finishAt != 0 {
 		due = sooner(due, w.finishAt+grace)
@@ -201,7 +204,8 @@ func (w *world) due() model.Time {
 	if due == 0 {
 		return 0
 	}
-	return max(due, w.seal.Time+epochLength)
+	// A real timer waits for the next epoch too, and without that each sleep would put the program further ahead.
+	return w.seal.Time + max(1, (due-w.seal.Time+epochLength-1)/epochLength)*epochLength
 }
 
 // advance runs an epoch, after one that lengthens the windows which would end too soon.
@@ -219,6 +223,7 @@ func (w *world) advance(ctx context.Context, e epoch) error {
 }
 
 func (w *world) step(ctx context.Context, e epoch) error {
+	early := w.finishDue(max(e.seal.Time, w.seal.Time+1))
 	w.seal = model.Seal{Epoch: w.seal.Epoch + 1, Time: max(e.seal.Time, w.seal.Time+1), Lanes: e.seal.Lanes, Semantics: e.seal.Semantics}
 	if w.taped = e.seal.Epoch; w.rules != nil {
 		w.seal.Semantics = w.rules.Version()
@@ -235,14 +240,16 @@ func (w *world) step(ctx context.Context, e epoch) error {
 	if drainsLater {
 		w.drainIfIdle()
 	}
+	if early != 0 && early <= w.seal.Time {
+		w.toldToFinish, w.drainsLater, w.finishAt = true, false, w.finishedAt
+	}
 	if w.finishAt != 0 && (w.caughtUp() || w.seal.Time >= w.finishAt+grace) {
 		w.finishAt = 0
 		w.tellAll(&journalpb.Decision{Kind: &journalpb.Decision_Finish{Finish: true}})
 	}
 	for _, p := range w.parts {
 		if len(p.decisions) > 0 {
-			body := model.Marshal(&journalpb.Decisions{Decisions: p.decisions})
-			w.arrivals, p.decisions = append(w.arrivals, model.Input{Kind: model.KindDecision, Cell: p.id, Epoch: w.seal.Epoch, Body: body}), nil
+			w.arrivals, p.decisions = append(w.arrivals, p.decide(p.decisions...)), nil
 		}
 	}
 	w.giveUnasked()
@@ -254,8 +261,7 @@ func (w *world) step(ctx context.Context, e epoch) error {
 	for _, p := range w.parts {
 		p.tellEnds()
 	}
-	w.set.End()
-	return w.runCells(ctx)
+	return w.endEpoch(ctx)
 }
 
 // takeInputs gives each part its inputs of an epoch in order. One that another part has yet to send lets the others go first.
@@ -292,7 +298,7 @@ func (w *world) settle(ctx context.Context) error {
 		arrivals := w.arrivals
 		w.arrivals = nil
 		for i := range arrivals {
-			if err := w.set.Push(&arrivals[i]); err != nil {
+			if err := w.push(&arrivals[i]); err != nil {
 				return err
 			}
 		}
@@ -301,10 +307,6 @@ func (w *world) settle(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func (w *world) runCells(ctx context.Context) error {
-	return w.set.RunAll(func(allocating int64) error { return replay.CheckRoom(ctx, allocating) })
 }
 
 // Crossing implements shard.Sink.
@@ -323,7 +325,7 @@ func (w *world) Crossing(in *model.Input, _ bool) {
 
 // Output implements shard.Sink. Replies go nowhere.
 func (w *world) Output(out *meshpb.Output) {
-	if out.Reservation != 0 && w.result.State != Stopped {
+	if out.Reservation != 0 && w.result.State != Stopped && !w.misled {
 		w.parts[model.CellID(out.Cell).Part()].command(out)
 	}
 }

@@ -40,21 +40,19 @@ type recordedPart struct {
 	runsFreely bool
 	// granted lists the windows that it had, in order.
 	granted []*recordedWindow
-	// unasked has what came from clients and callers until it was finishing.
-	unasked   []unaskedInput
-	finishing bool
-	// fired has the times of the timers that came due, in order.
-	fired []model.Time
+	end     recordedEnd
 
+	recordedTiming
 	recordedMail
 }
 
 // recordedWindow is one request for a window.
 type recordedWindow struct {
-	book     *journalpb.Book
-	askedIn  model.Epoch
-	granted  *journalpb.Granted
-	answered bool
+	book      *journalpb.Book
+	askedIn   model.Epoch
+	granted   *journalpb.Granted
+	grantedAt model.Time
+	answered  bool
 	// revocation is the notice of the fault that took it away, if one did.
 	revocation *journalpb.FaultNotice
 	used       bool
@@ -108,7 +106,6 @@ func (p *recordedPart) Input(in *model.Input) {
 		seal, _ := in.Seal() // the replay fails on a marker that cannot be read
 		if p.epoch, p.now = seal.Epoch, seal.Time; keepsTape {
 			p.tape = append(p.tape, epoch{seal: seal, wake: p.wake})
-			p.noteTimer()
 		}
 		return
 	case model.KindDecision:
@@ -121,7 +118,7 @@ func (p *recordedPart) Input(in *model.Input) {
 		}
 	case model.KindCrossing:
 		if keepsTape {
-			p.noteAnswers(&kept)
+			p.noteAnswers(&kept, p.now)
 		}
 	}
 	if keepsTape && len(p.tape) > 0 {
@@ -139,12 +136,15 @@ func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 		p.start = start
 		p.noteLoan(start.Loan)
 	}
-	p.finishing = p.finishing || d.GetFinish()
+	if d.GetFinish() {
+		p.finishedAt = cmp.Or(p.finishedAt, p.now)
+	}
 	if id, answers := windowOf(d); answers {
 		entry(p.windows, id).answered = true
 	}
 	if g := d.GetGranted(); g != nil {
 		p.windows[g.Id].granted, p.granted = g, append(p.granted, p.windows[g.Id])
+		p.windows[g.Id].grantedAt = p.now
 		p.noteDevice(device{g.Device, g.Domain})
 	}
 	for _, id := range d.GetFault().GetRevoked() {
@@ -233,6 +233,7 @@ func (p *recordedPart) Crossing(in *model.Input, _ bool) {
 	case !p.recording.keeps(len(in.Body)):
 	case in.Cell == model.Grid:
 		for _, request := range decode[journalpb.Requests](in.Body).Requests {
+			p.end.note(request, p.epoch)
 			for _, book := range booksOf(request) {
 				w := entry(p.windows, book.Id)
 				w.book, w.askedIn = book, p.epoch

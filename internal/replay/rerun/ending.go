@@ -1,0 +1,132 @@
+package rerun
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// A job's other parts go on until they hear that one has ended it, and part 0 may still return meanwhile.
+// If the rerun's part ends when and as the job's did, they hear of it where the tape has that. Otherwise they hear at once.
+
+// verdict is how a part has ended the job.
+type verdict struct {
+	state   reprisev1.JobState
+	result  *reprisev1.Payload
+	failure string
+	in      model.Epoch
+}
+
+// recordedEnd is how one part of the job ended.
+type recordedEnd struct {
+	state reprisev1.JobState
+	in    model.Epoch
+	// reason is that of its own failure, if it failed.
+	reason reprisev1.Reason
+}
+
+func (e *recordedEnd) note(r *journalpb.Request, epoch model.Epoch) {
+	if ended := r.GetEnded(); ended != nil {
+		e.state, e.in = ended.State, epoch
+	}
+	e.reason = cmp.Or(e.reason, r.GetEscalate().GetReason())
+}
+
+func (w *world) done() bool { return w.result.State != "" }
+
+// stop ends the rerun where the record has no answer. That is no news if the job was over already.
+func (w *world) stop(format string, args ...any) (stopped bool) {
+	if w.verdict != nil && (!w.done() || w.verdict.in < w.seal.Epoch) {
+		w.conclude()
+	} else if w.result.State != Stopped {
+		w.verdict, w.result.State, w.result.Result, w.result.Error = nil, Stopped, nil, fmt.Sprintf(format, args...)
+	}
+	return w.verdict == nil
+}
+
+// mislead takes back how the rerun has ended in this epoch, if it has, since that came after a false answer.
+func (w *world) mislead() {
+	if w.misled, w.result.State, w.result.Asked, w.result.Recorded = true, "", nil, nil; w.verdict != nil && w.verdict.in == w.seal.Epoch {
+		w.verdict = nil
+	}
+}
+
+func (w *world) conclude() {
+	w.result.State = strings.ToLower(strings.TrimPrefix(w.verdict.state.String(), "JOB_STATE_"))
+	w.result.Result, w.result.Error = w.verdict.result, w.verdict.failure
+}
+
+// end takes the last word of a part.
+func (p *part) end(ended *journalpb.Ended) {
+	if p.over = true; p.done() {
+		return
+	}
+	v := &verdict{state: ended.State, result: ended.Result, failure: p.failure, in: p.seal.Epoch}
+	if v.state == reprisev1.JobState_JOB_STATE_TERMINATED {
+		v.failure = "a recorded fault terminates it, as it did the job"
+	}
+	if v.failure != "" || p.id.Part() == 0 && v.state == reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		first := p.verdict == nil
+		if first || p.outranks(v, p.verdict) {
+			p.verdict = v
+		}
+		if first && (v.state != p.recorded.end.state || p.taped != p.recorded.end.in) {
+			p.conclude()
+		}
+	}
+	if p.verdict != nil && !slices.ContainsFunc(p.parts, func(p *part) bool { return !p.over }) {
+		p.conclude()
+	}
+}
+
+// outranks chooses between the ends of two parts. No tape says which of them the grid heard of first, but the job's own state and error do.
+func (w *world) outranks(later, earlier *verdict) bool {
+	likeness := func(v *verdict) (n int) {
+		if v.state == reprisev1.JobState_JOB_STATE_SUCCEEDED {
+			return len(w.job.GetError()) + 2
+		} else if v.state != w.job.GetState() {
+			return 0
+		}
+		for n < min(len(v.failure), len(w.job.Error)) && v.failure[n] == w.job.Error[n] {
+			n++
+		}
+		return n + 1
+	}
+	return likeness(later) > likeness(earlier)
+}
+
+// followsOwnEnd reports whether a recorded decision only passes on that one of the job's parts had ended it.
+func (w *world) followsOwnEnd(d *journalpb.Decision) bool {
+	fault := d.GetFault()
+	return d.GetStop() != 0 || fault.GetAction() == reprisev1.Action_ACTION_TERMINATE &&
+		slices.ContainsFunc(w.parts, func(p *part) bool { return p.recorded.end.reason == fault.Reason })
+}
+
+// windUp tells the parts that are left that the job has ended, since they may emit as they exit.
+func (w *world) windUp(ctx context.Context) error {
+	if w.verdict == nil {
+		return nil
+	}
+	if w.conclude(); w.misled {
+		return nil
+	}
+	w.seal.Epoch, w.seal.Time, w.taped = w.seal.Epoch+1, w.seal.Time+1, 0
+	inputs := []model.Input{w.seal.Input(model.KindMarker)}
+	for _, p := range w.parts {
+		if !p.over {
+			inputs = append(inputs, p.decide(&journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: w.verdict.state}}))
+		}
+	}
+	for i := range inputs {
+		if err := w.push(&inputs[i]); err != nil {
+			return err
+		}
+	}
+	return w.endEpoch(ctx)
+}

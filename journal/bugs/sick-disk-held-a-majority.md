@@ -4,10 +4,10 @@
 
 **Cause.** Its log set their floor, and it could not lead.
 
-**Fix.** They copy those entries, which only extends their logs. If its disk can be neither written nor read, it counts as stale. Counting a full disk as stale was simpler, but would lose committed entries beside one that was rolled back.
+**Fix.** They copy those entries. If its disk can be neither written nor read, it counts as stale. Counting a full disk as stale was simpler, but would lose committed entries beside one that was rolled back.
 
 **Tests.** `TestASoundMajorityGoesOnBesideTheBestLogOnASickDisk` and `TestOneSoundReplicaThatCanCopyIsEnough`.
 
-**Cost.** A second's wait. The sick node must run this release. [One case is open](conflicting-tails-beside-a-full-disk.md).
+**Cost.** A second's wait. The sick node must run this release. A tail that conflicts is [replaced](conflicting-tails-beside-a-full-disk.md).
 
 **What failed.** A replica first asked for its own last entry too, to match the logs. A read stops at a file's end or after 1 MiB, so it could get that one for ever. The answer now names the term before.

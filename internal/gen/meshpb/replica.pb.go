@@ -827,7 +827,9 @@ type Repair struct {
 	Entries  []*RaftEntry           `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Snapshot *RaftSnapshot          `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// That of the entry before the first, if the sender knows it.
-	PreviousTerm  uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	PreviousTerm uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	// That of the last entry on the sender's disk, if these entries are still there too.
+	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +881,13 @@ func (x *Repair) GetSnapshot() *RaftSnapshot {
 func (x *Repair) GetPreviousTerm() uint64 {
 	if x != nil {
 		return x.PreviousTerm
+	}
+	return 0
+}
+
+func (x *Repair) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
 	}
 	return 0
 }
@@ -1078,11 +1087,12 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"latecomers\x18\v \x03(\rR\n" +
 	"latecomers\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x9e\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xbb\x01\n" +
 	"\x06Repair\x124\n" +
 	"\aentries\x18\x01 \x03(\v2\x1a.reprise.mesh.v1.RaftEntryR\aentries\x129\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1d.reprise.mesh.v1.RaftSnapshotR\bsnapshot\x12#\n" +
-	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\"\n" +
 	"\n" +
 	"\bDiverged\"\x94\x01\n" +
 	"\x06Onward\x12\x12\n" +

@@ -51,7 +51,8 @@ type guard struct {
 	overridden       bool
 	best             position // of all the logs that the override has seen
 	warned           bool
-	founded          bool // the mark is durable
+	founded          bool   // the mark is durable
+	copiedTo         uint64 // the index through which its log is known to match a sick peer's
 }
 
 // floor bounds what a replica can have promised before it started.

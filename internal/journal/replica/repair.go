@@ -83,6 +83,10 @@ func (g *Group) sendRepair(p *peer, f fetched) {
 		if previous := g.durable(f.lo - 1); g.durable(f.lo).term == f.entries[0].Term {
 			answer.PreviousTerm = previous.term
 		}
+		last, end := g.durable(g.config.Log.Last(g.config.Lane)), f.entries[len(f.entries)-1]
+		if g.durable(end.Index).term == end.Term {
+			answer.LastTerm = last.term
+		}
 	}
 	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Repair{Repair: answer}})
 }

@@ -27,30 +27,58 @@ func (g *Group) mayCopyFrom(p *peer) bool {
 		p.full && !g.shunsAbsent(p.node) && !(position{report.GetLastTerm(), report.GetLastIndex()}).before(gd.floor.log)
 }
 
+// nextToCopy returns the first index at which the peer's log may differ.
+func (g *Group) nextToCopy(p *peer) uint64 {
+	if p.report.GetReport().GetLastTerm() == g.last.term {
+		return g.last.index + 1
+	}
+	return min(g.last.index, max(g.commit, g.guard.copiedTo)) + 1
+}
+
 func (g *Group) askToCopy() {
 	if at := slices.IndexFunc(g.peers, g.mayCopyFrom); at >= 0 {
 		g.send(g.peers[at], &meshpb.ReplicaMessage{
-			Body: &meshpb.ReplicaMessage_RepairRequest{RepairRequest: &meshpb.RepairRequest{Index: g.last.index + 1}},
+			Body: &meshpb.ReplicaMessage_RepairRequest{RepairRequest: &meshpb.RepairRequest{Index: g.nextToCopy(g.peers[at])}},
 		})
 	}
 }
 
-// copyFrom only ever extends this log along the peer's, so it breaks no promise, and nobody counts it as an acknowledgement.
+// copyFrom takes a piece of the peer's log. Nobody counts that as an acknowledgement.
+//
+// Extending a log breaks no promise. Nor does replacing its tail from one that ends in a later term. An acknowledgement
+// counts only for an entry of its own term, so all that this log has helped to commit, or still can, is committed in a term
+// no later than its last. The leader of any later term had all of that, and the peer's log is the beginning of that leader's.
 func (g *Group) copyFrom(p *peer, m *meshpb.Repair) {
-	entries := m.GetEntries()
-	if !g.mayCopyFrom(p) || len(entries) == 0 || g.last != (position{m.GetPreviousTerm(), entries[0].GetIndex() - 1}) {
+	entries, gd := m.GetEntries(), &g.guard
+	if !g.mayCopyFrom(p) {
 		return
 	}
-	wire := &meshpb.RaftMessage{Type: int32(raftpb.MsgApp), Term: g.term, LogTerm: g.last.term, Index: g.last.index, Entries: entries}
+	if len(entries) == 0 {
+		gd.copiedTo = m.GetSnapshot().GetIndex()
+		return
+	}
+	previous, end := position{m.GetPreviousTerm(), entries[0].GetIndex() - 1}, entries[len(entries)-1]
+	wire := &meshpb.RaftMessage{Type: int32(raftpb.MsgApp), Term: g.term, LogTerm: previous.term, Index: previous.index, Entries: entries}
 	// Entries of a later term than this replica's show that the peer has found a leader since its report.
-	if entries[len(entries)-1].GetTerm() > g.term || !wellFormed(wire) {
+	if previous.index+1 != g.nextToCopy(p) || max(end.GetTerm(), m.GetLastTerm()) > g.term || !wellFormed(wire) {
 		return
 	}
-	extension := receivedMessage(p.node, g.self, wire)
-	extension.From = new(uint64(phantom))
-	_ = g.node.Step(extension) // It refuses only responses.
+	if previous != g.last {
+		if previous != g.durable(previous.index) || m.GetLastTerm() <= g.last.term {
+			gd.copiedTo = 0
+			return
+		}
+		// A leader that this run has followed may take the tail for its own, and would commit whatever lies there.
+		if g.vote.leaderDue != 0 {
+			g.raiseTerm(g.term + 1)
+			wire.Term = g.term
+		}
+	}
+	piece := receivedMessage(p.node, g.self, wire)
+	piece.From = new(uint64(phantom))
+	_ = g.node.Step(piece) // It refuses only responses.
 	g.command(raftpb.MsgForgetLeader)
-	g.guard.probeAt = 0
+	gd.copiedTo, gd.probeAt = end.GetIndex(), 0
 }
 
 // spares reports whether a leader keeps entries from a follower, which needs its last bytes to compact. Where a majority

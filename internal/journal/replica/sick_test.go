@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
-	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 func TestASoundMajorityGoesOnBesideTheBestLogOnASickDisk(t *testing.T) {
@@ -44,6 +47,11 @@ func TestASoundMajorityGoesOnBesideTheBestLogOnASickDisk(t *testing.T) {
 // besideTails starts a lane whose logs end in uncommitted entries, of terms so much later than the last leader's.
 // The third has the best, on a disk that is full.
 func besideTails(t *testing.T, tails [3][]uint64) {
+	c := withTails(t, tails)
+	c.settle(10*time.Second, c.founders[:2]...)
+}
+
+func withTails(t *testing.T, tails [3][]uint64) *cluster {
 	c := warm(t, 1, 3, withWorkers)
 	c.pace = 0
 	c.sim.Run(time.Second)
@@ -59,19 +67,20 @@ func besideTails(t *testing.T, tails [3][]uint64) {
 	c.sim.Heal()
 	c.start(c.founders...)
 	c.start(c.witnesses...)
-	c.settle(10*time.Second, c.founders[:2]...)
+	return c
 }
 
+const tailBase = 100
+
 func appendTail(t *testing.T, c *cluster, id model.NodeID, terms []uint64) {
-	const base = 100
 	log, err := wal.Open(c.sim.Node(id).Disk(), wal.Options{ReserveBytes: reserveBytes})
 	if err != nil {
 		t.Fatal(err)
 	}
 	write := &wal.Write{State: new(log.State(0))}
-	write.State.Term = base + 4
+	write.State.Term = tailBase + 4
 	for i, term := range terms {
-		write.Entries = append(write.Entries, wal.Entry{Index: log.Last(0) + 1 + uint64(i), Term: base + term})
+		write.Entries = append(write.Entries, wal.Entry{Index: log.Last(0) + 1 + uint64(i), Term: tailBase + term})
 	}
 	if err := errors.Join(log.Seed(write), log.Close()); err != nil {
 		t.Fatal(err)
@@ -84,9 +93,63 @@ func TestOneSoundReplicaThatCanCopyIsEnough(t *testing.T) {
 	besideTails(t, [3][]uint64{{1}, {}, {2, 4}})
 }
 
-func TestSoundReplicasGoOnAlthoughNeitherCanCopy(t *testing.T) {
-	knownbug.Fails(t, `progress on`)
+func TestSoundReplicasGoOnAlthoughBothTailsConflict(t *testing.T) {
+	t.Parallel()
 	besideTails(t, [3][]uint64{{1}, {1, 3}, {2, 4}})
+}
+
+func TestATailThatIsLongerThanTheBestIsReplacedToo(t *testing.T) {
+	t.Parallel()
+	besideTails(t, [3][]uint64{{1, 1, 1, 1}, {1, 3, 3, 3, 3}, {2, 4}})
+}
+
+// offerTail gives the second replica, whose log ends in the terms 1 and 3, an entry of term 2 in their place.
+func offerTail(t *testing.T, sendersLast uint64, prepare func(*host)) (h *host, before position) {
+	c := withTails(t, [3][]uint64{{1}, {1, 3}, {2, 4}})
+	c.sim.Filter = func(_, _ actor.Addr, msg any) bool {
+		m, _ := msg.(*meshpb.ReplicaMessage)
+		return m.GetRepairRequest() == nil
+	}
+	c.sim.Run(5 * time.Second)
+	c.on(c.founders[1], 0, func(at *host) {
+		h, before = at, at.last
+		previous := h.durable(h.last.index - 2)
+		h.guard.copiedTo = previous.index
+		prepare(h)
+		h.copyFrom(h.peer(c.founders[2]), &meshpb.Repair{
+			PreviousTerm: previous.term, LastTerm: tailBase + sendersLast,
+			Entries: []*meshpb.RaftEntry{wireEntry(wal.Entry{Index: previous.index + 1, Term: tailBase + 2})},
+		})
+	})
+	c.sim.Run(100 * ms)
+	return h, before
+}
+
+// The peer may have come back with an old disk since its report.
+func TestATailGivesWayOnlyToALogThatEndsInALaterTerm(t *testing.T) {
+	t.Parallel()
+	for sendersLast, replaced := range map[uint64]bool{2: false, 3: false, 4: true} {
+		if h, before := offerTail(t, sendersLast, func(*host) {}); (h.last != before) != replaced {
+			t.Errorf("beside a log that ends in term %d, its own goes from %v to %v", sendersLast, before, h.last)
+		}
+	}
+}
+
+func TestALeaderThatKnewTheOldTailCommitsNothingOfTheNew(t *testing.T) {
+	t.Parallel()
+	var heartbeat *raftpb.Message
+	h, _ := offerTail(t, 4, func(h *host) {
+		leader := h.c.founders[2]
+		beat := func(commit uint64) *meshpb.RaftMessage {
+			return &meshpb.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: h.Term(), Commit: commit}
+		}
+		heartbeat = receivedMessage(leader, h.self, beat(h.last.index-1))
+		h.receiveRaft(h.peer(leader), &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Raft{Raft: beat(0)}})
+		h.forgetLeader()
+	})
+	if h.step(heartbeat); h.last.term != tailBase+2 || h.commit >= h.last.index {
+		t.Errorf("its log ends at %v, and is committed through %d", h.last, h.commit)
+	}
 }
 
 func TestAFollowerKeepsTheRoomToCompact(t *testing.T) {

@@ -15,12 +15,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // The archive and the logs together still have the whole journal.
 func TestAClusterOutlivesEveryCopyOfACheckpointThatIsNotArchived(t *testing.T) {
-	knownbug.Fails(t, "no job runs after the loss")
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
 	c.KeepLocal = config.Duration(time.Millisecond)
 	c.Start(c.Nodes()...)

@@ -12,7 +12,15 @@ takes from the archive. A pack counts until every peer and the archive have deni
 
 **Cost.** Both commands take as long as the copying. A node of an earlier release reports no packs, and is not waited for.
 
-**Open.** If every replica loses a checkpoint at once before it is archived, and the log has been cut up to it, copies still cannot start: they are never
-fed from the archive. That is beyond the fault model. `reprise cluster` names it, and a restore cures it.
-`TestAClusterOutlivesEveryCopyOfACheckpointThatIsNotArchived` is expected to fail. A checkpoint is archived only with the segment that follows it,
-so this needs no outage of the archive, only a short `keep_local` or a disk that is low.
+## Every copy lost at once
+
+**How it showed.** With a short `keep_local` or a disk that was low, every replica lost its packs, and no job ran again until a restore.
+
+**Cause.** A log was cut up to the latest checkpoint, which reached the archive only with the segment that follows it. Copies could start from no earlier one.
+
+**Fix.** Before a log is cut, the packs of the latest lasting checkpoints are written to the archive and read back. Their names follow from their bytes, so they need not wait for
+their segment. Cutting only up to checkpoints in archived segments would also do, but would keep a low disk waiting for one more segment.
+
+**Test.** `TestAClusterOutlivesEveryCopyOfACheckpointThatIsNotArchived`.
+
+**Cost.** Each replica reads each such pack from the archive once more. A cut waits for that, and for the upload.

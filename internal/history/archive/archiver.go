@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
 const (
@@ -55,6 +56,8 @@ type Archiver struct {
 	// The segments before checked have been compared with the log since checkedAt.
 	checked   uint64
 	checkedAt time.Time
+	// spared has the packs of the latest lasting checkpoints that have been read back from the archive.
+	spared map[packs.ID]bool
 	// settledEra is one in which the archive is known to hold nothing that the lane gave up.
 	settledEra uint64
 

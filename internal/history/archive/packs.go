@@ -88,7 +88,12 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 			due = append(due, packs.Beyond(previous.GetLayout(), ref.Layout)...)
 		}
 		for _, p := range due {
-			if err := a.securePack(ctx, p); err != nil {
+			err := a.securePack(ctx, p)
+			if errors.Is(err, errNoCopy) {
+				a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
+				err = a.Archive.createMessage(ctx, packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -96,14 +101,36 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 	return nil
 }
 
+// spare archives the checkpoints that a log is about to be cut up to, ahead of their segment. Copies can
+// start from no earlier ones afterwards, so the replicas must not be the only holders.
+func (a *Archiver) spare(ctx context.Context, lasting []*journalpb.CheckpointRef) error {
+	if err := a.checkOwner(ctx); err != nil {
+		return err
+	}
+	spared := map[packs.ID]bool{}
+	for _, ref := range lasting {
+		for _, p := range ref.GetLayout().GetPacks() {
+			if spared[packs.IDOf(p)] = true; a.spared[packs.IDOf(p)] {
+				continue
+			}
+			if err := a.securePack(ctx, p); err != nil {
+				return err
+			}
+		}
+	}
+	a.spared = spared
+	return nil
+}
+
+var errNoCopy = errors.New("every copy of a checkpoint is lost")
+
 func (a *Archiver) securePack(ctx context.Context, p *journalpb.Pack) error {
 	if _, err := a.Archive.ReadPack(ctx, a.Index.Lane, p); !errors.Is(err, packs.ErrLost) {
 		return err
 	}
 	data, err := a.Index.Packs.Read(ctx, packs.Whole(p))
 	if errors.Is(err, packs.ErrLost) {
-		a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
-		return a.Archive.createMessage(ctx, packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
+		return fmt.Errorf("shard %d, epoch %d: %w", p.Shard, p.Epoch, errNoCopy)
 	} else if err != nil {
 		return err
 	}

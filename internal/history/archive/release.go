@@ -57,6 +57,9 @@ func (a *Archiver) compact(ctx context.Context) error {
 	if last == nil || !lane.Holds(lasting) {
 		return failure
 	}
+	if err := a.spare(ctx, lasting); err != nil {
+		return errors.Join(err, failure)
+	}
 	state, err := a.Archive.State(ctx, lane.Lane, last.Number)
 	if err == nil {
 		a.Compact(last.End.Index, state)

@@ -43,7 +43,18 @@ while its copies gain on the lane in sum and another worker is working off a bac
 | One worker's link carries 5 kB/s, 29 clusters | 2.6 to 4.9 s |
 | The same for all three or four workers of a lane, 27 clusters | 3.9 to 7.6 s; the dead leave the roster after 6 s |
 
+## Trials
+
+A shard that is behind on both copies may have a busy job, two starved workers, or one for which the other has to wait. It stays if its last worker keeps up with another shard, and
+its copies are about equally busy. Otherwise it gets a third copy, on a worker that has room and keeps up with something.
+
+| The third copy | Then |
+|---|---|
+| Passes the last, although it started from the checkpoint | That worker is slow. |
+| Falls behind too | It goes. The shard's next trial waits for 30 s, and four times as long each time. |
+
+A lane has one trial at a time.
+
 ## What remains
 
-If both copies of a shard are starved of cores, and their workers run no other shard of the lane, that looks like a busy job.
-`reprise cluster` names the shard, and nothing is moved. The same goes for a worker that is starved of cores, if its shard sends so much that the twin has to wait for it within a lap.
+If both workers of a shard are starved alike, but keep up with lighter shards, that is a job too busy for them. Moving load by cores deals with it, and `reprise cluster` names the shard meanwhile.

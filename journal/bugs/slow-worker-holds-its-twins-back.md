@@ -1,12 +1,17 @@
-# A slow worker that holds all its twins back is not found (open)
+# A slow worker that held its twins back was not found
 
-**How it shows.** So far only in a model of a lane. A worker is starved of cores but hears its leader in time, and the twin of every copy that lags there
-has to wait for it within about two seconds. The worker keeps its copies, and the hashes advance at its pace. `reprise cluster` names the shards once they are 1,000 epochs behind.
-On real processes, a worker that ran for 2 ms in 400 under 12 MB/s of crossings was found within 6 s.
+**How it showed.** Only in a model of a lane. A worker was starved of cores but heard its leader in time, and the twin of every copy that lagged there
+had to wait for it. The worker kept its copies, and the hashes advanced at its pace. Nor did a shard leave two starved workers that ran no other shard of the lane.
 
-**Cause.** A worker is [blamed](../judging-progress.md) only while a twin keeps up. A twin that waits looks like one that runs the same busy job.
+**Cause.** A worker was [blamed](../judging-progress.md) only while a twin kept up. Both cases look like a busy job.
 
-**What would fix it.** A copy's report could say that it is waiting for its twin, and the lap could count that as keeping up. Blaming whichever copy
-fell behind first needs no new field, but would move busy jobs between machines of unlike speed.
+**Fix.** A [trial](../judging-progress.md#trials): a third copy starts on a worker that does well, and a worker is slow if that copy passes its own.
+A slow worker's copy also goes as soon as two others have come as far, since they may not catch up while it stays.
 
-**Test.** `TestASlowWorkerIsFoundThoughItHoldsItsTwinsBack`, which is expected to fail. Stopping the worker ends the delay.
+Blaming whichever copy fell behind first needs no third copy, but would move busy jobs between machines of unlike speed. A worker's own measure of the time that it
+waits for a core misses other kinds of slowness, and says nothing of whether another worker would do better.
+
+**Tests.** `TestASlowWorkerIsFoundThoughItHoldsItsTwinsBack`, `TestAShardLeavesTwoSlowWorkersThatRunNothingElse`,
+`TestASlowWorkerThatKeepsUpWithIdleShardsIsFoundByItsWaitingTwin`, `TestABusyJobIsSeldomTriedElsewhereAndStays`. All run in the model.
+
+**Cost.** A busy job that lags alone on its workers gets a third copy for a few seconds, about five times in its first hour.

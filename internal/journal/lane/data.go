@@ -119,6 +119,9 @@ func (d *dataDuties) tick() {
 	}
 }
 
+// lopsidedMillicores is the least difference between two copies' loads that is more than noise.
+const lopsidedMillicores = 50
+
 func (d *dataDuties) describe(shard int) placement.Shard {
 	agreed := d.verifier.shards[shard]
 	s := placement.Shard{Copies: 2, Uploading: len(d.ledger.States[shard]) > 0, CaughtUp: func(node model.NodeID) bool {
@@ -129,17 +132,20 @@ func (d *dataDuties) describe(shard int) placement.Shard {
 		s.Copies = 3
 	}
 	measured := false
+	var loads []int
 	for _, node := range d.placement.Workers[shard] {
 		run := agreed.Find(node)
 		if run == nil {
 			continue
 		}
+		loads = append(loads, run.Millicores)
 		// A copy that is catching up looks heavier than the shard is.
 		if run.Millicores > 0 && (!measured || run.Millicores < s.Millicores) {
 			s.Millicores, measured = run.Millicores, true
 		}
 		d.wakeSoon = d.wakeSoon || run.Wake != 0 && run.Wake < d.ledger.Seal.Time+model.Time(busyFor+idleEpoch)
 	}
+	s.Lopsided = len(loads) > 0 && slices.Max(loads) > 2*slices.Min(loads)+lopsidedMillicores
 	return s
 }
 

@@ -58,6 +58,14 @@ type shunning struct {
 	away bool
 }
 
+// next returns the length of the one that follows. After longestShun without any, they start afresh.
+func (s shunning) next(now int) int {
+	if s.ticks == 0 || now > s.until+longestShun {
+		return shunTicks
+	}
+	return min(4*s.ticks, longestShun)
+}
+
 // NoteDelay takes how late the answers to a worker's hellos are.
 func (l *Lane) NoteDelay(node model.NodeID, delay time.Duration) {
 	m := l.member(node)
@@ -102,6 +110,9 @@ func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeI
 			}
 		}
 	}
+	if node := l.endTrial(); node != 0 {
+		shun(node)
+	}
 	return slow
 }
 
@@ -140,16 +151,13 @@ func (l *Lane) lapLength(shard int, p *lap, m *member) int {
 	return ticks
 }
 
-// shun reports whether the worker was not shunned already. One that has done well for longestShun starts afresh.
+// shun reports whether the worker was not shunned already.
 func (l *Lane) shun(node model.NodeID) bool {
 	last := l.shunned[node]
 	if l.now < last.until {
 		return false
 	}
-	ticks := min(4*last.ticks, longestShun)
-	if last.ticks == 0 || l.now > last.until+longestShun {
-		ticks = shunTicks
-	}
+	ticks := last.next(l.now)
 	l.Uphold(Verdict{node, ticks, ticks})
 	return true
 }
@@ -262,7 +270,7 @@ func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
 	return nodes
 }
 
-// relieve moves a shard away from a laggard. That one goes on until the others have caught up, so a wrong verdict delays nothing.
+// relieve moves a shard away from a laggard. That one goes on until the others have caught up or passed it, so a wrong verdict delays nothing.
 func (l *Lane) relieve(shard int, s *Shard) {
 	laggards := l.laggards(shard)
 	if len(laggards) == 0 {

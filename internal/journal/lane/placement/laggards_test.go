@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // race is a lane that passes ten epochs a tick, and copies that each have a speed.
@@ -16,6 +15,8 @@ type race struct {
 	at    map[[2]int]model.Epoch
 	// started counts the copies that were added.
 	started int
+	// checkpoint, if set, returns the epoch from which those start.
+	checkpoint func() model.Epoch
 }
 
 func newRace(workers ...model.NodeID) *race {
@@ -41,7 +42,9 @@ func (r *race) race(ticks int, speed func(shard int, node model.NodeID) model.Ep
 				from := r.reached(shard, node)
 				if from == 0 {
 					from = max(r.epoch, 301) - 300 // its checkpoint
-					r.started++
+					if r.started++; r.checkpoint != nil {
+						from = r.checkpoint()
+					}
 				}
 				at[[2]int{shard, int(node)}] = min(r.epoch, from+speed(shard, node))
 			}
@@ -192,7 +195,6 @@ func TestANewLeaderPrefersOtherCopiesToASlowWorkersOldOnes(t *testing.T) {
 
 // Every twin has to wait once it is half a second ahead.
 func TestASlowWorkerIsFoundThoughItHoldsItsTwinsBack(t *testing.T) {
-	knownbug.Fails(t, `the slow worker still runs shards`)
 	r := newRace(1, 2, 3, 4)
 	r.race(300, func(shard int, node model.NodeID) model.Epoch {
 		if node != 1 && slices.Contains(r.Workers[shard], 1) {

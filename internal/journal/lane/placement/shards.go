@@ -27,6 +27,8 @@ type Shard struct {
 	Copies int
 	// Millicores is what one copy uses.
 	Millicores int
+	// Lopsided says that one copy is far busier than another, which may be waiting for it.
+	Lopsided bool
 	// Uploading says that its latest checkpoint is not yet in the lane.
 	Uploading bool
 	// CaughtUp reports whether a worker's copy has reached the present.
@@ -59,6 +61,8 @@ type Lane struct {
 	// failures counts a shard's new copies in a row that did not catch up.
 	failures [model.ShardsPerLane]int
 	shunned  map[model.NodeID]shunning
+	trial    trial
+	tried    [model.ShardsPerLane]shunning
 }
 
 type member struct {
@@ -169,6 +173,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 			l.add(shard, to, shards[shard].weight())
 		}
 		l.relieve(shard, &shards[shard])
+		l.try(shard, &shards[shard])
 	}
 	l.startMoves(shards)
 }
@@ -188,7 +193,9 @@ func (l *Lane) finishMove(shard int, s *Shard) {
 	if l.retiring[shard] == 0 {
 		l.retiring[shard] = workers[len(workers)-1]
 	}
-	if slices.ContainsFunc(workers, func(n model.NodeID) bool { return n != l.retiring[shard] && !s.CaughtUp(n) }) {
+	if slices.ContainsFunc(workers, func(n model.NodeID) bool {
+		return n != l.retiring[shard] && !s.CaughtUp(n) && !l.passed(shard, l.retiring[shard], n)
+	}) {
 		return
 	}
 	if l.retiring[shard] == workers[0] && s.Uploading && l.bytes[shard] > smallBytes && l.waited[shard] < uploadPatience &&

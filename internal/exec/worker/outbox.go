@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 
@@ -27,6 +29,8 @@ const (
 	windowBytes = 256 << 10
 )
 
+var errNoRoom = errors.New("the messages in its checkpoint fit neither in memory nor on the disk; free some of the worker's disk")
+
 // outbox keeps the crossings that a checkpoint must hold: those that its epoch's
 // marker does not yet call settled. That follows from the lane alone, so both
 // copies save the same bytes.
@@ -37,6 +41,8 @@ type outbox struct {
 	sent []kept
 	// onDisk counts those whose bodies are there.
 	onDisk int
+	// runs hold those that have left sent, where the copies compare every byte.
+	runs []run
 	// forgotten has, for each epoch, the sum of the marks of the crossings that were let go early.
 	forgotten map[model.Epoch]uint64
 	// cuts are the markers whose checkpoints are still being saved.
@@ -79,7 +85,7 @@ func (o *outbox) add(in *model.Input) kept {
 		if k.shelved = o.governor.shelve(in.Body); k.shelved != nil {
 			k.Body = nil
 			o.onDisk++
-		} else if k.forgotten = rules.Of(o.oldest()).SumsOutboxes(); k.forgotten {
+		} else if k.forgotten = rules.Of(o.oldest()).SumsOutboxes() || o.governor.pool.Endangered(); k.forgotten {
 			o.forgotten[k.Epoch] += k.Mark()
 			return k
 		}
@@ -105,23 +111,23 @@ func (o *outbox) oldest() model.Seal {
 
 func (o *outbox) trim() {
 	floor := o.oldest().Settled
-	o.drop(floor, func(*kept) {})
+	o.drop(func(k *kept) bool { return k.Epoch <= floor })
+	o.runs = slices.DeleteFunc(o.runs, func(r run) bool { return r.through <= floor })
 	maps.DeleteFunc(o.forgotten, func(epoch model.Epoch, _ uint64) bool { return epoch <= floor })
 }
 
-func (o *outbox) drop(through model.Epoch, each func(*kept)) {
+func (o *outbox) drop(goes func(*kept) bool) {
 	var freed int64
 	left := o.sent[:0]
 	for i := range o.sent {
 		k := &o.sent[i]
-		if k.Epoch > through {
+		if !goes(k) {
 			left = append(left, *k)
 			continue
 		}
 		if freed += k.memory(); k.shelved != nil {
 			o.onDisk--
 		}
-		each(k)
 	}
 	clear(o.sent[len(left):])
 	if o.sent = left; cap(left) > 4*max(len(left), keptCrossings) {
@@ -132,6 +138,7 @@ func (o *outbox) drop(through model.Epoch, each func(*kept)) {
 
 // forget lets go of the crossings that are settled by now, if they are many. A copy that catches up after an outage would
 // otherwise keep all that it sends, for a checkpoint that may lie among the markers ahead. It can then compare that one, but not keep it.
+// Where the copies compare every byte, it could do neither, so those go to the disk, and are forgotten only to save the worker.
 func (o *outbox) forget(settled model.Epoch) {
 	var size int64
 	for i := range o.sent {
@@ -139,8 +146,18 @@ func (o *outbox) forget(settled model.Epoch) {
 			size += crossingWeight + k.bodyBytes()
 		}
 	}
-	if many := size > maxUnsettled || size > o.governor.pool.Allowance() && o.purse.Overdrawn(); many && rules.Of(o.oldest()).SumsOutboxes() {
-		o.drop(settled, func(k *kept) { o.forgotten[k.Epoch] += k.Mark() })
+	overdrawn := size > o.governor.pool.Allowance() && o.purse.Overdrawn()
+	many := overdrawn || size > maxUnsettled
+	if !rules.Of(o.oldest()).SumsOutboxes() {
+		many = overdrawn && !o.shelveRun(settled) && o.governor.pool.Endangered()
+	}
+	if many {
+		o.drop(func(k *kept) bool {
+			if k.Epoch <= settled {
+				o.forgotten[k.Epoch] += k.Mark()
+			}
+			return k.Epoch <= settled
+		})
 	}
 }
 
@@ -179,27 +196,42 @@ func (o *outbox) Save(hash io.Writer, wanted bool) stored.Bytes {
 	cut := o.cuts[0]
 	o.cuts = o.cuts[1:]
 	var due []*kept
-	var sum uint64
 	var size int64
 	for i := range o.sent {
 		if k := &o.sent[i]; k.Epoch <= cut.Epoch {
-			due, sum, size = append(due, k), sum+k.Mark(), size+k.bodyBytes()
+			due, size = append(due, k), size+k.bodyBytes()
 		}
 	}
+	for _, r := range o.runs {
+		size += r.Size()
+	}
+	var sum uint64
+	whole := true
 	for epoch, marks := range o.forgotten {
 		if epoch <= cut.Epoch {
-			sum, wanted = sum+marks, false
+			sum, whole = sum+marks, false
 		}
 	}
-	slices.SortFunc(due, func(a, b *kept) int {
-		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Cell.Lane(), b.Cell.Lane()), cmp.Compare(a.Seq, b.Seq))
-	})
-	if rules.Of(cut).SumsOutboxes() {
-		_, _ = hash.Write(binary.LittleEndian.AppendUint64(nil, sum))
-	} else {
-		_ = o.pack(hash, due) // a hash takes anything
+	slices.SortFunc(due, func(a, b *kept) int { return compareCrossings(&a.Input, &b.Input) })
+	all := func(yield func(*kept) bool) {
+		for k := range o.withRuns(due) {
+			if cut.Settled < k.Epoch && k.Epoch <= cut.Epoch && !yield(k) {
+				return
+			}
+		}
 	}
-	if !wanted {
+	switch {
+	case rules.Of(cut).SumsOutboxes():
+		for k := range all {
+			sum += k.Mark()
+		}
+		_, _ = hash.Write(binary.LittleEndian.AppendUint64(nil, sum))
+	case whole:
+		_ = o.pack(hash, all) // a hash takes anything
+	default:
+		o.governor.lost = errNoRoom
+	}
+	if !wanted || !whole {
 		return nil
 	}
 	var file stored.File = new(stored.Buffer)
@@ -207,16 +239,21 @@ func (o *outbox) Save(hash io.Writer, wanted bool) stored.Bytes {
 	if size > o.governor.pool.Allowance() {
 		file, err = o.governor.files.CreateBrief(size)
 	}
-	if err != nil || o.pack(file, due) != nil {
+	if err != nil || o.pack(file, all) != nil || o.governor.lost != nil {
 		return nil
 	}
 	return file
 }
 
+// compareCrossings is the order of a saved outbox.
+func compareCrossings(a, b *model.Input) int {
+	return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Cell.Lane(), b.Cell.Lane()), cmp.Compare(a.Seq, b.Seq))
+}
+
 // pack returns the writer's error. If a body cannot be read back, the copy starts again.
-func (o *outbox) pack(to io.Writer, crossings []*kept) error {
+func (o *outbox) pack(to io.Writer, crossings iter.Seq[*kept]) error {
 	w := bufio.NewWriterSize(to, windowBytes)
-	for _, k := range crossings {
+	for k := range crossings {
 		in, err := k.read()
 		if err != nil {
 			o.governor.Lost(model.CellID(k.Source), err)
@@ -232,22 +269,14 @@ func (o *outbox) pack(to io.Writer, crossings []*kept) error {
 // unpack visits the crossings of a saved outbox. A cell's end must follow its other crossings, as it did when they were sent.
 func unpack(saved stored.Bytes, visit func(in *model.Input, last bool)) error {
 	for _, last := range []bool{false, true} {
-		for at, window := int64(0), int64(windowBytes); at < saved.Size(); {
-			from, left := at, saved.Size()-at
-			packed, err := stored.Read(stored.Section(saved, at, min(window, left)))
+		for r := (packedReader{Bytes: saved, window: windowBytes}); r.more(); {
+			in, err := r.next()
 			if err != nil {
 				return err
 			}
-			for in, whole := range model.Inputs(packed) {
-				if at += int64(len(whole)); endsCell(in) == last {
-					in.Body = bytes.Clone(in.Body) // or it would keep its whole window
-					visit(in, last)
-				}
-			}
-			if at == from && window >= min(left, 2*model.MaxBody) {
-				return model.ErrMalformed
-			} else if at == from {
-				window *= 2
+			if endsCell(&in) == last {
+				in.Body = bytes.Clone(in.Body) // or it would keep its whole window
+				visit(&in, last)
 			}
 		}
 	}

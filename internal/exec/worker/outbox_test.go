@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,7 +20,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func meansOf(t *testing.T, memory int64) means {
@@ -218,12 +219,10 @@ func TestWithAFullDiskUnverifiedDigestsAreDroppedAndDerivedAgain(t *testing.T) {
 }
 
 func TestWithAFullDiskResultsStayWithinTheBudgetUnderEarlierSemantics(t *testing.T) {
-	knownbug.Fails(t, "results are in memory")
 	resultsMeetAFullDisk(t, 2)
 }
 
 func TestACopyThatCatchesUpKeepsFewCrossingsUnderEarlierSemantics(t *testing.T) {
-	knownbug.Fails(t, "under semantics 2, it holds")
 	const memory, epochs, each = 20 << 20, 1000, 100
 	for _, semantics := range []uint32{model.Semantics, 2} {
 		o := outboxOf(t, memory)
@@ -239,5 +238,47 @@ func TestACopyThatCatchesUpKeepsFewCrossingsUnderEarlierSemantics(t *testing.T) 
 		if held := len(o.sent) * crossingWeight; held > memory/4 {
 			t.Fatalf("under semantics %d, it holds %d MiB of crossings that have arrived", semantics, held>>20)
 		}
+	}
+}
+
+// The cut's first and last epochs lie inside runs, and some bodies are too large for one.
+func TestCrossingsThatWentToTheDiskWholeAreSavedAsIfTheyHadNot(t *testing.T) {
+	const epochs = 300
+	for _, semantics := range []uint32{2, model.Semantics} {
+		var sums []uint64
+		var saved [][]byte
+		for _, memory := range []int64{1 << 30, 5 << 20} {
+			o, hash := outboxOf(t, memory), xxhash.New()
+			o.advance(model.Seal{Epoch: 1, Semantics: 2})
+			for epoch := model.Epoch(1); epoch <= epochs; epoch++ {
+				for job := range 50 {
+					size := map[int]int{0: 2 * runWindow, 1: runWindow, 2: 4 * crossingWeight}[(job+int(epoch))%100]
+					o.add(numbered(50-job, model.CellID(job%2), epoch, size+2))
+				}
+				o.forget(epoch - 1)
+			}
+			if shelved := len(o.runs) > 2; shelved != (memory < 1<<30) {
+				t.Fatalf("with %d MiB, there are %d runs", memory>>20, len(o.runs))
+			}
+			o.advance(model.Seal{Epoch: epochs - 70, Settled: 70, Semantics: semantics, Checkpoint: true})
+			saved, sums = append(saved, read(t, o.Save(hash, true))), append(sums, hash.Sum64())
+		}
+		if sums[0] != sums[1] || !bytes.Equal(saved[0], saved[1]) {
+			t.Errorf("under semantics %d, the digests are %x, and the outboxes have %d and %d bytes", semantics, sums, len(saved[0]), len(saved[1]))
+		}
+	}
+}
+
+func TestACopyThatHadToForgetWhatItMustHashReportsNoDigest(t *testing.T) {
+	c := fullDiskCopy(t, 5<<20)
+	c.feed(
+		model.Seal{Epoch: 1, Time: 1e7, Lanes: 1, Semantics: 2, Checkpoint: true}.Input(model.KindMarker),
+		model.Seal{Epoch: 2, Time: 2e7, Lanes: 1, Semantics: 2}.Input(model.KindMarker),
+	)
+	c.Crossing(numbered(1, model.Grid, 1, 1<<20), true)
+	c.env.Clock += time.Second
+	c.Flush()
+	if reports, told := actortest.Take[*meshpb.Report](c.env), c.trouble(); len(reports) > 0 || !strings.Contains(told, "free some of the worker's disk") {
+		t.Errorf("it sends %d reports, and says %q", len(reports), told)
 	}
 }

@@ -15,17 +15,19 @@ The inputs that pile up behind waiting cells had a bound for each copy too, and 
 for each copy, they now have half of the cells' share between them.
 
 Under semantics 3, copies compare an outbox by the sum of its marks. So a copy that holds 64 MiB of crossings that have arrived forgets them,
-and compares the next checkpoint without keeping it. Under earlier semantics it keeps them on the disk, with about 200 bytes each in memory.
+and compares the next checkpoint without keeping it. Under earlier semantics copies hash every byte of an outbox in order. There an overdrawn
+worker writes such crossings to the disk whole, in sorted runs, and a checkpoint merges those.
 
-With a full disk too, a crossing is forgotten as soon as it has arrived, and cells wait to grow while half of their share is on its way. That also needs semantics 3.
+With a full disk too, a crossing is forgotten as soon as it has arrived, and while half of the cells' share is on its way, they wait to grow or to send more.
+At first they only waited to grow, and the simulator's bursts found that a small cell could still send without a bound.
+Under earlier semantics a crossing is forgotten only if the worker is in danger. If a checkpoint then needs it, the copy has no digest to give. It names the problem, and starts again after 5 s.
 
 **Tests.** `TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder`, `TestACopyThatCatchesUpForgetsWhatHasArrivedAndStillAgrees`,
 `TestManySmallSendersWaitOnceTheWorkerIsOverdrawn`, `TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived`,
-`TestCopiesWhoseCellsWaitShareOneBoundOnTheirInputs`, and under a cap,
+`TestCopiesWhoseCellsWaitShareOneBoundOnTheirInputs`, `TestWorkersStayWithinTheirMemoryWhileNoLaneTakesABurst`, for earlier semantics
+`TestWithAFullDiskResultsStayWithinTheBudgetUnderEarlierSemantics`, `TestACopyThatCatchesUpKeepsFewCrossingsUnderEarlierSemantics`,
+`TestCrossingsThatWentToTheDiskWholeAreSavedAsIfTheyHadNot` and `TestACopyThatHadToForgetWhatItMustHashReportsNoDigest`, and under a cap,
 `TestBurstsOfArgumentsAndResultsKillNoNodeAlsoAfterARestart`.
 
-**Cost.** A shard may skip one checkpoint after an outage, or while its worker's disk is full.
-
-**Open** under semantics 1 and 2, whose copies must hash every byte of an outbox in order. With a full disk, one epoch's results stay in memory
-(`TestWithAFullDiskResultsStayWithinTheBudgetUnderEarlierSemantics`), and a copy that catches up keeps an entry for each crossing
-(`TestACopyThatCatchesUpKeepsFewCrossingsUnderEarlierSemantics`). Both tests are expected to fail.
+**Cost.** A shard may skip one checkpoint after an outage, or while its worker's disk is full. While a full disk jams a worker, each cell has one step's crossings on their way at a time.
+Under semantics 1 and 2, a checkpoint whose crossings fit neither in memory nor on the disk stops that copy until there is room.

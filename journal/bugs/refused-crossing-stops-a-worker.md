@@ -1,9 +1,16 @@
-# A refused crossing stops its worker (open)
+# A refused crossing stopped its worker
 
-**How it shows.** Only when planted: a lane refuses a worker's crossing as invalid, and the worker stops with all its copies. No job is known to cause that, as cells bound their crossings.
+**How it showed.** Only when planted: a lane refused a worker's crossing as invalid, and the worker stopped with all its copies. No job is known to cause that, as cells bound their crossings.
 
-**Cause.** A producer survives only the refusal of an agent's results. A crossing cannot be dropped, as its lanes' books would never balance.
+**Cause.** A producer survived only the refusal of an agent's results. A crossing cannot just be dropped, as its lanes' books would never balance.
 
-**State.** Open.
+**Fix.** The lane names the cell that sent it. The producer drops all that this cell has in the stream, so the other cells' crossings go on. From that moment the manager vouches for no
+epoch of the copy, which is then treated like one that has panicked: it throws its cells away, names the problem, and starts from a checkpoint after 5 s. So it derives the
+crossing again, which cures damage. A lane of an earlier release names no cell, and every sender in the refused offer is treated so.
 
-**Test.** `TestAWorkerOutlivesTheRefusalOfOneJobsCrossing`, expected to fail.
+Sending the same bytes again was simpler, but a damaged body is in the copy's outbox too, and would reach its checkpoint.
+
+**Tests.** `TestAWorkerOutlivesTheRefusalOfOneJobsCrossing`, `TestACrossingThatIsAlwaysRefusedStallsOnlyItsShardAndIsNotLost`.
+
+**Cost.** If a bug makes every copy send such a crossing, its shard and the hashes stand still until the bug is mended, as after a panic. A worker whose own packed offer
+no longer parses still stops, since it cannot tell whose crossings those were.

@@ -120,6 +120,8 @@ func (c *shardCopy) receive(from actor.Addr, msg any) {
 		c.confirmReplies(from, msg)
 	case *meshpb.Delivered:
 		c.deliveredElsewhere(msg)
+	case refusal:
+		c.refused(msg)
 	case throttle:
 		c.governor.unstamped = msg
 		c.throttle()

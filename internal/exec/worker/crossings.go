@@ -69,7 +69,13 @@ type sentCrossings struct {
 	unstamped   []unstamped
 	held        int
 	complete    model.Epoch
+	// refused says that some of this session's have been dropped, so it sends no more.
+	refused bool
 	inFlight
+}
+
+func (s *sentCrossings) restart(session uint64) {
+	*s = sentCrossings{session: session, inFlight: inFlight{throttled: s.throttled}}
 }
 
 type unstamped struct {
@@ -82,7 +88,9 @@ type unstamped struct {
 func (s *sentCrossings) add(p *producer.Producer, msg *crossings) {
 	if msg.session != s.session {
 		// The copy has started again, and sends all that is still due. What it sent before may rest on lost entries.
-		*s = sentCrossings{session: msg.session, inFlight: inFlight{throttled: s.throttled}}
+		s.restart(msg.session)
+	} else if s.refused {
+		return
 	}
 	if s.lane, s.others = msg.lane, p; msg.basis.Term != 0 {
 		p = p.Tentative(msg.lane, msg.basis.Term, msg.basis.Index)

@@ -99,7 +99,7 @@ type CountCopies struct{}
 // New starts a worker.
 func New(env actor.Env, cfg Config) *Manager {
 	env.Send(env.Self(), helloTick{})
-	return &Manager{
+	m := &Manager{
 		env:       env,
 		producer:  producer.New(env, cfg.Topology),
 		programs:  new(cell.Programs),
@@ -110,6 +110,8 @@ func New(env actor.Env, cfg Config) *Manager {
 			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve), env.Log()),
 		},
 	}
+	m.producer.Refused = m.refused
+	return m
 }
 
 // Receive implements actor.Actor.
@@ -155,7 +157,7 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 
 // Flush implements actor.Actor.
 func (m *Manager) Flush() {
-	now := m.env.Uptime()
+	now, jammed := m.env.Uptime(), m.means.pool.Jammed()
 	for _, lane := range m.lanes {
 		if m.producer.Term(lane.id) != lane.greeted {
 			m.hello(lane) // a new leader lets no copy run ahead until it has heard from the workers
@@ -164,7 +166,7 @@ func (m *Manager) Flush() {
 			if c == nil {
 				continue
 			}
-			if cells, changed := c.sent.recount(now); changed {
+			if cells, changed := c.sent.recount(now, jammed); changed {
 				m.env.Send(actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}, cells)
 			}
 		}
@@ -175,6 +177,20 @@ func (m *Manager) Flush() {
 
 // Brief implements actor.Brief.
 func (*Manager) Brief() bool { return true }
+
+// CrossingBytes returns the memory of the crossings that the copies keep, and of those that await their stamps.
+// Only the manager's own thread may ask.
+func (m *Manager) CrossingBytes() int64 {
+	held := m.means.pool.Kept()
+	for _, lane := range m.lanes {
+		for _, c := range lane.copies {
+			for i := 0; c != nil && i < len(c.sent.unstamped); i++ {
+				held += int64(len(c.sent.unstamped[i].Body))
+			}
+		}
+	}
+	return held
+}
 
 func (m *Manager) lane(id model.LaneID) *servedLane {
 	for _, lane := range m.lanes {

@@ -11,7 +11,7 @@ import (
 // when a lane is down, and what another job's crossing can find ahead of it when the lane is up.
 const (
 	cellInFlight = 2 << 20
-	// Past copyInFlight in all, every cell with a crossing on its way waits.
+	// Past copyInFlight in all, or while the worker is jammed, every cell with a crossing on its way waits.
 	copyInFlight = 32 << 20
 	// crossingWeight is what each counts for besides its body.
 	crossingWeight = 256
@@ -42,16 +42,16 @@ func weightOf(in *model.Input) int {
 }
 
 // recount releases held crossings. It returns the cells that must wait, and whether they have changed.
-func (s *sentCrossings) recount(now time.Duration) (cells throttle, changed bool) {
-	if s.weight <= cellInFlight && len(s.throttled) == 0 && s.held == 0 || now < s.countAt {
+func (s *sentCrossings) recount(now time.Duration, jammed bool) (cells throttle, changed bool) {
+	limit := cellInFlight
+	if s.weight > copyInFlight || jammed {
+		limit = 0
+	}
+	if s.weight <= limit && len(s.throttled) == 0 && s.held == 0 || now < s.countAt {
 		return nil, false
 	}
 	s.settle()
 	s.countAt = now + time.Duration(len(s.unstamped)-fewUnstamped)*recountGap
-	limit := cellInFlight
-	if s.weight > copyInFlight {
-		limit = 0
-	}
 	if s.weight > limit {
 		weights := map[uint64]int{}
 		for _, u := range s.unstamped {

@@ -27,7 +27,7 @@ func TestOnlyCellsPastTheirLimitWaitAndOnlyUntilTheirStamps(t *testing.T) {
 		{Input: crossingOf(2, cellOf(9), 1, cellInFlight/gridWeight)},
 		{Input: crossingOf(3, model.Grid, 1, cellInFlight/gridWeight)},
 	}})
-	if cells, changed := sent.recount(0); !changed || !slices.Equal(cells, throttle{cellOf(1), cellOf(3)}) {
+	if cells, changed := sent.recount(0, false); !changed || !slices.Equal(cells, throttle{cellOf(1), cellOf(3)}) {
 		t.Fatalf("cells %v wait", cells)
 	}
 	p.Flush()
@@ -36,7 +36,7 @@ func TestOnlyCellsPastTheirLimitWaitAndOnlyUntilTheirStamps(t *testing.T) {
 			p.Receive(actor.Addr{Node: journal, Port: actor.LanePort(in.Cell.Lane())}, &meshpb.OfferReply{Id: offer.Id})
 		}
 	}
-	if cells, changed := sent.recount(0); !changed || len(cells) > 0 || sent.weight != 0 {
+	if cells, changed := sent.recount(0, false); !changed || len(cells) > 0 || sent.weight != 0 {
 		t.Errorf("cells %v still wait, with a weight of %d", cells, sent.weight)
 	}
 }

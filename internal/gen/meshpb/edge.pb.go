@@ -175,6 +175,7 @@ type OfferReply struct {
 	// With STATUS_SAVED: the nanoseconds that the sender is to leave between its offers.
 	Gap int64 `protobuf:"varint,12,opt,name=gap,proto3" json:"gap,omitempty"`
 	// With STATUS_INVALID: only the results for this cell are refused. The sender may offer their numbers again without them.
+	// For a worker, it is the cell that sent the crossing that is refused.
 	RefusedCell   uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

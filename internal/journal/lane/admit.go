@@ -71,10 +71,10 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 	refuse := func(status meshpb.OfferReply_Status, detail string) {
 		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: status, Detail: detail})
 	}
-	epoch, err := l.inspect(from.Node, offer.Inputs)
+	epoch, sender, err := l.inspect(from.Node, offer.Inputs)
 	switch shortage := l.noRoomFor(offer.Inputs); {
 	case err != nil:
-		refuse(meshpb.OfferReply_STATUS_INVALID, err.Error())
+		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: err.Error(), RefusedCell: uint64(sender)})
 	case !l.raft.Writable() && !l.mayUseReserve(offer.Inputs):
 		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space. Jobs can still be cancelled")
 	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes && (l.ID == model.ControlLane || epoch > l.epoch || l.deciding() || slices.Contains(l.held.ordered, from)):
@@ -205,8 +205,9 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest 
 }
 
 // inspect checks that a node may offer these inputs, and returns the epoch that they must wait for.
-func (l *leader) inspect(node model.NodeID, inputs []byte) (model.Epoch, error) {
-	epoch := l.afterEpoch() + 1
+// If it refuses a crossing, it returns the cell that sent it.
+func (l *leader) inspect(node model.NodeID, inputs []byte) (epoch model.Epoch, sender model.CellID, _ error) {
+	epoch = l.afterEpoch() + 1
 	var in model.Input
 	for len(inputs) > 0 {
 		n, err := in.Read(inputs)
@@ -214,11 +215,14 @@ func (l *leader) inspect(node model.NodeID, inputs []byte) (model.Epoch, error) 
 			err = l.permitted(node, &in)
 		}
 		if err != nil {
-			return 0, err
+			if in.Kind == model.KindCrossing && node.Role() == model.Worker {
+				sender = model.CellID(in.Source)
+			}
+			return 0, sender, err
 		}
 		epoch, inputs = max(epoch, in.Epoch), inputs[n:]
 	}
-	return epoch, nil
+	return epoch, 0, nil
 }
 
 func (l *leader) permitted(node model.NodeID, in *model.Input) error {

@@ -40,6 +40,10 @@ const (
 // Producer is embedded in an actor, which calls Receive and Flush from its own.
 type Producer struct {
 	*Router
+	// Refused is set by a worker. It is called for a cell whose crossings to some lane have been dropped, since the lane
+	// refused one. Their tickets will count as saved, and no later one of theirs can be, until they are added again.
+	Refused func(sender model.CellID, reason string)
+
 	streams  []*stream // by lane
 	buffered int
 	lastID   uint64
@@ -279,31 +283,15 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 	case reply.Status == meshpb.OfferReply_STATUS_NOT_LEADER, reply.Status == meshpb.OfferReply_STATUS_GAP:
 		// The next tick is soon enough, and keeps two confused nodes from spinning.
 		s.refused = true
-	case reply.Status == meshpb.OfferReply_STATUS_INVALID && reply.RefusedCell != 0:
+	case reply.Status == meshpb.OfferReply_STATUS_INVALID && p.Refused != nil && model.Validate(o.msg.Inputs) == nil:
+		p.dropCrossings(s, o.msg.Inputs, reply)
+	case reply.Status == meshpb.OfferReply_STATUS_INVALID && reply.RefusedCell != 0 && p.Refused == nil:
 		p.env.Log().Warn("the journal refused one job's results, which are dropped", "reason", reply.Detail)
 		p.dropResults(s, model.CellID(reply.RefusedCell))
 	case reply.Status == meshpb.OfferReply_STATUS_INVALID:
 		p.env.Fail(fmt.Errorf("the journal refused this node's inputs: %s", reply.Detail))
 	}
 	s.retire()
-}
-
-// dropResults empties the results for one cell in all offers, and has those sent again. Each keeps its
-// number, in an input for no job, so that the other jobs' inputs in the stream go on.
-func (p *Producer) dropResults(s *stream, cell model.CellID) {
-	for i := range s.offers {
-		o := &s.offers[i]
-		var kept []byte
-		for in := range model.Inputs(o.msg.Inputs) {
-			if in.Kind == model.KindResults && in.Cell == cell {
-				in.Cell, in.Body = model.CellID(cell.Lane()), nil
-			}
-			kept = in.Append(kept)
-		}
-		p.buffered += len(kept) - len(o.msg.Inputs)
-		o.msg = &meshpb.Offer{Id: o.msg.Id, Inputs: kept, Yields: o.msg.Yields}
-	}
-	s.refused = true
 }
 
 // end leaves the offer in its place, without its inputs, until those ahead of it have ended too.

@@ -20,7 +20,7 @@ func (p *Producer) Tentative(lane model.LaneID, term, index uint64) *Producer {
 	at := slices.IndexFunc(p.tentative, func(t *Producer) bool { return t.basis.lane == lane && t.basis.term == term })
 	if at < 0 {
 		t := newProducer(p.Router)
-		t.basis = basis{lane: lane, term: term}
+		t.basis, t.Refused = basis{lane: lane, term: term}, p.Refused
 		at, p.tentative = len(p.tentative), append(p.tentative, t)
 	}
 	t := p.tentative[at]

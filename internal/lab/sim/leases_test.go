@@ -337,7 +337,6 @@ func TestAnAgentOutlivesTheRefusalOfOneJobsResults(t *testing.T) {
 
 // No cell is known to make such a crossing, so one is planted.
 func TestAWorkerOutlivesTheRefusalOfOneJobsCrossing(t *testing.T) {
-	knownbug.Fails(t, `worker-\d+ stopped: the journal refused`)
 	t.Parallel()
 	w, planted := cast(0, map[time.Duration]string{500: "comes last"}), false
 	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {

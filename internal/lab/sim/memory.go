@@ -7,10 +7,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-// workerMemory is unlimited, but for one seed in eleven leaves room for only a few jobs.
+// shortOfMemory reports whether this run's workers have room for only a few jobs.
+func (w *world) shortOfMemory() bool { return w.seed%11 == 10 }
+
+// workerMemory returns 0 for no limit.
 func (w *world) workerMemory() int64 {
-	if w.seed%11 == 10 {
+	switch {
+	case w.shortOfMemory():
 		return 248 << 10 // of which 120 KiB go to the one program that all of them run
+	case w.bursts() && !w.unbudgeted:
+		return burstMemory
 	}
 	return 0
 }

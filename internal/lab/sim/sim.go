@@ -62,6 +62,7 @@ type Coverage struct {
 	Divergences  int `json:"divergences_recorded"`
 	Packed       int `json:"checkpoints_packed"`
 	Spilled      int `json:"files_spilled"`
+	Held         int `json:"most_crossing_bytes_held"`
 	Waited       int `json:"submissions_held"`
 	Moves        int `json:"windows_moved"`
 	Kept         int `json:"windows_kept"`
@@ -87,6 +88,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Divergences += other.Divergences
 	c.Packed += other.Packed
 	c.Spilled += other.Spilled
+	c.Held = max(c.Held, other.Held)
 	c.Waited += other.Waited
 	c.Moves += other.Moves
 	c.Kept += other.Kept
@@ -110,6 +112,7 @@ func (w *world) run() (result Result) {
 	w.start()
 	w.scheduleFaults()
 	w.scheduleTwins()
+	w.scheduleBurst()
 	w.net.Run(faultsFor)
 	if w.heal(); w.grows() {
 		w.growth.run()

@@ -46,6 +46,8 @@ type world struct {
 	journals []*journalMachine
 	workers  []*simnet.Node
 	agents   []*simnet.Node
+	// managers has each worker's latest.
+	managers map[model.NodeID]*worker.Manager
 	// forgetful are the minority of journal nodes whose disks may lose confirmed writes.
 	forgetful []*journalMachine
 
@@ -74,6 +76,8 @@ type world struct {
 	corrupted bool
 	outputs   []*meshpb.Output
 	heard     [providers]heardReplies
+	// unbudgeted stands for a bug that leaves crossings out of the workers' accounts.
+	unbudgeted bool
 	// misread, if set, stands for a bug between the journal and its readers.
 	misread func(*past)
 	// misfile, if set, stands for damage that the catalog does not notice.
@@ -147,11 +151,13 @@ func (w *world) start() {
 	for _, i := range w.rand.Perm(len(nodes))[:len(w.topology.Lanes[0].Replicas)/2] {
 		w.forgetful = append(w.forgetful, w.journals[i])
 	}
+	w.managers = map[model.NodeID]*worker.Manager{}
 	for i := range pick(w.rand, 3, 3, 4, 7) {
 		w.workers = append(w.workers, w.net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
 			n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.Disk(), w.latestTopology) })
 			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
-				return worker.New(env, worker.Config{Topology: w.topology, Disk: spillCounter{n.Disk(), w}, MemoryBytes: w.workerMemory()})
+				w.managers[n.ID()] = worker.New(env, worker.Config{Topology: w.topology, Disk: spillCounter{n.Disk(), w}, MemoryBytes: w.workerMemory()})
+				return w.managers[n.ID()]
 			})
 		}))
 	}
@@ -203,5 +209,6 @@ func (w *world) watch() {
 	for _, m := range w.journals {
 		w.journal.compare(m)
 	}
+	w.checkMemory()
 	w.net.After(watchEvery, w.watch)
 }

@@ -158,7 +158,7 @@ func (a *Account) Room(allocating int64) int64 {
 	size, total, step := a.size+allocating, p.total-p.overrun()+allocating, int64(4)
 	switch {
 	case p.runner == a:
-	case size > a.admitted+p.share/smallOf && p.jammed():
+	case size > a.admitted+p.share/smallOf && p.Jammed():
 		return 0
 	case total <= p.share/2:
 		step = 2

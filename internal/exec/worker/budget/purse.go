@@ -85,7 +85,11 @@ func (u *Purse) Force(lane model.LaneID, bytes int64) {
 	u.move(lane, bytes)
 }
 
-func (p *Pool) jammed() bool {
+// Kept returns how much all copies keep in memory.
+func (p *Pool) Kept() int64 { return p.purses.kept.Load() }
+
+// Jammed reports whether so much is on its way, which takes a full disk, that cells must wait to grow or to send more.
+func (p *Pool) Jammed() bool {
 	p.purses.mu.Lock()
 	defer p.purses.mu.Unlock()
 	return p.purses.travelling > p.share/jammedOf

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// offerIn returns the offer that a message is or holds, or nil.
+func offerIn(msg any) *meshpb.Offer {
+	if tentative, ok := msg.(*meshpb.Tentative); ok {
+		return tentative.Offer
+	}
+	offer, _ := msg.(*meshpb.Offer)
+	return offer
+}
+
+// burstBesideDeafLanes returns a world whose data lanes take no crossing until the faults would end.
+func burstBesideDeafLanes() *world {
+	w := newWorld(18, nil)
+	w.calm = true
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		return offerIn(msg) == nil || from.Node.Role() != model.Worker || to.Port == actor.LanePort(model.ControlLane) || w.net.Now() > faultsFor
+	})
+	return w
+}
+
+func TestWorkersStayWithinTheirMemoryWhileNoLaneTakesABurst(t *testing.T) {
+	t.Parallel()
+	for _, full := range []bool{false, true} {
+		w := burstBesideDeafLanes()
+		w.net.After(faultsFor/8, func() {
+			for _, n := range w.workers {
+				if full {
+					n.Disk().SetCapacity(0)
+				}
+			}
+		})
+		if mustKeepPromises(t, w); w.result.Coverage.Held < burstMemory/10 {
+			t.Errorf("no worker held over %d bytes", w.result.Coverage.Held)
+		}
+	}
+}
+
+func TestAWorkerThatKeepsABurstInMemoryIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := burstBesideDeafLanes()
+	w.unbudgeted = true
+	mustViolate(t, w, Progress, "KiB of crossings")
+}

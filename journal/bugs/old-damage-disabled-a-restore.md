@@ -8,4 +8,4 @@
 
 **Tests.** `TestTheCatalogGoesOnPastDamagedHistory`, `TestAJobThatEndedInAGapIsNeitherRunningNorUnknown` and `TestADamagedReceiptCostsOnlyItsOwnEntries`.
 
-**Cost.** Lists leave out the jobs that were lost in a gap, and the request id of one that began there can be used again.
+**Cost.** Lists leave out the jobs that were lost in a gap. Their request ids [stay used](request-id-lost-in-a-gap.md).

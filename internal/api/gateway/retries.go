@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/platform/gather"
 )
 
@@ -51,13 +53,21 @@ func (g *Gateway) earlierJob(ctx context.Context, submit *journalpb.Submit, clai
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	past, err := g.lookUps.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
-	if err = cmp.Or(err, past.err); err != nil {
+	if err = cmp.Or(err, past.err); cluster.Damaged(err) && epoch == 0 {
+		return nil, refuse(connect.CodeUnavailable, "this node has yet to hear of an epoch; retry the same request")
+	} else if cluster.Damaged(err) {
+		return nil, refuse(connect.CodeDataLoss, "request_id %q may have been used: %v. If it is new, leave it out, or send %s", submit.RequestId, err, NewSinceHeader)
+	} else if err != nil {
 		return nil, err
 	}
 	if submit.NewSince = past.time; past.job == nil || past.job.Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
 		return nil, nil
 	}
-	return g.job(ctx, past.job.Id)
+	job, err := g.job(ctx, past.job.Id)
+	if cluster.Damaged(err) {
+		err = refuse(connect.CodeDataLoss, "request_id %q belongs to job %d: %v", submit.RequestId, past.job.Id, err)
+	}
+	return job, err
 }
 
 // lookUps finds request ids in the catalog, which is usually on another node. Those of a burst share a question.
@@ -71,21 +81,32 @@ type lookedUp struct {
 }
 
 func (g *Gateway) newLookUps() *lookUps {
-	return &lookUps{Gap: time.Millisecond, Most: 256, Send: func(ctx context.Context, calls []*gather.Call[*journalpb.RequestName, lookedUp]) {
-		names := new(journalpb.RequestNames)
-		for _, call := range calls {
-			names.Names = append(names.Names, call.Question)
+	return &lookUps{Gap: time.Millisecond, Most: 256, Send: g.findRequests}
+}
+
+func (g *Gateway) findRequests(ctx context.Context, calls []*gather.Call[*journalpb.RequestName, lookedUp]) {
+	names := new(journalpb.RequestNames)
+	for _, call := range calls {
+		names.Names = append(names.Names, call.Question)
+	}
+	atLeast := model.Epoch(max(g.uplink.Jobs.Epoch(), catalogSlack) - catalogSlack)
+	past, err := g.history.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: names}}, atLeast)
+	// One request id that may be lost must not fail those that are known.
+	if cluster.Damaged(err) && len(calls) > 1 {
+		var asking sync.WaitGroup
+		for one := range slices.Chunk(calls, 1) {
+			asking.Go(func() { g.findRequests(ctx, one) })
 		}
-		atLeast := model.Epoch(max(g.uplink.Jobs.Epoch(), catalogSlack) - catalogSlack)
-		past, err := g.history.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: names}}, atLeast)
-		jobs := map[uplink.JobKey]*reprisev1.Job{}
-		for _, job := range past.GetJobs() {
-			jobs[uplink.JobKey{Owner: job.Owner, Request: job.RequestId}] = job
-		}
-		for _, call := range calls {
-			call.Answer(lookedUp{jobs[uplink.JobKey{Owner: call.Question.Owner, Request: call.Question.RequestId}], past.GetTime(), err})
-		}
-	}}
+		asking.Wait()
+		return
+	}
+	jobs := map[uplink.JobKey]*reprisev1.Job{}
+	for _, job := range past.GetJobs() {
+		jobs[uplink.JobKey{Owner: job.Owner, Request: job.RequestId}] = job
+	}
+	for _, call := range calls {
+		call.Answer(lookedUp{jobs[uplink.JobKey{Owner: call.Question.Owner, Request: call.Question.RequestId}], past.GetTime(), err})
+	}
 }
 
 // sameSubmission refuses a request id that belongs to a job with other content.

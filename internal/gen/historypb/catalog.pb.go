@@ -25,8 +25,10 @@ const (
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last job that may have been lost with them.
-	LastJob       uint64 `protobuf:"varint,1,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
-	Cause         string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	LastJob uint64 `protobuf:"varint,1,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
+	Cause   string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Some jobs' request ids may be lost too, since the grid had let them go by its next sound checkpoint.
+	LacksRequests bool `protobuf:"varint,3,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,14 +77,22 @@ func (x *Gap) GetCause() string {
 	return ""
 }
 
+func (x *Gap) GetLacksRequests() bool {
+	if x != nil {
+		return x.LacksRequests
+	}
+	return false
+}
+
 var File_reprise_history_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"6\n" +
+	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"]\n" +
 	"\x03Gap\x12\x19\n" +
 	"\blast_job\x18\x01 \x01(\x04R\alastJob\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05causeB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12%\n" +
+	"\x0elacks_requests\x18\x03 \x01(\bR\rlacksRequestsB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_catalog_proto_rawDescOnce sync.Once

@@ -24,7 +24,7 @@ var gapKey = runs.Key{Table: gapTable}
 
 // deriveAround is rederive.Grid, but passes over what is damaged.
 func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, visit func(model.Seal, *grid.Outcome) error) error {
-	for {
+	for passed := model.Time(0); ; {
 		damage := rederive.Grid(ctx, c.src, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
 			from = seal.Epoch + 1
 			return visit(seal, outcome)
@@ -37,9 +37,9 @@ func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, v
 			return errors.Join(damage, err)
 		}
 		c.mu.Lock()
-		err = c.store.noteGap(g, fmt.Sprintf("epochs %d to %d cannot be read: %v", max(from, 1), g.Epoch(), damage))
+		err = c.store.noteGap(g, max(passed, c.seal.Time, c.store.opened.Time), fmt.Sprintf("epochs %d to %d cannot be read: %v", max(from, 1), g.Epoch(), damage))
 		c.mu.Unlock()
-		if from = g.Epoch() + 1; err != nil {
+		if from, passed = g.Epoch()+1, g.Time(); err != nil {
 			return err
 		}
 	}
@@ -59,9 +59,10 @@ func (c *Catalog) gridAfter(ctx context.Context, from, before model.Epoch) (*gri
 	return nil, err
 }
 
-func (s *store) noteGap(g *grid.Grid, cause string) error {
+// noteGap takes what the grid holds after a gap that began at that time, or 0 if that is unknown.
+func (s *store) noteGap(g *grid.Grid, began model.Time, cause string) error {
 	v, known := &view{store: s}, map[uint64]bool{}
-	var lastJob uint64
+	before, lastJob := v.lastJob(), uint64(0)
 	for jobs := new(reprisev1.ListJobsRequest); ; {
 		answer := g.Query(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: jobs}})
 		if lastJob = answer.LastJob; len(answer.Jobs) == 0 {
@@ -89,7 +90,8 @@ func (s *store) noteGap(g *grid.Grid, cause string) error {
 			s.live.drop(job)
 		}
 	}
-	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause}
+	whole := before+s.noteRequests(g, before) >= lastJob || g.KnowsRequestsSince(began)
+	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause, LacksRequests: s.gap.GetLacksRequests() || !whole}
 	s.bulk[gapKey] = model.Marshal(s.gap)
 	return v.err
 }
@@ -103,7 +105,9 @@ func (s *store) isStale(job *reprisev1.Job) bool {
 // lostWith returns the error for a question about a job whose end lies in a gap.
 func (s *store) lostWith(query *journalpb.Query, answer *journalpb.Answer) error {
 	id := query.GetJob()
-	if id == 0 || id > s.gap.GetLastJob() {
+	if id == 0 {
+		return s.lostRequest(query, answer)
+	} else if id > s.gap.GetLastJob() {
 		return nil
 	}
 	if len(answer.Jobs) > 0 && s.isStale(answer.Jobs[0]) || len(answer.Jobs) == 0 && (&view{store: s}).job(id) == nil {
@@ -119,5 +123,9 @@ func (c *Catalog) Problem() error {
 	if c.store == nil || c.store.gap == nil {
 		return nil
 	}
-	return fmt.Errorf("its catalog may lack jobs up to %d and their faults, as %s. Then delete history/ while the node is stopped", c.store.gap.LastJob, c.store.gap.Cause)
+	gap, also := c.store.gap, ""
+	if gap.LacksRequests {
+		also = ", and cannot tell whether a request id is new"
+	}
+	return fmt.Errorf("its catalog may lack jobs up to %d and their faults%s, as %s. Then delete history/ while the node is stopped", gap.LastJob, also, gap.Cause)
 }

@@ -46,7 +46,7 @@ func TestAJobThatEndedInAGapIsNeitherRunningNorUnknown(t *testing.T) {
 	s.noteJob(&reprisev1.Job{Id: 1, State: reprisev1.JobState_JOB_STATE_RUNNING, Spec: new(reprisev1.JobSpec)})
 	forgetful, err := grid.Load(nil)
 	if err == nil {
-		err = s.noteGap(forgetful, "a test says so")
+		err = s.noteGap(forgetful, 0, "a test says so")
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -2,17 +2,19 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestARequestIDThatWasUsedInAGapDoesNotPassForNew(t *testing.T) {
-	knownbug.Fails(t, `the request id passes for new`)
 	j, name := journaltest.New(1, 2), &journalpb.RequestName{Owner: "ada", RequestId: "once"}
 	j.CheckpointEvery = 70_000 // By then the grid has forgotten the job.
 	j.Run(10)
@@ -30,5 +32,39 @@ func TestARequestIDThatWasUsedInAGapDoesNotPassForNew(t *testing.T) {
 		t.Error("the request id passes for new")
 	} else if err != nil && !errors.Is(err, history.ErrDamaged) {
 		t.Fatal(err)
+	}
+}
+
+func TestTheCheckpointAfterAShortGapTellsUsedRequestIDsFromNewOnes(t *testing.T) {
+	j := journaltest.New(1, 2)
+	j.CheckpointEvery = 50_000 // By then the grid has forgotten a large job, but not its request id.
+	j.Run(10)
+	large := &reprisev1.JobSpec{ArgsJson: strings.Repeat(" ", 1<<19)}
+	for i := range 200 {
+		j.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
+			Owner: "ada", RequestId: fmt.Sprint(i), Program: new(journalpb.Program), Spec: large,
+		}}})
+		j.Run(1)
+	}
+	j.Run(50_000)
+	byRequest := func(owner, id string) *journalpb.Query {
+		return &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: &journalpb.RequestNames{Names: []*journalpb.RequestName{{Owner: owner, RequestId: id}}}}}
+	}
+	// With the first epoch damaged, only the count of jobs shows that none is missing.
+	for _, bad := range []model.Epoch{1, 5} {
+		path := disk.NewMem(1)
+		for range 2 {
+			c, stop := run(t, path, &damagedLane{lane{Journal: j, end: j.Epoch()}, bad})
+			if jobs := ask(t, c, byRequest("ada", "0"), j.Epoch()).Jobs; len(jobs) != 1 || jobs[0].Id != 1 {
+				t.Errorf("a used request id has %v", jobs)
+			}
+			if _, err := c.Query(t.Context(), &journalpb.Query{Kind: &journalpb.Query_Job{Job: 1}}, j.Epoch()); !errors.Is(err, history.ErrDamaged) {
+				t.Errorf("its job is not lost: %v", err)
+			}
+			if jobs := ask(t, c, byRequest("bob", "0"), j.Epoch()).Jobs; len(jobs) != 0 {
+				t.Errorf("a new request id has %v", jobs)
+			}
+			stop()
+		}
 	}
 }

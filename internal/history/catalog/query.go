@@ -19,8 +19,8 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 		}
 	case *journalpb.Query_RequestIds:
 		for _, name := range kind.RequestIds.GetNames() {
-			if job := v.submittedAs(name.Owner, name.RequestId); job != nil && grid.Visible(job, viewer) {
-				answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: job.Id, Owner: job.Owner, RequestId: job.RequestId, Reason: job.Reason})
+			if job := v.byRequest(viewer, name); job != nil {
+				answer.Jobs = append(answer.Jobs, job)
 			}
 		}
 	case *journalpb.Query_Jobs:

@@ -42,8 +42,17 @@ a read that needs a majority. If that lane knows no more either, it has gone on 
 The word is signed with the cluster's key, or any researcher or provider could stop a sound cluster, and [counts only from a member or beside a valid token](bugs/a-removed-machine-could-stop-the-cluster.md). It names the control lane's era, so an accepted loss outdates it. It counts
 nodes and not topologies, so that going back to a copy of a whole folder, as before an upgrade, is not taken for a fork.
 
+## Notices
+
+A node that was away hears of a revocation or of growth from its peers. For when it reaches none, each journal node also writes those to the archive, under `notices-*/`: the word of growth, the
+topology's removed nodes and revoked keys, and each revoked operator's token. Each is a small object that is written once, so nodes need no lock, and a late write undoes nothing. A token's is written
+before `token revoke` answers, and the others within half a second.
+
+A node reads them before it serves, and twice a second while it hears of no epoch. It waits 2 s at most, since a lost archive must stop no start. Refusals count only while they are later than its own topology,
+whose version leaps at an accepted loss. They only ever refuse, so a missing or damaged notice costs no more than having no archive.
+
 ## What is left
 
-- An old image serves until something newer reaches it. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed with a later key than it has.
+- An old image serves until something newer reaches it, if it has no archive. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed with a later key than it has.
 - If the archive is unmounted when a cluster first uses it, the mount point becomes the archive. The nodes say so once the mount hides it, and it can be moved.
 - A recovery with no log left cannot tell the archives of two clusters of earlier releases apart.

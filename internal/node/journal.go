@@ -13,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -24,6 +25,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
+
+// callersWithin is how long a node that needs no other waits before it serves. If its disk is from before the cluster
+// grew, the others are dialling it, and say so. It outlasts a dial that was lost, and the pause before the next.
+const callersWithin = 1500 * time.Millisecond
 
 func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
 	recovery := o.recovery(credentials, members, fs)
@@ -55,6 +60,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	o.identity.NoteRecoveries(members.Topology())
+	alone := len(members.Topology().Lanes[model.ControlLane].Replicas) == 1 && journal.Log().Last(model.ControlLane) > 0
 
 	meshConfig := o.meshConfig(credentials, members)
 	meshConfig.Listen = o.listenAddress(self.MeshAddress)
@@ -63,6 +69,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer mesh.Close()
+	callersHeard := time.After(callersWithin)
 	mesh.Spawn(actor.PortUsage, newMeter)
 	mesh.Spawn(actor.PortMain, journal.Start)
 
@@ -87,14 +94,21 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
 	memory := MemoryBudget(o.Cluster)
+	told := &notices{Book: o.startOperators(mesh, journal, history, fs), members: members, record: o.identity}
+	credentials.Refuse(told.refuses)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
-		Problems: health.problems, Stuck: journal.Stuck, Removed: members.Removed, Log: o.Log,
+		Problems: health.problems, Stuck: journal.Stuck, Removed: told.removed, Recovery: o.identity.LatestRecovery, Log: o.Log,
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
 	})
 	defer api.Close()
 	defer api.Witness(o.identity)()
-	api.Remember(o.startOperators(mesh, journal, history, fs))
+	stopFollowing, err := o.followNotices(told, api.Epoch)
+	if err != nil {
+		return err
+	}
+	defer stopFollowing()
+	api.Remember(told)
 	api.MountInternal(history.Handler())
 	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })
 	api.MountInternal(recovery.Handler())
@@ -108,6 +122,10 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { health.filling.watch(ctx, fs, o.ID.String(), o.Log) })
 	beside.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
+	beside.Go(func() { o.markRun(ctx, journal) })
+	if alone {
+		awaitClosed(ctx.Done(), callersHeard)
+	}
 	failed := make(chan error, 1)
 	go func() {
 		failed <- serve(o, credentials, api, self.ApiAddress)

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,18 +105,60 @@ func TestAnEmptyNodeHonoursNoCredentialUntilAPeerHasToldIt(t *testing.T) {
 	wantShut(t, "once it has a peer", briefly(ended[:2])...)
 }
 
-// Alone, it cannot differ from a node that has missed nothing, where an operator must be let in.
 func TestALoneNodeThatMissedARevocationRefusesTheCredential(t *testing.T) {
-	knownbug.Fails(t, `at a node that was down, the revoked`)
+	t.Parallel()
 	c, ended, valid := revokedWithoutFirst(t)
 	c.Start(model.NodeOf(model.Journal, 1))
 	wantOpen(t, valid...)
 	wantShut(t, "at a node that was down", briefly(ended)...)
 }
 
-// Nor can it differ from the first node of a new cluster, whose operator needs to see what it waits for.
+// With no archive it cannot differ from a node that has missed nothing, which must answer an operator and its peers.
+func TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence(t *testing.T) {
+	knownbug.Fails(t, `at a node that was down, the revoked`)
+	c, ended, valid := revokedWithoutFirst(t)
+	c.Archive = ""
+	c.Start(model.NodeOf(model.Journal, 1))
+	wantOpen(t, valid...)
+	wantShut(t, "at a node that was down", briefly(ended)...)
+}
+
+func TestANodeThatIsOutOfTouchLearnsOfARevocationFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c, ended, _ := revokedWithoutFirst(t)
+	posted, err := filepath.Glob(filepath.Join(c.ArchiveLocation(), "notices-*", "[rt]*"))
+	must(t, err)
+	for _, notice := range posted {
+		must(t, os.Rename(notice, notice+".hidden"))
+	}
+	c.Start(model.NodeOf(model.Journal, 1))
+	open := wantOpen(t, ended...)
+	for _, notice := range posted {
+		must(t, os.Rename(notice+".hidden", notice))
+	}
+	wantEnded(t, open)
+	historytest.Eventually(t, "the token is refused", func() bool { return connect.CodeOf(second(ended[0].enter(t.Context()))) == connect.CodeUnauthenticated })
+	wantShut(t, "once the archive has told it", briefly(ended)...)
+}
+
+func TestALoneNodeTakesNobodysWordForALoss(t *testing.T) {
+	t.Parallel()
+	c, _, _ := revokedWithoutFirst(t)
+	c.Archive = ""
+	c.Start(model.NodeOf(model.Journal, 1))
+	revoked := atFirst(t, c, c.Client.Config().Token)
+	declare := func() (*reprisev1.DeclareLostResponse, error) {
+		return client.Call(t.Context(), revoked, client.API.DeclareLost, &reprisev1.DeclareLostRequest{Nodes: []string{"journal-3"}})
+	}
+	if answer, err := declare(); !strings.Contains(answer.GetPending(), "a majority must be") {
+		t.Fatalf("got %v, error %v", answer, err)
+	}
+	c.Start(model.NodeOf(model.Journal, 2))
+	historytest.Eventually(t, "the token is refused", func() bool { return connect.CodeOf(second(declare())) == connect.CodeUnauthenticated })
+}
+
 func TestALoneEmptyNodeWithNoArchiveTellsARevokedTokenNothing(t *testing.T) {
-	knownbug.Fails(t, `the revoked token lists the nodes`)
+	t.Parallel()
 	c, ended, _ := revokedWithoutFirst(t)
 	first := model.NodeOf(model.Journal, 1)
 	must(t, os.RemoveAll(c.DataDir(first)))
@@ -123,9 +167,8 @@ func TestALoneEmptyNodeWithNoArchiveTellsARevokedTokenNothing(t *testing.T) {
 	wantShut(t, "at an empty node", briefly(ended[:1])...)
 }
 
-// Without an archive, that is what a founding looks like.
 func TestEmptyFoldersOnEveryNodeFoundNoSecondCluster(t *testing.T) {
-	knownbug.Fails(t, `an empty cluster has taken a job`)
+	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
 	c.Start(c.Nodes()...)
 	c.Wait(c.Submit(returnsOne, nil))
@@ -135,6 +178,67 @@ func TestEmptyFoldersOnEveryNodeFoundNoSecondCluster(t *testing.T) {
 	if _, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: returnsOne}); err == nil {
 		t.Error("an empty cluster has taken a job")
 	}
+	c.Stop(c.Nodes()...)
+	c.Data = strings.TrimSuffix(c.Data, "-mistyped")
+	c.Start(c.Nodes()...)
+	if job := c.Wait(c.Submit(returnsOne, nil)); job.Id == 1 {
+		t.Error("the cluster has lost its first job")
+	}
+}
+
+// Nothing on those machines outlasts the data folders, so this is what a founding looks like.
+func TestEmptyFoldersFoundNoSecondClusterWhereNoMarkCanBeLeft(t *testing.T) {
+	knownbug.Fails(t, `an empty cluster has taken a job`)
+	c := unmarkable(t)
+	c.Stop(c.Nodes()...)
+	c.Data += "-mistyped"
+	c.Start(c.Nodes()...)
+	if _, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: returnsOne}); err == nil {
+		t.Error("an empty cluster has taken a job")
+	}
+}
+
+// unmarkable returns a cluster that has run a job, though its nodes cannot write beside their configuration.
+func unmarkable(t *testing.T) *nodetest.Cluster {
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
+	must(t, os.WriteFile(c.Resolve("ran"), nil, 0o600)) // Permissions would not stop root.
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(returnsOne, nil))
+	return c
+}
+
+func TestAClusterRunsAndRestartsWhereNoMarkCanBeLeft(t *testing.T) {
+	t.Parallel()
+	c := unmarkable(t)
+	c.Stop(c.Nodes()...)
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(returnsOne, nil))
+}
+
+func TestAnotherClustersMarksStopNoFounding(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
+	must(t, os.Mkdir(c.Resolve("ran"), 0o700))
+	for _, journal := range c.Journals {
+		must(t, os.WriteFile(c.Resolve("ran/"+journal.Name), []byte("another"), 0o600))
+	}
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(returnsOne, nil))
+}
+
+func TestANodeThatNeedsNoOtherGivesThoseThatDialItTimeBeforeItServes(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Journals: 1, Lanes: 1, Workers: 2})
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(returnsOne, nil))
+	c.Stop(c.Nodes()...)
+	began := time.Now()
+	c.Start(c.Nodes()...)
+	// A dial that is lost takes a second, and the next follows within 200 ms.
+	if waited := time.Since(began); waited < 1200*time.Millisecond {
+		t.Errorf("it serves after %v", waited)
+	}
+	c.Wait(c.Submit(returnsOne, nil))
 }
 
 func TestAnEmptyFolderFoundsNothingBesideItsArchiveAtAnyStart(t *testing.T) {

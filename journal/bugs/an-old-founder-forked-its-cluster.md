@@ -8,8 +8,17 @@
 
 **Fix.** Every client, agent, worker and journal node keeps signed word of the growth, and shows it. A node whose control lane lacks that growth refuses the request, and stops for good. See [the cluster's identity](../identity.md#growth).
 
-**Test.** `TestAnOldCopyOfAGrownClustersFounderIsFoundOut`. `TestAnOldCopyOfAGrownClustersFounderRefusesAClientAsOld` shows the rest, and is expected to fail.
+Two more witnesses need no client. The word is among [the archive's notices](../identity.md#notices), which a journal node reads before it serves. And the grown cluster's nodes keep dialling
+the founder, so a sole replica of lane 0 serves only 1.5 s after it began to listen for them. An image from after `add-journal` knows its peers, and its lanes wait to hear from them.
 
-**Cost.** Peers that start while the copy is stopped wait for it, until it is started with an empty folder or declared lost.
+**Tests.** `TestAnOldCopyOfAGrownClustersFounderIsFoundOut`, `TestTheArchiveStopsAnOldCopyOfAGrownClustersFounder`, `TestANodeThatNeedsNoOtherGivesThoseThatDialItTimeBeforeItServes`.
+`TestAnOldCopyOfAGrownClustersFounderRefusesAClientAsOld` shows the rest, and is expected to fail.
 
-**What cannot be closed.** Until something newer than the image reaches it, the machine has exactly the state and the inputs that it would have had if the cluster had never grown. There it must serve, or a cluster of one machine could never restart. So it serves clients whose files are as old as itself.
+**Cost.** Peers that start while the copy is stopped wait for it, until it is started with an empty folder or declared lost. A cluster of one journal node restarts 1.5 s later.
+
+**What cannot be closed.** Compare two runs. In one, a cluster of one machine stops, and starts again later. In the other it stops, is imaged, runs and grows, and the image is started at that same later
+time, while no newer node, client or archive reaches it. The machine's files, clock and messages are the same in both, so any program acts alike in both. In the first it must serve, or one machine
+could never restart unaided. So in the second it serves clients whose files are as old as itself.
+
+An earlier form of this argument left out the archive, which is no part of an image, and the moment before running peers have dialled. The other ways out all fail: the image does not know
+whom to ask, since growth chooses the new machines later; a limit on a stop's length breaks the first run too; and an inode, a boot id or a hardware counter is either restored with the image or changed by an ordinary move.

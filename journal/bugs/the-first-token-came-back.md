@@ -6,8 +6,18 @@
 
 **Fix.** Each journal node keeps the operators' hashes and revocations in its file `operators`. Without a majority it adds up what all journal nodes that are up remember. `token create` and `token revoke` spread an operator's before they answer. A node without the file, as after an upgrade or a restore, derives it from its log.
 
-A node with neither file nor log lets no token in until a peer that has one has told it, or a majority turn out to be as empty, as at a founding. Unless its archive shows the cluster to have run, it still tells its status, which the founder of a new cluster needs.
+A node with neither file nor log lets no token in until a peer that has one has told it, or a majority turn out to be as empty, as at a founding. Unless its archive or [its mark](an-empty-cluster-over-a-typing-error.md) shows the cluster to have run, it still tells its status, which the founder of a new cluster needs.
 
-**Tests.** `TestWhatIsRevokedEndsEverywhereAndStaysEnded`, `TestAnEmptyNodeHonoursNoCredentialUntilAPeerHasToldIt`.
+A node that was down or cut off at a revocation, or is back on an old disk, learns of it from [the archive's notices](../identity.md#notices). With or without an archive, `cluster lost` changes nothing until a majority of lane 0's replicas are up and have been asked about the token. It waits for them, as the lanes would have to anyway.
 
-**Still open.** A node that was down or cut off at the revocation, or is back on an old disk, cannot know of it until it reaches any node that does. Till then the token can ask it for the cluster's status or declare a loss, and a journal node's key can read its journal. Alone, it cannot differ from a node that missed nothing, where an operator must be let in. `lost` counts only at the nodes that it reaches, and those would tell. `TestALoneNodeThatMissedARevocationRefusesTheCredential` shows it, and is expected to fail. So is `TestALoneEmptyNodeWithNoArchiveTellsARevokedTokenNothing`, for the status at an empty node.
+**Tests.** `TestWhatIsRevokedEndsEverywhereAndStaysEnded`, `TestAnEmptyNodeHonoursNoCredentialUntilAPeerHasToldIt`, `TestALoneNodeThatMissedARevocationRefusesTheCredential`, `TestANodeThatIsOutOfTouchLearnsOfARevocationFromTheArchive`, `TestALoneEmptyNodeWithNoArchiveTellsARevokedTokenNothing`, `TestALoneNodeTakesNobodysWordForALoss`.
+
+**Cost.** A silent archive delays a journal node's start, and the creation or revocation of an operator's token, by 2 s.
+
+**What cannot be closed.** Take a node that missed the revocation, and reaches neither an archive nor any node that knows of it. Its disk and its inputs are the same as if nothing had been revoked, so it must treat the credential as it would a valid one.
+
+- A valid operator is promised the status at a node without a majority, so the revoked token gets that too, and nothing else.
+- A valid journal node must be able to catch up from it, or one dead node would stall the other two. So a revoked journal node's key can read its journal.
+- If a second replica of three is also back on a disk from before the revocation, the two take the token for `cluster lost`.
+
+`TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` is expected to fail.

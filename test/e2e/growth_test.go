@@ -15,10 +15,10 @@ import (
 )
 
 // grownFromOne returns the operator of a cluster that has grown from one journal node to three, and a copy of its folder from before.
-func grownFromOne(t *testing.T) (u user, image string) {
+func grownFromOne(t *testing.T, flags ...string) (u user, image string) {
 	u = newUser(t)
 	t.Cleanup(func() { u.ok("down") })
-	u.ok("up", "--detach", "--journals", "1", "--lanes", "1", "--workers", "2", "--providers", "alpha")
+	u.ok(append([]string{"up", "--detach", "--journals", "1", "--lanes", "1", "--workers", "2", "--providers", "alpha"}, flags...)...)
 	u.ok("down")
 	image = filepath.Join(u.dir, "image")
 	u.must(os.CopyFS(image, os.DirFS(filepath.Join(u.dir, ".reprise"))))
@@ -38,11 +38,31 @@ func TestAnOldCopyOfAGrownClustersFounderRefusesAClientAsOld(t *testing.T) {
 	knownbug.Fails(t, `the copy has taken a job`)
 	u, image := grownFromOne(t)
 	u.ok("down")
-	t.Cleanup(func() { u.ok("down", "--dir", image) })
-	if u.command(t.Context(), "up", "--detach", "--dir", image).Run() == nil &&
-		u.command(t.Context(), "submit", "one.star", "--config", filepath.Join(image, "client.json")).Run() == nil {
-		t.Error("the copy has taken a job")
+	u.wantNoJobFrom(image)
+}
+
+func (u user) wantNoJobFrom(image string) {
+	u.Cleanup(func() { u.ok("down", "--dir", image) })
+	if u.command(u.Context(), "up", "--detach", "--dir", image).Run() == nil &&
+		u.command(u.Context(), "submit", "one.star", "--config", filepath.Join(image, "client.json")).Run() == nil {
+		u.Error("the copy has taken a job")
 	}
+}
+
+func TestTheArchiveStopsAnOldCopyOfAGrownClustersFounder(t *testing.T) {
+	t.Parallel()
+	archive := t.TempDir()
+	u, image := grownFromOne(t, "--archive", archive)
+	u.eventually("the archive has word of the growth", func() bool {
+		posted, _ := filepath.Glob(filepath.Join(archive, "notices-*", "growth-*3"))
+		return len(posted) > 0
+	})
+	u.ok("down")
+	u.wantNoJobFrom(image)
+	u.ok("down", "--dir", image)
+	u.fails("its disk is an old copy", "node", "journal-1", "--cluster", filepath.Join(image, "reprise.toml"))
+	u.ok("up", "--detach")
+	u.ok("submit", "one.star", "--wait")
 }
 
 func TestAnOldCopyOfAGrownClustersFounderIsFoundOut(t *testing.T) {

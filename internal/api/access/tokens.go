@@ -44,6 +44,8 @@ type Memory interface {
 	// It fails if they may have forgotten, so that even the bootstrap token may be revoked. For the
 	// status, which an operator needs in founding a cluster, it fails only if they are known to have.
 	Recall(forStatus bool) ([]*journalpb.Token, error)
+	// Share tells the journal nodes that are up, and the archive, what it has been given. It waits for none of them for long.
+	Share()
 }
 
 // Tokens is a node's copy of the grid's tokens. It is safe for concurrent use.
@@ -98,7 +100,7 @@ func (t *Tokens) Remember(memory Memory) {
 	t.Changed()
 }
 
-// Spread returns once the journal nodes that are up remember the operators' tokens as they are now, as far as it can see to that.
+// Spread returns once the archive and the journal nodes that are up remember the operators' tokens as they are now, as far as it can see to that.
 func (t *Tokens) Spread(ctx context.Context) {
 	t.mu.Lock()
 	next, memory := t.next, t.memory
@@ -108,7 +110,7 @@ func (t *Tokens) Spread(ctx context.Context) {
 	select {
 	case <-next.done:
 		if memory != nil {
-			_, _ = memory.Recall(false) // Only the sharing matters.
+			memory.Share()
 		}
 	case <-ctx.Done():
 	}

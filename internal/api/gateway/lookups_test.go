@@ -2,14 +2,19 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
 )
 
 // slowCatalog answers once released is closed.
@@ -44,4 +49,38 @@ func TestAMessageDoesNotWaitForAnotherJobsLookUp(t *testing.T) {
 	if err := <-outcome; connect.CodeOf(err) != connect.CodeNotFound || finished(t, c.operator, others) != "0" {
 		t.Errorf("the message to another's job ends in %v", err)
 	}
+}
+
+// gappedCatalog cannot vouch for any request id but one.
+type gappedCatalog struct{ ahead.Saved }
+
+func (s gappedCatalog) Catalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {
+	for _, name := range query.GetRequestIds().GetNames() {
+		if name.RequestId != "known" {
+			return nil, history.ErrDamaged
+		}
+	}
+	return s.Saved.Catalog(ctx, query, atLeast)
+}
+
+func TestOnlyARequestIDThatMayBeLostIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g, direct := c.gateways[0], c.client(c.token, c.endpoints[0])
+	g.history = gappedCatalog{g.history}
+	historytest.Eventually(t, "an epoch", func() bool { return g.Epoch() > 0 })
+	refused(t, connect.CodeDataLoss, direct, client.API.Submit, &reprisev1.SubmitRequest{Source: echoProgram, RequestId: "unknown"})
+	submit(t, direct, echoProgram)
+
+	var asking sync.WaitGroup
+	for i := range 64 {
+		asking.Go(func() {
+			id := []string{"known", "unknown"}[i%2]
+			past, err := g.lookUps.Ask(t.Context(), &journalpb.RequestName{Owner: "ada", RequestId: id})
+			if err != nil || errors.Is(past.err, history.ErrDamaged) != (id == "unknown") {
+				t.Errorf("the look-up of %q ends in %v, %v", id, past.err, err)
+			}
+		})
+	}
+	asking.Wait()
 }

@@ -27,6 +27,15 @@ func (g *Gateway) DeclareLost(ctx context.Context, req *connect.Request[reprisev
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	// A revocation is known to a majority. Until this node has asked one, the caller's word changes nothing.
+	if few := reshape.TooFewUp(topology, status); few != "" {
+		return respond(&reprisev1.DeclareLostResponse{Pending: few}, ctx.Err())
+	}
+	_, done, err := g.tokens.Identify(ctx, req.Header(), true)
+	if err != nil {
+		return nil, err
+	}
+	done()
 	for _, node := range topology.Nodes {
 		if !slices.Contains(lost, node.Id) {
 			g.node.Post(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, &meshpb.NodesLost{Nodes: lost})

@@ -29,6 +29,9 @@ func (g *Gateway) tokenLoader() access.Load {
 // Remember gives the gateway what it knows operators by while it cannot reach a majority. Call it before Serve.
 func (g *Gateway) Remember(operators access.Memory) { g.tokens.Remember(operators) }
 
+// Epoch returns the latest that the gateway has heard of.
+func (g *Gateway) Epoch() uint64 { return g.uplink.Jobs.Epoch() }
+
 // tokensWith returns every token, or given an id, perhaps no others. It adds the bootstrap token, which the grid holds only once it is revoked.
 func (g *Gateway) tokensWith(ctx context.Context, id string) ([]*journalpb.Token, error) {
 	if err := operatorOnly(ctx, "manage tokens"); err != nil {

@@ -36,6 +36,16 @@ func (r *Record) Tell(growth *journalpb.Growth) {
 	r.change(func(next *journalpb.Identity) { next.Growth = growth })
 }
 
+// Growth returns the word that a journal node tells, or nil.
+func (r *Record) Growth() *journalpb.Growth { return r.introduction.Load().Growth }
+
+// HearFromArchive takes the word that a journal node has found there, which may be nil.
+func (r *Record) HearFromArchive(growth *journalpb.Growth) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hearOfGrowth(r.Self, growth)
+}
+
 // Listen has a journal node pass on the word that its peers have brought, and will. Any of it may be forged.
 func (r *Record) Listen(heard func(from model.NodeID, growth *journalpb.Growth)) {
 	r.mu.Lock()

@@ -55,7 +55,7 @@ type Config struct {
 	// Derive returns the tokens that the node's log shows. It stands in for a file that is lost, or was never
 	// written, as after a restore or an upgrade.
 	Derive func(context.Context) ([]*journalpb.Token, error)
-	// Begun says that the archive shows the cluster to have run, although the node's disk was empty.
+	// Begun says that the archive or the node's mark shows the cluster to have run, although the node's disk was empty.
 	Begun bool
 	Log   *slog.Logger
 }
@@ -135,6 +135,18 @@ func (b *Book) Keep(tokens []*journalpb.Token) {
 	maps.DeleteFunc(b.tokens, func(_ string, token *journalpb.Token) bool { return !token.Revoked })
 	b.learn(tokens)
 	b.flights.Forget("exchange") // One that is under way does not carry these.
+}
+
+// Revoked returns the tokens that the node knows to be so.
+func (b *Book) Revoked() []*journalpb.Token {
+	return slices.DeleteFunc(b.merge(nil).Tokens, func(token *journalpb.Token) bool { return !token.Revoked })
+}
+
+// Revoke adds revoked tokens from a source that may know of only some, and so leaves an uninformed node as it is.
+func (b *Book) Revoke(tokens []*journalpb.Token) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.add(tokens)
 }
 
 // merge adds what a peer remembers, and returns the sum.

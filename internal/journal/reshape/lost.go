@@ -43,3 +43,12 @@ func Lost(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, na
 	p.awaitLeaders()
 	return lost, p.pending, nil
 }
+
+// TooFewUp says what is awaited if no majority of the control lane's replicas is up, and is otherwise empty.
+func TooFewUp(topology *journalpb.Topology, status *reprisev1.GetClusterResponse) string {
+	p, replicas := &plan{next: topology, status: status}, topology.Lanes[model.ControlLane].Replicas
+	if up := count(func(id uint32) bool { return p.node(id).GetUp() }, replicas...); 2*up <= len(replicas) && status.Lanes[model.ControlLane].Leader == "" {
+		p.await("%d of lane 0's %d replicas are up, and a majority must be; start all that are not lost", up, len(replicas))
+	}
+	return p.pending
+}

@@ -1,0 +1,118 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// Notices is what a journal node must know although it was away, and reaches no other.
+type Notices struct {
+	// Refusals is a topology with only its version, and the nodes and keys that it refuses. It may be nil.
+	Refusals *journalpb.Topology
+	// Growth is the latest word of it, or nil.
+	Growth *journalpb.Growth
+	// Tokens are operators' that are revoked.
+	Tokens []*journalpb.Token
+}
+
+// Board keeps notices in an archive, each as a small object that never changes. No history depends on them.
+// It is not safe for concurrent use.
+type Board struct {
+	archive *Archive
+	cluster Cluster
+	folder  string
+	// held names the objects that have been written or read, and known is their sum.
+	held       map[string]bool
+	known      Notices
+	growthName string
+}
+
+// noticeName matches no temporary file. Of two names of a kind, the later notice's sorts last.
+var noticeName = regexp.MustCompile(`^(refusals|growth|token)-[0-9A-Za-z_-]+$`)
+
+// Board returns a cluster's notices. Scope keeps apart those of clusters that have the same name, as all of earlier releases do.
+func (a *Archive) Board(cluster Cluster, scope string) *Board {
+	return &Board{archive: a, cluster: cluster, folder: fmt.Sprintf("notices-%016x/", model.Checksum([]byte(scope))), held: map[string]bool{}}
+}
+
+// Post writes those of the notices that the archive is not known to have. If there are none, it makes no request.
+func (b *Board) Post(ctx context.Context, own Notices) error {
+	news := map[string]proto.Message{}
+	if r := own.Refusals; r.GetVersion() > b.known.Refusals.GetVersion() && !sameRefusals(r, b.known.Refusals) {
+		news[fmt.Sprintf("refusals-%020d", r.Version)] = r
+	}
+	if g := own.Growth; g != nil {
+		news[fmt.Sprintf("growth-%020d-%010d", g.Era, g.Journals)] = g
+	}
+	for _, token := range own.Tokens {
+		news["token-"+token.Id] = token
+	}
+	for name, notice := range news {
+		if b.held[name] {
+			continue
+		}
+		if standing, err := b.archive.Belongs(ctx, b.cluster); err != nil {
+			return err
+		} else if !standing.Named {
+			return ErrUnclaimed
+		}
+		stored := notice.ProtoReflect().New().Interface()
+		err := b.archive.createMessage(ctx, b.folder+name, notice, stored)
+		if errors.Is(err, errDamaged) {
+			err = b.archive.putMessage(ctx, b.folder+name, notice, stored, true)
+		}
+		if err != nil {
+			return err
+		}
+		b.take(name, stored)
+	}
+	return nil
+}
+
+func sameRefusals(a, b *journalpb.Topology) bool {
+	return proto.Equal(&journalpb.Topology{Removed: a.GetRemoved(), Revoked: a.GetRevoked()}, &journalpb.Topology{Removed: b.GetRemoved(), Revoked: b.GetRevoked()})
+}
+
+// Read returns all that has been posted. An archive that does not bear the cluster's name has nothing.
+func (b *Board) Read(ctx context.Context) (Notices, error) {
+	if standing, err := b.archive.Belongs(ctx, b.cluster); err != nil || !standing.Named {
+		return b.known, err
+	}
+	names, err := b.archive.list(ctx, b.folder)
+	for _, name := range names {
+		kind := noticeName.FindStringSubmatch(name)
+		if kind == nil || b.held[name] {
+			continue
+		}
+		notice := map[string]proto.Message{"refusals": new(journalpb.Topology), "growth": new(journalpb.Growth), "token": new(journalpb.Token)}[kind[1]]
+		if err := readMessage(ctx, b.archive.bucket, b.folder+name, notice); err == nil {
+			b.take(name, notice)
+		} else if !errors.Is(err, errDamaged) { // A node that knows what it said writes it again.
+			return b.known, b.archive.unreadable(err)
+		}
+	}
+	return b.known, err
+}
+
+func (b *Board) take(name string, notice proto.Message) {
+	b.held[name] = true
+	switch notice := notice.(type) {
+	case *journalpb.Topology:
+		if notice.Version > b.known.Refusals.GetVersion() {
+			b.known.Refusals = notice
+		}
+	case *journalpb.Growth:
+		if name > b.growthName {
+			b.known.Growth, b.growthName = notice, name
+		}
+	case *journalpb.Token:
+		b.known.Tokens = append(b.known.Tokens, notice)
+	}
+}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
+	"github.com/reprise-grid/reprise/internal/journal/operators"
+)
+
+const (
+	noticesEvery = 500 * time.Millisecond
+	// outOfTouchAfter this long without a new epoch, a node looks to the archive for what its peers cannot tell it.
+	outOfTouchAfter = 1200 * time.Millisecond
+)
+
+// notices makes the archive a witness of what has been revoked and of how far the cluster has grown,
+// for a journal node that has missed it and reaches no other.
+type notices struct {
+	*operators.Book
+	members *access.Members
+	record  *identity.Record
+	// refusals holds the latest in the archive.
+	refusals atomic.Pointer[access.Members]
+	// rounds takes channels, each to be closed after the next round. It is nil without an archive.
+	rounds chan chan struct{}
+}
+
+// later returns the archive's refusals if they are later than the node's own, and otherwise those.
+func (n *notices) later() *access.Members {
+	if archived := n.refusals.Load(); archived != nil && archived.Topology().Version > n.members.Topology().Version {
+		return archived
+	}
+	return n.members
+}
+
+func (n *notices) removed(node model.NodeID) bool { return n.later().Removed(node) }
+
+// refuses is for a node's certificate. One that the node itself knows to be removed is let in, to be told so.
+func (n *notices) refuses(node model.NodeID, ends time.Time) bool {
+	return n.later().Revoked(node, ends) || n.removed(node) && !n.members.Removed(node)
+}
+
+// Share implements access.Memory.
+func (n *notices) Share() {
+	_, _ = n.Recall(false) // Only the exchange matters.
+	n.awaitRound()
+}
+
+// awaitRound gives up on an archive that does not answer.
+func (n *notices) awaitRound() {
+	if n.rounds == nil {
+		return
+	}
+	done, giveUp := make(chan struct{}), time.After(archiveWait)
+	select {
+	case n.rounds <- done:
+		awaitClosed(done, giveUp)
+	case <-giveUp:
+	}
+}
+
+func awaitClosed(done <-chan struct{}, giveUp <-chan time.Time) {
+	select {
+	case <-done:
+	case <-giveUp:
+	}
+}
+
+// followNotices returns once the node has read them. Epoch gives the latest that it has heard of.
+func (o *Options) followNotices(n *notices, epoch func() uint64) (stop func(), _ error) {
+	if o.Cluster.Archive == "" {
+		return func() {}, nil
+	}
+	kept, err := archive.Open(o.Cluster.ArchiveLocation())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	n.rounds = make(chan chan struct{})
+	go func() {
+		defer close(stopped)
+		defer kept.Close()
+		n.follow(ctx, kept.Board(o.identity, cmp.Or(o.Cluster.ID, o.Cluster.OperatorTokenHash)), epoch)
+	}()
+	n.awaitRound()
+	return func() {
+		cancel()
+		awaitClosed(stopped, time.After(archiveWait)) // No context ends the wait for a folder's server.
+	}, nil
+}
+
+// follow tries again after any error, which the archiver reports.
+func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func() uint64) {
+	for known, moved, read := epoch(), time.Now(), false; ; {
+		done := make(chan struct{})
+		select {
+		case done = <-n.rounds:
+		case <-time.After(noticesEvery):
+		case <-ctx.Done():
+			return
+		}
+		if now := epoch(); now != known {
+			known, moved = now, time.Now()
+		}
+		if !read || time.Since(moved) > outOfTouchAfter {
+			posted, err := board.Read(ctx)
+			read = err == nil
+			n.take(posted)
+		}
+		_ = board.Post(ctx, n.own())
+		close(done)
+	}
+}
+
+func (n *notices) own() archive.Notices {
+	topology := n.members.Topology()
+	return archive.Notices{
+		Refusals: &journalpb.Topology{Version: topology.Version, Removed: topology.Removed, Revoked: topology.Revoked},
+		Growth:   n.record.Growth(), Tokens: n.Revoked(),
+	}
+}
+
+func (n *notices) take(posted archive.Notices) {
+	if posted.Refusals != nil {
+		n.refusals.Store(access.NewMembers(posted.Refusals))
+	}
+	n.Revoke(posted.Tokens)
+	n.record.HearFromArchive(posted.Growth)
+}

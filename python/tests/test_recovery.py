@@ -2,6 +2,7 @@
 
 import pickle
 import shutil
+from functools import partial
 from operator import methodcaller
 
 import pytest
@@ -113,3 +114,40 @@ def test_a_handle_never_takes_another_job_for_its_own(grid, tmp_path):
     assert [record.fields["ints"] for record in unaware(pickles["kept"]).records("telemetry")] == [[1]]
     unaware(pickles["kept"]).finish()
     assert kept.result(60) == 2
+
+
+def test_a_restore_under_the_same_addresses_and_credentials_is_told_too(grid, tmp_path):
+    settings = grid.folder / "reprise.toml"
+    text = settings.read_text(encoding="utf-8-sig")
+    client = reprise.connect(grid.config)
+    kept = client.submit(source=ECHO)
+    with grid.killed(*NODES):
+        settings.write_text(
+            'archive = "first"\nkeep_local = "1ms"\ncheckpoint_every = "500ms"\n' + text, encoding="utf-8"
+        )
+
+    def archived():
+        kept.send(0)
+        lanes = client._transport.call("GetCluster", {"withNodes": True})["lanes"]
+        return all(int(lane.get("archivedEpoch", 0)) > present for lane in lanes)
+
+    present = int(client._transport.call("GetCluster", {})["epoch"])
+    eventually(archived)
+    with grid.killed(*NODES):
+        shutil.copytree(grid.folder / "first", tmp_path / "backup")
+
+    for archive in "second", "third":  # Both go back to the same epoch.
+        lost, connection = [client.submit(source=ECHO) for _ in range(4)][-1], kept.connect()
+        with grid.killed(*NODES):
+            shutil.rmtree(grid.folder / "data")
+            settings.write_text(f'archive = "{archive}"\n' + text, encoding="utf-8")
+            grid.cli("restore", "--from", tmp_path / "backup", "--dir", grid.folder)
+        while (usurper := grid.operator.submit(source=ECHO)).id < lost.id:
+            pass
+        assert usurper.id == lost.id
+        for call in lost.cancel, partial(connection.ask, 1, timeout=20):
+            with pytest.raises(reprise.ApiError) as told:
+                call()
+            assert told.value.code == "data_loss"
+        assert usurper.status().state == "running"
+        assert kept.connect().ask(2, timeout=60) == 2

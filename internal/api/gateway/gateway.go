@@ -65,6 +65,7 @@ type Gateway struct {
 	stuck    func() string
 	removed  func(model.NodeID) bool
 	recovery func() uint64
+	name     func() *journalpb.ClusterName
 	log      *slog.Logger
 	metrics  callMetrics
 	signer   func() ed25519.PrivateKey

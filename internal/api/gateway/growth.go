@@ -48,9 +48,10 @@ type growthGuard struct {
 	shown, cleared *journalpb.Growth
 }
 
-// Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called. Call it before Serve.
+// Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called, and tells clients of a restore. Call it before Serve.
 func (g *Gateway) Witness(record *identity.Record) (stop func()) {
 	guard := &growthGuard{Gateway: g, record: record}
+	g.name = record.Name
 	record.Listen(func(from model.NodeID, growth *journalpb.Growth) {
 		if (g.removed == nil || !g.removed(from)) && guard.genuine(growth) {
 			guard.hear(growth)

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -24,7 +25,7 @@ import (
 // EndpointsHeader, once the topology has changed, holds its version and each journal node's URL.
 const EndpointsHeader = "Reprise-Endpoints"
 
-// RecoveryHeader, once the cluster has recovered from a lost majority, holds a number that rises with each recovery.
+// RecoveryHeader, once the cluster has recovered from a lost majority or been restored, holds a number that rises with each of those.
 // Epochs and the numbers of replies that a client saw before then may be given out again, and so may jobs' ids.
 // A request that has it, with the number that its sender knows or 0, is refused after a later recovery.
 const RecoveryHeader = "Reprise-Recovery"
@@ -63,10 +64,7 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 func (g *Gateway) advertise(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		topology := g.uplink.Topology()
-		recovery := identity.LastRecovery(topology)
-		if g.recovery != nil {
-			recovery = max(recovery, g.recovery())
-		}
+		recovery := g.recoveryNumber(topology)
 		if recovery > 0 {
 			w.Header().Set(RecoveryHeader, fmt.Sprint(recovery))
 		}
@@ -80,6 +78,19 @@ func (g *Gateway) advertise(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// recoveryNumber puts the time of a restore above the era of the last recovery, since a restore begins the eras anew.
+func (g *Gateway) recoveryNumber(topology *journalpb.Topology) uint64 {
+	term := identity.LastRecovery(topology)
+	if g.recovery != nil {
+		term = max(term, g.recovery())
+	}
+	number := archive.EraOf(term)
+	if g.name != nil {
+		number |= uint64(archive.RestoredAt(g.name())) << 32
+	}
+	return number
 }
 
 func sameHistory(header string, recovery uint64) error {

@@ -5,6 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
+	"time"
 
 	"gocloud.dev/blob"
 
@@ -116,11 +119,18 @@ func (a *Archive) name(ctx context.Context, name *journalpb.ClusterName, replace
 
 // NameRestored returns the name of the restored cluster whose origin the archive has. The first node to ask draws it.
 func (a *Archive) NameRestored(ctx context.Context, id string) (*journalpb.ClusterName, error) {
-	name, err := a.name(ctx, &journalpb.ClusterName{Id: id, Restore: rand.Text()}, false)
+	name, err := a.name(ctx, &journalpb.ClusterName{Id: id, Restore: fmt.Sprintf("%d-%s", time.Now().Unix(), rand.Text())}, false)
 	if err == nil && (name.GetId() != id || name.GetRestore() == "") {
 		err = fmt.Errorf("archive %s belongs to a cluster with the id %q; restore every node with the same configuration, and a new archive", a.location, name.GetId())
 	}
 	return name, err
+}
+
+// RestoredAt returns the second since 1970 in which a cluster was restored, or 0. It orders the restores of one configuration.
+func RestoredAt(name *journalpb.ClusterName) uint32 {
+	second, _, _ := strings.Cut(name.GetRestore(), "-")
+	at, _ := strconv.ParseUint(second, 10, 32) // A cluster that was never restored has none.
+	return uint32(at)
 }
 
 // checkOwner comes before anything is written or let go. Its error matches history.ErrBehind while a new archive waits for its name.

@@ -1,0 +1,50 @@
+"""The connections under the client."""
+
+import os
+import select
+import socket
+import socketserver
+import threading
+from contextlib import suppress
+
+import pytest
+
+import reprise
+
+
+@pytest.fixture
+def tunnels(monkeypatch, cluster):
+    """Names an HTTP proxy in the environment, and lists what it is asked."""
+    asked = []
+
+    class Tunnel(socketserver.StreamRequestHandler):
+        def handle(self):
+            asked.append(b"".join(iter(self.rfile.readline, b"\r\n")).decode())
+            port = int(asked[-1].split()[1].rpartition(":")[2])
+            with suppress(OSError), socket.create_connection(("127.0.0.1", port)) as node:
+                self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+                while data := (source := select.select([self.request, node], [], [])[0][0]).recv(1 << 16):
+                    (node if source is self.request else self.request).sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Tunnel) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        monkeypatch.setenv("https_proxy", f"http://ada:p%40ss@127.0.0.1:{server.server_address[1]}")
+        monkeypatch.setenv("no_proxy", "")
+        yield asked
+        server.shutdown()
+
+
+def test_the_environments_proxy_is_used_unless_the_host_is_exempt(cluster, tunnels, monkeypatch):
+    with reprise.connect(cluster.config) as client:
+        assert client.devices()
+    assert "Basic YWRhOnBAc3M=" in tunnels[0]
+    tunnels.clear()
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    with reprise.connect(cluster.config) as client:
+        assert client.devices() and not tunnels
+
+
+def test_a_proxy_of_another_kind_is_refused_by_name(cluster, tunnels, monkeypatch):
+    monkeypatch.setenv("https_proxy", os.environ["https_proxy"].replace("http:", "socks5:"))
+    with reprise.connect(cluster.config) as client, pytest.raises(reprise.ConfigError, match="not socks5://"):
+        client.devices()

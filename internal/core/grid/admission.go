@@ -100,6 +100,9 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	}
 	g.enrol(j, s.Spec.Serves != "")
 	g.setState(j, reprisev1.JobState_JOB_STATE_RUNNING, 0)
+	if g.widenScope(s.Loss, j, nil, false) {
+		j.loss = s.Loss
+	}
 	start.Heir = g.inherit(j)
 	g.drawFreed(j)
 	g.start(j, start, g.sharedProgram(start, seenBefore))

@@ -278,7 +278,7 @@ func (g *Grid) terminate(f *fault, h *hit) {
 	switch {
 	case h.own:
 		j.info.Error = f.info.Detail
-	case len(h.lost) > 0:
+	case len(h.lost) > 0 && f.info.Id != j.loss:
 		j.info.Error = fmt.Sprintf("fault %d revoked its time on %s", f.info.Id, h.lost[0].device.name)
 	case h.through == 0:
 		j.info.Error = f.info.Detail

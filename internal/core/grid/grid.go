@@ -147,6 +147,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	retires := slices.ContainsFunc(g.inputs, func(in input) bool { return in.control.GetAgentStart() != nil })
 	clear(g.inputs)
 	g.inputs = g.inputs[:0]
+	g.stopSuspects()
 	g.clearParts()
 	g.restoreWindows()
 	g.closeGaps()
@@ -239,6 +240,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.setMaintenance(kind.Maintenance, in.control.SeenEpoch)
 	case *journalpb.Control_Room:
 		return g.setRoom(kind.Room)
+	case *journalpb.Control_Loss:
+		g.lose(in.ordinal, kind.Loss)
 	default:
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	}
@@ -247,6 +250,9 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 
 func (g *Grid) executeRequests(in *input) {
 	p := g.parts[model.CellID(in.source)]
+	if p != nil && p.job.loss != 0 {
+		g.out.suspects = append(g.out.suspects, suspect{job: p.job})
+	}
 	for _, request := range in.requests.Requests {
 		if p == nil || p.ended || p.clearing != nil && p.clearing.ended != nil {
 			g.reject(in, reprisev1.Reason_REASON_JOB_ENDED)

@@ -52,6 +52,8 @@ type job struct {
 	// failed says that the job's own fault was the first to terminate it.
 	failed       bool
 	terminatedBy []uint64
+	// loss is the fault of the first recovery that set it back, or 0.
+	loss uint64
 }
 
 // part is the grid's view of one cell.

@@ -174,7 +174,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	j := &job{
 		id: model.JobID(info.Id), info: info, encodedInfo: saved.Info,
 		finishing: saved.Finishing, drained: saved.Drained, stopped: saved.Stopped, failed: saved.Failed, verdict: saved.Verdict,
-		terminatedBy: saved.TerminatedBy, prepaid: model.Time(saved.Prepaid), refusal: saved.Refusal, weight: saved.Weight,
+		terminatedBy: saved.TerminatedBy, loss: saved.Loss, prepaid: model.Time(saved.Prepaid), refusal: saved.Refusal, weight: saved.Weight,
 	}
 	g.jobs.Load(j.id, j)
 	if len(saved.Parts) == 0 {

@@ -40,6 +40,7 @@ type output struct {
 	jobs          []*job
 	faults        []*fault
 	draining      []*job
+	suspects      []suspect
 	tokensChanged bool
 	// What the epoch has used of its budgets.
 	startBytes, answerBytes, cleared int

@@ -147,7 +147,7 @@ func (j *job) save() *journalpb.GridJob {
 	saved := &journalpb.GridJob{
 		Info: j.encodedInfo, Serving: j.serving,
 		Finishing: j.finishing, Drained: j.drained, Stopped: j.stopped, Failed: j.failed, Verdict: j.verdict,
-		TerminatedBy: j.terminatedBy, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight,
+		TerminatedBy: j.terminatedBy, Loss: j.loss, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight,
 	}
 	for _, id := range j.links {
 		saved.Links = append(saved.Links, uint64(id))

@@ -165,6 +165,7 @@ func (g *Grid) faultRetention() model.Time {
 
 func (g *Grid) forgetFaults() {
 	kept := g.faultRetention()
+	g.keepLosses()
 	for _, d := range g.devices.Values() {
 		for _, id := range d.down {
 			g.keepFault(id, g.now())

@@ -68,7 +68,7 @@ func (x WrongSend_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WrongSend_Kind.Descriptor instead.
 func (WrongSend_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // The body of a control input: something the outside world tells the grid.
@@ -95,6 +95,7 @@ type Control struct {
 	//	*Control_Overload
 	//	*Control_Steer
 	//	*Control_Room
+	//	*Control_Loss
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -304,6 +305,15 @@ func (x *Control) GetRoom() int64 {
 	return 0
 }
 
+func (x *Control) GetLoss() *Loss {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Loss); ok {
+			return x.Loss
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -396,6 +406,11 @@ type Control_Room struct {
 	Room int64 `protobuf:"varint,42,opt,name=room,proto3,oneof"`
 }
 
+type Control_Loss struct {
+	// Since semantics 3.
+	Loss *Loss `protobuf:"bytes,60,opt,name=loss,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -431,6 +446,8 @@ func (*Control_Overload) isControl_Kind() {}
 func (*Control_Steer) isControl_Kind() {}
 
 func (*Control_Room) isControl_Kind() {}
+
+func (*Control_Loss) isControl_Kind() {}
 
 // A worker's cores cannot keep up with these cells, which should spend their fuel more slowly.
 type Overload struct {
@@ -496,6 +513,51 @@ func (x *Overload) GetNewcomerMillicores() uint32 {
 	return 0
 }
 
+// A recovery or a restore has given up entries of these lanes, or may have. The control lane stands for all.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lanes         []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Loss) GetLanes() []uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
 // Some data lanes are heavier than others, so new jobs should pass them over. It replaces the last.
 type Steer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -507,7 +569,7 @@ type Steer struct {
 
 func (x *Steer) Reset() {
 	*x = Steer{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +581,7 @@ func (x *Steer) String() string {
 func (*Steer) ProtoMessage() {}
 
 func (x *Steer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +594,7 @@ func (x *Steer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steer.ProtoReflect.Descriptor instead.
 func (*Steer) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Steer) GetPasses() []uint32 {
@@ -556,7 +618,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +630,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +643,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Shed) GetJob() uint64 {
@@ -616,7 +678,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +690,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +703,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Program) GetFilename() string {
@@ -678,14 +740,16 @@ type Submit struct {
 	// later that it may have forgotten such a job since. 0 leaves that unchecked.
 	NewSince int64 `protobuf:"varint,6,opt,name=new_since,json=newSince,proto3" json:"new_since,omitempty"`
 	// Since semantics 2.
-	Loan          *Loan `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
+	Loan *Loan `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
+	// The grid sets this to the fault of a Loss that came while the submission waited for its turn. Since semantics 3.
+	Loss          uint64 `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +761,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +774,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Submit) GetOwner() string {
@@ -762,6 +826,13 @@ func (x *Submit) GetLoan() *Loan {
 	return nil
 }
 
+func (x *Submit) GetLoss() uint64 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
 // Recorded outcomes that a new job takes in place of device time.
 type Loan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -778,7 +849,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +861,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +874,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Loan) GetOutcomes() []*Loan_Outcome {
@@ -844,7 +915,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +927,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +940,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -897,7 +968,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +980,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +993,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -949,7 +1020,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1032,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1045,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -999,7 +1070,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1082,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1095,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -1071,7 +1142,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1154,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1167,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -1128,7 +1199,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1211,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1224,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -1228,7 +1299,7 @@ type WrongSend struct {
 
 func (x *WrongSend) Reset() {
 	*x = WrongSend{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1311,7 @@ func (x *WrongSend) String() string {
 func (*WrongSend) ProtoMessage() {}
 
 func (x *WrongSend) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1324,7 @@ func (x *WrongSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongSend.ProtoReflect.Descriptor instead.
 func (*WrongSend) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WrongSend) GetKind() WrongSend_Kind {
@@ -1306,7 +1377,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1389,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1402,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Token) GetId() string {
@@ -1382,7 +1453,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1465,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1478,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Quota) GetProject() string {
@@ -1450,7 +1521,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1533,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1546,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1517,7 +1588,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1600,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1660,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1672,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1685,7 @@ func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan_Outcome.ProtoReflect.Descriptor instead.
 func (*Loan_Outcome) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Loan_Outcome) GetPart() uint32 {
@@ -1712,7 +1783,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xff\a\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xaf\b\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1737,7 +1808,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x05heard\x18\x15 \x01(\v2\x19.reprise.journal.v1.HeardH\x00R\x05heard\x12:\n" +
 	"\boverload\x18\x1e \x01(\v2\x1c.reprise.journal.v1.OverloadH\x00R\boverload\x121\n" +
 	"\x05steer\x18) \x01(\v2\x19.reprise.journal.v1.SteerH\x00R\x05steer\x12\x14\n" +
-	"\x04room\x18* \x01(\x03H\x00R\x04room\x12\x16\n" +
+	"\x04room\x18* \x01(\x03H\x00R\x04room\x12.\n" +
+	"\x04loss\x18< \x01(\v2\x18.reprise.journal.v1.LossH\x00R\x04loss\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpochB\x06\n" +
@@ -1750,7 +1822,9 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"\x1f\n" +
+	"millicores\"\x1c\n" +
+	"\x04Loss\x12\x14\n" +
+	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"\x1f\n" +
 	"\x05Steer\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\"D\n" +
 	"\x04Shed\x12\x10\n" +
@@ -1760,7 +1834,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aProgram\x12\x1a\n" +
 	"\bfilename\x18\x01 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
-	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\x8b\x02\n" +
+	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\x9f\x02\n" +
 	"\x06Submit\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
@@ -1769,7 +1843,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\fprogram_hash\x18\x04 \x01(\fR\vprogramHash\x125\n" +
 	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
-	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"\x82\x04\n" +
+	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12\x12\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\"\x82\x04\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +
@@ -1862,65 +1937,67 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(WrongSend_Kind)(0),       // 0: reprise.journal.v1.WrongSend.Kind
 	(*Control)(nil),           // 1: reprise.journal.v1.Control
 	(*Overload)(nil),          // 2: reprise.journal.v1.Overload
-	(*Steer)(nil),             // 3: reprise.journal.v1.Steer
-	(*Shed)(nil),              // 4: reprise.journal.v1.Shed
-	(*Program)(nil),           // 5: reprise.journal.v1.Program
-	(*Submit)(nil),            // 6: reprise.journal.v1.Submit
-	(*Loan)(nil),              // 7: reprise.journal.v1.Loan
-	(*Share)(nil),             // 8: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 9: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 10: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 11: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 12: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 13: reprise.journal.v1.Divergence
-	(*WrongSend)(nil),         // 14: reprise.journal.v1.WrongSend
-	(*Token)(nil),             // 15: reprise.journal.v1.Token
-	(*Quota)(nil),             // 16: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 17: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 18: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 19: reprise.journal.v1.Loan.Outcome
-	(*Heard)(nil),             // 20: reprise.journal.v1.Heard
-	(*reprisev1.JobSpec)(nil), // 21: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 22: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 23: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 24: reprise.v1.Domain
+	(*Loss)(nil),              // 3: reprise.journal.v1.Loss
+	(*Steer)(nil),             // 4: reprise.journal.v1.Steer
+	(*Shed)(nil),              // 5: reprise.journal.v1.Shed
+	(*Program)(nil),           // 6: reprise.journal.v1.Program
+	(*Submit)(nil),            // 7: reprise.journal.v1.Submit
+	(*Loan)(nil),              // 8: reprise.journal.v1.Loan
+	(*Share)(nil),             // 9: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 10: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),     // 11: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 12: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 13: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 14: reprise.journal.v1.Divergence
+	(*WrongSend)(nil),         // 15: reprise.journal.v1.WrongSend
+	(*Token)(nil),             // 16: reprise.journal.v1.Token
+	(*Quota)(nil),             // 17: reprise.journal.v1.Quota
+	(*Maintenance)(nil),       // 18: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 19: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 20: reprise.journal.v1.Loan.Outcome
+	(*Heard)(nil),             // 21: reprise.journal.v1.Heard
+	(*reprisev1.JobSpec)(nil), // 22: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 23: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 24: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 25: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
-	6,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	8,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	9,  // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	11, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	12, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	13, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	15, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	16, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	17, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
-	4,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	10, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	20, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
+	9,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	10, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	12, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	13, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	14, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	16, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	17, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	18, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
+	11, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	21, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
-	3,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
-	18, // 14: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	21, // 15: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	5,  // 16: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	7,  // 17: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	19, // 18: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	22, // 19: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	23, // 20: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	14, // 21: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 22: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	24, // 23: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	23, // 24: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
+	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
+	19, // 15: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	22, // 16: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 17: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 18: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	20, // 19: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	23, // 20: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	24, // 21: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	15, // 22: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 23: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	25, // 24: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	24, // 25: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -1948,6 +2025,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Overload)(nil),
 		(*Control_Steer)(nil),
 		(*Control_Room)(nil),
+		(*Control_Loss)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1955,7 +2033,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

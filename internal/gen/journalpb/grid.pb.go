@@ -846,6 +846,7 @@ type GridJob struct {
 	Prepaid       int64              `protobuf:"varint,11,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
 	Refusal       reprisev1.Reason   `protobuf:"varint,12,opt,name=refusal,proto3,enum=reprise.v1.Reason" json:"refusal,omitempty"`
 	Weight        int64              `protobuf:"varint,13,opt,name=weight,proto3" json:"weight,omitempty"`
+	Loss          uint64             `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +968,13 @@ func (x *GridJob) GetRefusal() reprisev1.Reason {
 func (x *GridJob) GetWeight() int64 {
 	if x != nil {
 		return x.Weight
+	}
+	return 0
+}
+
+func (x *GridJob) GetLoss() uint64 {
+	if x != nil {
+		return x.Loss
 	}
 	return 0
 }
@@ -1533,7 +1541,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\areached\x18\x03 \x01(\x03R\areached\x12\x1a\n" +
 	"\brestored\x18\x04 \x01(\x03R\brestored\x12\x16\n" +
 	"\x06extent\x18\x05 \x01(\x03R\x06extent\x12\x12\n" +
-	"\x04over\x18\x06 \x01(\bR\x04over\"\xa0\x03\n" +
+	"\x04over\x18\x06 \x01(\bR\x04over\"\xb4\x03\n" +
 	"\aGridJob\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.reprise.journal.v1.GridPartR\x05parts\x12\x14\n" +
@@ -1548,7 +1556,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	" \x03(\x04R\fterminatedBy\x12\x18\n" +
 	"\aprepaid\x18\v \x01(\x03R\aprepaid\x12,\n" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
-	"\x06weight\x18\r \x01(\x03R\x06weight\"\xfc\x01\n" +
+	"\x06weight\x18\r \x01(\x03R\x06weight\x12\x12\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\"\xfc\x01\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +

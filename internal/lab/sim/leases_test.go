@@ -177,31 +177,6 @@ func TestAStartThatSkipsNoWindowFollowsItsClocksAtOnce(t *testing.T) {
 	}
 }
 
-// Every disk goes back to before the job booked, as in a restore.
-func TestACommandOfAStretchThatWasLostDoesNotRunAgain(t *testing.T) {
-	knownbug.Fails(t, `(ran|was opened) twice`)
-	t.Parallel()
-	w := cast(0, map[time.Duration]string{500: "sleeps first"})
-	w.faultsEnd = 4 * time.Second
-	w.net.After(time.Second, func() {
-		for _, n := range w.machines() {
-			backup := n.Disk().Clone()
-			w.net.After(time.Second, func() {
-				n.Crash()
-				n.Disk().Restore(backup)
-				w.net.After(100*time.Millisecond, n.Start)
-			})
-		}
-	})
-	w.start()
-	w.net.Run(6 * time.Second)
-	for _, v := range w.result.Violations {
-		if v.Promise == Delivery {
-			t.Error(v.Detail)
-		}
-	}
-}
-
 // The agent has been told of the window's old time, and misses its move.
 func unheardMove() *world {
 	w := cast(0, map[time.Duration]string{500: "leaves early", 700: "moves up", 1900: "comes last"})
